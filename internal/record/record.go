@@ -1,0 +1,164 @@
+// Package record encodes the unit of a shard log: a columnar batch of writes to one shard.
+// A gateway encodes a record once, and every later hop passes it on as bytes.
+// docs/formats/record.md specifies the layout.
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+)
+
+const (
+	formatVersion   = 1
+	headerSize      = 12
+	writeHeaderSize = 48
+	// rowHeaderSize covers a row's key length, attribute length and operation.
+	rowHeaderSize = 5
+
+	operationInsert = 0
+	operationDelete = 1
+
+	// MaxFieldSize is the largest key or encoded attribute object that the format can hold.
+	MaxFieldSize = math.MaxUint16
+)
+
+// ErrMalformed is wrapped by every error of Decode.
+var ErrMalformed = errors.New("malformed record")
+
+// ProducerID identifies a client for retry deduplication.
+type ProducerID [16]byte
+
+// WriteHeader identifies the part of one client request that belongs to one shard.
+type WriteHeader struct {
+	Producer ProducerID
+	// Sequence is 0 for a one-request producer (a plain request_id), and positive otherwise.
+	Sequence              uint64
+	LowestPendingSequence uint64
+	// PayloadHash covers all rows of the request, including those of other shards.
+	PayloadHash uint64
+	// RetryAgeMillis is the time between the request's first attempt and the encoding of this record.
+	RetryAgeMillis uint32
+}
+
+// Row is one insert or delete. It occupies one log position.
+type Row struct {
+	Key     []byte
+	Deleted bool
+	// Attributes is opaque to the log, and empty for a delete.
+	Attributes []byte
+	// Vector holds little-endian float32 values at any alignment. It is empty for a delete.
+	Vector []byte
+}
+
+// Write is a header with its rows, of which there is at least one.
+type Write struct {
+	WriteHeader
+	Rows []Row
+}
+
+// Record is a validated view of encoded bytes. Rows alias those bytes.
+type Record struct {
+	data                                    []byte
+	keysStart, attributesStart, vectorStart int
+}
+
+// Decode validates data without copying it.
+func Decode(data []byte) (Record, error) {
+	if len(data) < headerSize {
+		return Record{}, fmt.Errorf("%w: %d bytes is shorter than the header", ErrMalformed, len(data))
+	}
+	if version := binary.LittleEndian.Uint16(data); version != formatVersion {
+		return Record{}, fmt.Errorf("%w: unsupported format version %d", ErrMalformed, version)
+	}
+	r := Record{data: data}
+	r.keysStart = r.rowHeadersStart() + r.RowCount()*rowHeaderSize
+	if r.WriteCount() == 0 || r.keysStart > len(data) {
+		return Record{}, fmt.Errorf("%w: %d writes and %d rows in %d bytes", ErrMalformed, r.WriteCount(), r.RowCount(), len(data))
+	}
+	writtenRowCount := 0
+	for index := range r.WriteCount() {
+		rowCount := r.getWriteRowCount(index)
+		if rowCount == 0 {
+			return Record{}, fmt.Errorf("%w: write %d has no rows", ErrMalformed, index)
+		}
+		writtenRowCount += rowCount
+	}
+	if writtenRowCount != r.RowCount() {
+		return Record{}, fmt.Errorf("%w: writes hold %d rows, expected %d", ErrMalformed, writtenRowCount, r.RowCount())
+	}
+	var keyBytes, attributeBytes, insertCount int
+	for headers := data[r.rowHeadersStart():r.keysStart]; len(headers) > 0; headers = headers[rowHeaderSize:] {
+		keyBytes += int(binary.LittleEndian.Uint16(headers))
+		attributeBytes += int(binary.LittleEndian.Uint16(headers[2:]))
+		switch operation := headers[4]; operation {
+		case operationInsert:
+			insertCount++
+		case operationDelete:
+		default:
+			return Record{}, fmt.Errorf("%w: unknown operation %d", ErrMalformed, operation)
+		}
+	}
+	r.attributesStart = r.keysStart + keyBytes
+	r.vectorStart = r.attributesStart + attributeBytes
+	if size := r.vectorStart + insertCount*4*r.Dimension(); size != len(data) {
+		return Record{}, fmt.Errorf("%w: size is %d bytes, expected %d", ErrMalformed, len(data), size)
+	}
+	return r, nil
+}
+
+// Bytes returns the encoded record.
+func (r Record) Bytes() []byte { return r.data }
+
+// Dimension returns the number of components of each vector.
+func (r Record) Dimension() int { return int(binary.LittleEndian.Uint16(r.data[2:])) }
+
+// WriteCount returns the number of writes.
+func (r Record) WriteCount() int { return int(binary.LittleEndian.Uint32(r.data[4:])) }
+
+// RowCount returns the number of rows of all writes, which is the number of positions that the record occupies.
+func (r Record) RowCount() int { return int(binary.LittleEndian.Uint32(r.data[8:])) }
+
+func (r Record) rowHeadersStart() int { return headerSize + r.WriteCount()*writeHeaderSize }
+
+func (r Record) getWriteRowCount(index int) int {
+	return int(binary.LittleEndian.Uint32(r.data[headerSize+index*writeHeaderSize+44:]))
+}
+
+// GetWrite returns the header and row count of the write at index. Its rows follow those of the earlier writes.
+func (r Record) GetWrite(index int) (header WriteHeader, rowCount int) {
+	data := r.data[headerSize+index*writeHeaderSize:][:writeHeaderSize]
+	return WriteHeader{
+		Producer:              ProducerID(data),
+		Sequence:              binary.LittleEndian.Uint64(data[16:]),
+		LowestPendingSequence: binary.LittleEndian.Uint64(data[24:]),
+		PayloadHash:           binary.LittleEndian.Uint64(data[32:]),
+		RetryAgeMillis:        binary.LittleEndian.Uint32(data[40:]),
+	}, r.getWriteRowCount(index)
+}
+
+// Rows iterates over the rows and their indexes in log order.
+func (r Record) Rows() iter.Seq2[int, Row] {
+	return func(yield func(int, Row) bool) {
+		headers := r.data[r.rowHeadersStart():r.keysStart]
+		keys, attributes, vectors := r.data[r.keysStart:], r.data[r.attributesStart:], r.data[r.vectorStart:]
+		vectorSize := 4 * r.Dimension()
+		for index := 0; len(headers) > 0; index, headers = index+1, headers[rowHeaderSize:] {
+			row := Row{Deleted: headers[4] == operationDelete}
+			row.Key, keys = splitAt(keys, int(binary.LittleEndian.Uint16(headers)))
+			row.Attributes, attributes = splitAt(attributes, int(binary.LittleEndian.Uint16(headers[2:])))
+			if !row.Deleted {
+				row.Vector, vectors = splitAt(vectors, vectorSize)
+			}
+			if !yield(index, row) {
+				return
+			}
+		}
+	}
+}
+
+func splitAt(data []byte, size int) (prefix, suffix []byte) {
+	return data[:size:size], data[size:]
+}

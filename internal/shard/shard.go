@@ -1,0 +1,33 @@
+// Package shard identifies shards and maps keys to them.
+package shard
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ID identifies one shard of one collection.
+type ID struct {
+	Collection uint64
+	Index      uint32
+}
+
+func (id ID) String() string {
+	return fmt.Sprintf("%s/%d", FormatCollectionID(id.Collection), id.Index)
+}
+
+// FormatCollectionID returns the form of a collection ID used in the API, object names and metadata keys.
+func FormatCollectionID(collectionID uint64) string {
+	return fmt.Sprintf("%016x", collectionID)
+}
+
+// RouteKey returns the index of the shard that holds key.
+func RouteKey(key string, shardCount uint32) uint32 {
+	return uint32(xxhash.Sum64String(key) % uint64(shardCount))
+}
+
+// GetLogGroup returns the index of the Raft group that replicates the log of shard shardIndex.
+func GetLogGroup(shardIndex, logGroupCount uint32) uint32 {
+	return shardIndex % logGroupCount
+}
