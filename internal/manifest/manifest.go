@@ -1,0 +1,104 @@
+// Package manifest defines a shard's list of sealed segments, its encoding, and the object keys of
+// both. docs/formats/manifest.md and docs/formats/bucket.md specify the stored forms.
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrMalformed is wrapped by every error of Decode and Validate.
+var ErrMalformed = errors.New("malformed manifest")
+
+// SegmentID identifies a segment within its shard. It determines the object key.
+type SegmentID struct {
+	// The segment covers the log positions (Start, End].
+	Start, End uint64
+	// Epoch and Sequence are zero for a seal. For a compaction output they are the epoch of its
+	// writer and a number that the writer never reuses.
+	Epoch, Sequence uint64
+}
+
+// IsSeal reports whether the segment was written from the log, and so holds every row of its range.
+func (id SegmentID) IsSeal() bool { return id.Epoch == 0 }
+
+// Segment describes one immutable object.
+type Segment struct {
+	SegmentID
+	// RowCount includes tombstones. It may be zero for a compaction output.
+	RowCount int64
+	Size     int64
+	Checksum uint64
+	// OldestDeleteUnixMillis is when a flush node received the earliest delete of the range whose
+	// key may still have bytes in the manifest's segments. It is zero if there is no such delete.
+	OldestDeleteUnixMillis int64
+}
+
+// Manifest is the sealed state of one shard. The zero value describes a shard that has never had an
+// owner. Copies share Segments, so nothing modifies that slice in place.
+type Manifest struct {
+	// Version increases with every commit.
+	Version uint64
+	// Epoch increases whenever a flush node fences the shard, and Owner names that node.
+	Epoch uint64
+	Owner string
+	// Segments tile (0, Checkpoint] in ascending order.
+	Checkpoint uint64
+	Segments   []Segment
+}
+
+// Validate checks that the segments are well formed and tile (0, Checkpoint].
+func (m Manifest) Validate() error {
+	var end uint64
+	for index, segment := range m.Segments {
+		if segment.Start != end {
+			return fmt.Errorf("%w: segment %d starts at %d, expected %d", ErrMalformed, index, segment.Start, end)
+		}
+		if err := segment.validate(); err != nil {
+			return fmt.Errorf("%w: segment %d: %w", ErrMalformed, index, err)
+		}
+		end = segment.End
+	}
+	if end != m.Checkpoint {
+		return fmt.Errorf("%w: segments end at %d, but the checkpoint is %d", ErrMalformed, end, m.Checkpoint)
+	}
+	return nil
+}
+
+func (s Segment) validate() error {
+	switch {
+	case s.End <= s.Start:
+		return fmt.Errorf("range (%d, %d] is empty", s.Start, s.End)
+	case s.RowCount < 0 || uint64(s.RowCount) > s.End-s.Start:
+		return fmt.Errorf("row count %d does not fit range (%d, %d]", s.RowCount, s.Start, s.End)
+	case s.Size < 0:
+		return fmt.Errorf("size %d is negative", s.Size)
+	case s.IsSeal() && s.Sequence != 0:
+		return fmt.Errorf("seal has sequence %d, expected 0", s.Sequence)
+	}
+	return nil
+}
+
+// AppendSeal returns the next version of m, with its checkpoint at the end of seal.
+// It panics unless seal starts at the checkpoint.
+func (m Manifest) AppendSeal(seal Segment) Manifest {
+	m.Checkpoint = seal.End
+	return m.ReplaceSegments(len(m.Segments), len(m.Segments), seal)
+}
+
+// ReplaceSegments returns the next version of m, with output instead of Segments[first:limit].
+// It panics unless output covers exactly their range.
+func (m Manifest) ReplaceSegments(first, limit int, output Segment) Manifest {
+	m.Version++
+	m.Segments = slices.Concat(m.Segments[:first], []Segment{output}, m.Segments[limit:])
+	if err := m.Validate(); err != nil {
+		panic(err)
+	}
+	return m
+}
+
+// Contains reports whether m names the segment id.
+func (m Manifest) Contains(id SegmentID) bool {
+	return slices.ContainsFunc(m.Segments, func(segment Segment) bool { return segment.SegmentID == id })
+}
