@@ -1,0 +1,42 @@
+package segment
+
+import (
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+)
+
+func buildArrowSchema(dimension int) *arrow.Schema {
+	return arrow.NewSchema([]arrow.Field{
+		{Name: "key", Type: arrow.BinaryTypes.String},
+		{Name: "position", Type: arrow.PrimitiveTypes.Uint64},
+		{Name: "deleted", Type: arrow.FixedWidthTypes.Boolean},
+		{Name: "vector", Type: arrow.FixedSizeListOfNonNullable(int32(dimension), arrow.PrimitiveTypes.Float32)},
+		{Name: "attributes", Type: arrow.BinaryTypes.Binary},
+	}, nil)
+}
+
+// buildArrowBatch wraps the buffers of batch without copying them.
+func buildArrowBatch(schema *arrow.Schema, batch *Batch) arrow.RecordBatch {
+	components := buildArrayData(arrow.PrimitiveTypes.Float32, len(batch.Vectors), nil, arrow.GetBytes(batch.Vectors))
+	columns := make([]arrow.Array, 0, schema.NumFields())
+	addColumn := func(children []arrow.ArrayData, buffers ...[]byte) {
+		data := buildArrayData(schema.Field(len(columns)).Type, batch.RowCount(), children, buffers...)
+		columns = append(columns, array.MakeFromData(data))
+	}
+	addColumn(nil, arrow.GetBytes(batch.keys.offsets), batch.keys.data)
+	addColumn(nil, arrow.GetBytes(batch.Positions))
+	addColumn(nil, batch.deleted)
+	addColumn([]arrow.ArrayData{components})
+	addColumn(nil, arrow.GetBytes(batch.attributes.offsets), batch.attributes.data)
+	return array.NewRecordBatch(schema, columns, int64(batch.RowCount()))
+}
+
+// buildArrayData returns an array without nulls, and so without a validity bitmap.
+func buildArrayData(dataType arrow.DataType, length int, children []arrow.ArrayData, buffers ...[]byte) arrow.ArrayData {
+	wrapped := make([]*memory.Buffer, 1, 1+len(buffers))
+	for _, buffer := range buffers {
+		wrapped = append(wrapped, memory.NewBufferBytes(buffer))
+	}
+	return array.NewData(dataType, length, wrapped, children, 0, 0)
+}

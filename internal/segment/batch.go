@@ -1,0 +1,135 @@
+package segment
+
+import (
+	"fmt"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/bitutil"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
+)
+
+// KeyColumns holds the columns of a batch that identify its rows.
+type KeyColumns struct {
+	// Positions ascend strictly, also from one batch to the next.
+	Positions []uint64
+	keys      binaryColumn
+	// deleted is a bitmap with one bit per row.
+	deleted []byte
+}
+
+// Batch is one Arrow record batch of at least one row. It aliases the bytes that it was decoded from.
+type Batch struct {
+	KeyColumns
+	// Vectors is row-major. A tombstone has a vector of zeros.
+	Vectors    []float32
+	attributes binaryColumn
+}
+
+// RowCount returns the number of rows, tombstones included.
+func (c *KeyColumns) RowCount() int { return len(c.Positions) }
+
+// GetKey returns the key of a row.
+func (c *KeyColumns) GetKey(row int) []byte { return c.keys.getValue(row) }
+
+// IsDeleted reports whether a row is a tombstone.
+func (c *KeyColumns) IsDeleted(row int) bool { return bitutil.BitIsSet(c.deleted, row) }
+
+// GetAttributes returns the encoded attributes of a row.
+func (b *Batch) GetAttributes(row int) []byte { return b.attributes.getValue(row) }
+
+// GetRow returns a row as it was in the log.
+func (b *Batch) GetRow(row int) record.Row {
+	if b.IsDeleted(row) {
+		return record.Row{Key: b.GetKey(row), Deleted: true}
+	}
+	dimension := len(b.Vectors) / b.RowCount()
+	vector := arrow.GetBytes(b.Vectors[row*dimension : (row+1)*dimension])
+	return record.Row{Key: b.GetKey(row), Attributes: b.GetAttributes(row), Vector: vector}
+}
+
+func (b *Batch) reset() {
+	b.Positions, b.deleted, b.Vectors = b.Positions[:0], b.deleted[:0], b.Vectors[:0]
+	b.keys.reset()
+	b.attributes.reset()
+}
+
+func (b *Batch) getLayout() batchLayout {
+	return batchLayout{rowCount: int64(b.RowCount()), keyBytes: int64(len(b.keys.data)), attributeBytes: int64(len(b.attributes.data))}
+}
+
+// binaryColumn is an Arrow variable-size binary array.
+type binaryColumn struct {
+	// offsets has one more element than the column has rows.
+	offsets []int32
+	data    []byte
+}
+
+func (c *binaryColumn) getValue(row int) []byte {
+	end := c.offsets[row+1]
+	return c.data[c.offsets[row]:end:end]
+}
+
+func (c *binaryColumn) appendValue(value []byte) {
+	c.data = append(c.data, value...)
+	c.offsets = append(c.offsets, int32(len(c.data)))
+}
+
+func (c *binaryColumn) reset() {
+	c.offsets, c.data = append(c.offsets[:0], 0), c.data[:0]
+}
+
+func (c *binaryColumn) validate(name string) error {
+	if first, last := c.offsets[0], c.offsets[len(c.offsets)-1]; first != 0 || int(last) != len(c.data) {
+		return fmt.Errorf("%w: %s offsets span [%d, %d), expected [0, %d)", ErrCorrupt, name, first, last, len(c.data))
+	}
+	for row := range len(c.offsets) - 1 {
+		if size := int64(c.offsets[row+1]) - int64(c.offsets[row]); size < 0 || size > record.MaxFieldSize {
+			return fmt.Errorf("%w: %s of row %d has size %d", ErrCorrupt, name, row, size)
+		}
+	}
+	return nil
+}
+
+// bufferCursor splits a batch body into its padded buffers.
+type bufferCursor []byte
+
+func (c *bufferCursor) takeBuffer(size int64) []byte {
+	buffer := (*c)[:size:size]
+	*c = (*c)[padSize(size):]
+	return buffer
+}
+
+func (c *bufferCursor) takeBinaryColumn(rowCount, dataSize int64) binaryColumn {
+	return binaryColumn{offsets: arrow.GetData[int32](c.takeBuffer(4 * (rowCount + 1))), data: c.takeBuffer(dataSize)}
+}
+
+// decodeKeyColumns requires the positions to ascend within (start, end].
+func decodeKeyColumns(cursor bufferCursor, layout batchLayout, start, end uint64) (KeyColumns, error) {
+	columns := KeyColumns{
+		keys:      cursor.takeBinaryColumn(layout.rowCount, layout.keyBytes),
+		Positions: arrow.GetData[uint64](cursor.takeBuffer(8 * layout.rowCount)),
+		deleted:   cursor.takeBuffer(bitutil.BytesForBits(layout.rowCount)),
+	}
+	for row, position := range columns.Positions {
+		if position <= start || position > end {
+			return KeyColumns{}, fmt.Errorf("%w: position %d of row %d is outside (%d, %d]", ErrCorrupt, position, row, start, end)
+		}
+		start = position
+	}
+	return columns, columns.keys.validate("key")
+}
+
+func decodeBatch(body []byte, layout batchLayout, dimension int, start, end uint64) (Batch, error) {
+	columns, err := decodeKeyColumns(body, layout, start, end)
+	if err != nil {
+		return Batch{}, err
+	}
+	cursor := bufferCursor(body[layout.getKeySectionSize():])
+	batch := Batch{
+		KeyColumns: columns,
+		Vectors:    arrow.GetData[float32](cursor.takeBuffer(4 * int64(dimension) * layout.rowCount)),
+		attributes: cursor.takeBinaryColumn(layout.rowCount, layout.attributeBytes),
+	}
+	return batch, batch.attributes.validate("attributes")
+}

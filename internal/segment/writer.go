@@ -1,0 +1,186 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/bitutil"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+)
+
+const (
+	// targetBodySize ends a batch. It bounds the memory of a Writer and of a StreamReader.
+	targetBodySize = 4 << 20
+	// maxBodySize is the largest batch body that the format allows.
+	maxBodySize = 64 << 20
+)
+
+var batchPool = sync.Pool{New: func() any { return new(Batch) }}
+
+// Writer streams rows into a segment. Equal headers and rows give equal bytes.
+type Writer struct {
+	header         Header
+	targetBodySize int64
+	output         hashingWriter
+	schema         *arrow.Schema
+	arrowWriter    *ipc.FileWriter
+	batch          *Batch
+	entries        []indexEntry
+	lastPosition   uint64
+	rowCount       int64
+	// err is the first error. Every later call returns it.
+	err error
+}
+
+// NewWriter returns a writer of one segment. It makes several small writes per batch, so output should be buffered.
+func NewWriter(output io.Writer, header Header) *Writer {
+	w := &Writer{header: header, targetBodySize: targetBodySize, lastPosition: header.Start}
+	if w.err = header.validate(); w.err != nil {
+		return w
+	}
+	w.output = hashingWriter{destination: output, digest: xxhash.New()}
+	w.batch = batchPool.Get().(*Batch)
+	w.batch.reset()
+	w.schema = buildArrowSchema(header.Dimension)
+	w.arrowWriter, w.err = ipc.NewFileWriter(&w.output, ipc.WithSchema(w.schema))
+	return w
+}
+
+// Append copies one row. Positions must ascend within the header's range.
+func (w *Writer) Append(position uint64, row record.Row) error {
+	if w.err == nil {
+		w.err = w.validateRow(position, row)
+	}
+	if w.err != nil {
+		return w.err
+	}
+	batch, rowIndex := w.batch, w.batch.RowCount()
+	if rowIndex%8 == 0 {
+		batch.deleted = append(batch.deleted, 0)
+	}
+	batch.Vectors = slices.Grow(batch.Vectors, w.header.Dimension)[:(rowIndex+1)*w.header.Dimension]
+	if vector := batch.Vectors[rowIndex*w.header.Dimension:]; row.Deleted {
+		bitutil.SetBit(batch.deleted, rowIndex)
+		clear(vector)
+	} else {
+		copy(arrow.GetBytes(vector), row.Vector)
+	}
+	batch.Positions = append(batch.Positions, position)
+	batch.keys.appendValue(row.Key)
+	batch.attributes.appendValue(row.Attributes)
+	w.lastPosition = position
+	w.rowCount++
+	if batch.getLayout().getBodySize(w.header.Dimension) >= w.targetBodySize {
+		w.err = w.writeBatch()
+	}
+	return w.err
+}
+
+func (w *Writer) validateRow(position uint64, row record.Row) error {
+	switch {
+	case position <= w.lastPosition || position > w.header.End:
+		return fmt.Errorf("position %d is outside (%d, %d]", position, w.lastPosition, w.header.End)
+	case !row.Deleted && len(row.Vector) != 4*w.header.Dimension:
+		return fmt.Errorf("position %d has %d vector bytes, expected %d", position, len(row.Vector), 4*w.header.Dimension)
+	case max(len(row.Key), len(row.Attributes)) > record.MaxFieldSize:
+		return fmt.Errorf("position %d has %d key bytes and %d attribute bytes; the limit is %d",
+			position, len(row.Key), len(row.Attributes), record.MaxFieldSize)
+	}
+	return nil
+}
+
+func (w *Writer) writeBatch() error {
+	batch, layout := w.batch, w.batch.getLayout()
+	arrowBatch := buildArrowBatch(w.schema, batch)
+	defer arrowBatch.Release()
+	if err := w.arrowWriter.Write(arrowBatch); err != nil {
+		return err
+	}
+	w.entries = append(w.entries, indexEntry{
+		BodyOffset: uint64(w.output.size - layout.getBodySize(w.header.Dimension)),
+		RowCount:   uint32(layout.rowCount), KeyBytes: uint32(layout.keyBytes), AttributeBytes: uint32(layout.attributeBytes),
+		KeyChecksum:   hashBuffers(arrow.GetBytes(batch.keys.offsets), batch.keys.data, arrow.GetBytes(batch.Positions), batch.deleted),
+		ValueChecksum: hashBuffers(arrow.GetBytes(batch.Vectors), arrow.GetBytes(batch.attributes.offsets), batch.attributes.data),
+	})
+	batch.reset()
+	return nil
+}
+
+// hashBuffers hashes buffers as they lie in a batch body, each padded with zeros.
+func hashBuffers(buffers ...[]byte) uint64 {
+	var padding [alignment]byte
+	digest := xxhash.New()
+	for _, buffer := range buffers {
+		size := int64(len(buffer))
+		_, _ = digest.Write(buffer)
+		_, _ = digest.Write(padding[:padSize(size)-size])
+	}
+	return digest.Sum64()
+}
+
+// Close completes the segment and returns its manifest entry as a seal. It does not close the output.
+func (w *Writer) Close() (manifest.Segment, error) {
+	if w.err == nil && w.batch.RowCount() > 0 {
+		w.err = w.writeBatch()
+	}
+	if w.err != nil {
+		return manifest.Segment{}, w.err
+	}
+	batchPool.Put(w.batch)
+	w.batch, w.err = nil, io.ErrClosedPipe
+	tail, checksum, err := w.encodeTail()
+	if err != nil {
+		return manifest.Segment{}, err
+	}
+	if _, err := w.output.destination.Write(tail); err != nil {
+		return manifest.Segment{}, err
+	}
+	return Metadata{w.header, w.rowCount, w.output.size + int64(len(tail)), checksum}.Describe(), nil
+}
+
+// encodeTail returns the bytes after the last batch, with the index inserted before the Arrow footer.
+func (w *Writer) encodeTail() (tail []byte, checksum uint64, err error) {
+	w.output.diversion = new(bytes.Buffer)
+	if err := w.arrowWriter.Close(); err != nil {
+		return nil, 0, err
+	}
+	encodedIndex, err := encodeIndex(w.header, w.entries)
+	if err != nil {
+		return nil, 0, err
+	}
+	arrowTail := w.output.diversion.Bytes()
+	suffixOffset := len(arrowTail) - arrowSuffixSize
+	footerOffset := suffixOffset - int(binary.LittleEndian.Uint32(arrowTail[suffixOffset:]))
+	tail = slices.Concat(arrowTail[:footerOffset], encodedIndex)
+	_, _ = w.output.digest.Write(tail)
+	_, _ = w.output.digest.Write(arrowTail[footerOffset:])
+	checksum = w.output.digest.Sum64()
+	return append(binary.LittleEndian.AppendUint64(tail, checksum), arrowTail[footerOffset:]...), checksum, nil
+}
+
+// hashingWriter counts and hashes the bytes that it passes to destination.
+type hashingWriter struct {
+	destination io.Writer
+	digest      *xxhash.Digest
+	size        int64
+	// diversion, once set, receives all writes instead, uncounted.
+	diversion *bytes.Buffer
+}
+
+func (w *hashingWriter) Write(data []byte) (int, error) {
+	if w.diversion != nil {
+		return w.diversion.Write(data)
+	}
+	_, _ = w.digest.Write(data)
+	w.size += int64(len(data))
+	return w.destination.Write(data)
+}
