@@ -73,6 +73,59 @@ func (Metric) EnumDescriptor() ([]byte, []int) {
 	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{0}
 }
 
+// Cluster is written once, by bootstrap.
+type Cluster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cluster) Reset() {
+	*x = Cluster{}
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cluster) ProtoMessage() {}
+
+func (x *Cluster) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
+func (*Cluster) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Cluster) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Cluster) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 // Node is the registration of one process. It outlives the process until the node is drained.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -90,7 +143,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[0]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +155,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[0]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +168,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{0}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Node) GetName() string {
@@ -171,7 +224,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[1]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +236,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[1]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +249,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{1}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Collection) GetId() uint64 {
@@ -261,7 +314,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[2]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +326,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[2]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +339,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{2}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Placement) GetGroups() []*GroupPlacement {
@@ -315,7 +368,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[3]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +380,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[3]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +393,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupPlacement) GetInitialNodes() []string {
@@ -370,7 +423,7 @@ type ShardPlacement struct {
 
 func (x *ShardPlacement) Reset() {
 	*x = ShardPlacement{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +435,7 @@ func (x *ShardPlacement) String() string {
 func (*ShardPlacement) ProtoMessage() {}
 
 func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +448,7 @@ func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlacement.ProtoReflect.Descriptor instead.
 func (*ShardPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardPlacement) GetFlushNode() string {
@@ -423,7 +476,10 @@ var File_internal_rpc_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/metapb/meta.proto\x12\vveclog.meta\"\x81\x01\n" +
+	"\x1einternal/rpc/metapb/meta.proto\x12\vveclog.meta\"@\n" +
+	"\aCluster\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x81\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -472,19 +528,20 @@ func file_internal_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_rpc_metapb_meta_proto_goTypes = []any{
 	(Metric)(0),            // 0: veclog.meta.Metric
-	(*Node)(nil),           // 1: veclog.meta.Node
-	(*Collection)(nil),     // 2: veclog.meta.Collection
-	(*Placement)(nil),      // 3: veclog.meta.Placement
-	(*GroupPlacement)(nil), // 4: veclog.meta.GroupPlacement
-	(*ShardPlacement)(nil), // 5: veclog.meta.ShardPlacement
+	(*Cluster)(nil),        // 1: veclog.meta.Cluster
+	(*Node)(nil),           // 2: veclog.meta.Node
+	(*Collection)(nil),     // 3: veclog.meta.Collection
+	(*Placement)(nil),      // 4: veclog.meta.Placement
+	(*GroupPlacement)(nil), // 5: veclog.meta.GroupPlacement
+	(*ShardPlacement)(nil), // 6: veclog.meta.ShardPlacement
 }
 var file_internal_rpc_metapb_meta_proto_depIdxs = []int32{
 	0, // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
-	4, // 1: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
-	5, // 2: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
+	5, // 1: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
+	6, // 2: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -503,7 +560,7 @@ func file_internal_rpc_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_metapb_meta_proto_rawDesc), len(file_internal_rpc_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,123 @@
+// Package etcdserver runs one embedded etcd member with veclog's settings.
+package etcdserver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
+)
+
+const (
+	// Watchers relist after a compaction, so history only has to cover their normal delay.
+	historyRetention = "1m"
+	backendQuota     = 8 << 30
+
+	heartbeatIntervalMs = 100
+	electionTimeoutMs   = 1000
+)
+
+// Config describes a member. Addresses are host:port.
+type Config struct {
+	Name      string
+	Directory string
+	// ClientAddress and PeerAddress are advertised for the two listen addresses.
+	ClientListenAddress, ClientAddress string
+	PeerListenAddress, PeerAddress     string
+	// NewCluster makes an empty Directory the only member of a new cluster with a random etcd cluster ID.
+	NewCluster bool
+	// OtherMembers maps name to peer URL. An empty Directory needs it to join an existing cluster.
+	OtherMembers map[string]string
+	// RegisterServices, if set, adds gRPC services to the client listener.
+	RegisterServices func(*grpc.Server)
+	// LogOutput, if set, receives etcd's warnings and errors.
+	LogOutput io.Writer
+}
+
+// Member is a running etcd member.
+type Member struct {
+	*embed.Etcd
+}
+
+// Start starts a member without waiting for a quorum.
+func Start(config Config) (*Member, error) {
+	etcd, err := embed.StartEtcd(config.buildEmbedConfig())
+	if err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", config.Directory, err)
+	}
+	return &Member{etcd}, nil
+}
+
+// WaitUntilReady returns once the member has reached a quorum and serves clients.
+func (m *Member) WaitUntilReady(ctx context.Context) error {
+	select {
+	case <-m.Server.ReadyNotify():
+		return nil
+	case <-m.Server.StopNotify():
+		return errors.New("etcd stopped before it was ready")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// GetPeerURL returns the URL by which other members know this one.
+func (c Config) GetPeerURL() string {
+	return c.buildURLs(c.PeerAddress)[0].String()
+}
+
+func (c Config) buildURLs(address string) []url.URL {
+	return []url.URL{{Scheme: "http", Host: address}}
+}
+
+func (c Config) buildEmbedConfig() *embed.Config {
+	config := embed.NewConfig()
+	config.Name = c.Name
+	config.Dir = c.Directory
+	config.ListenClientUrls = c.buildURLs(c.ClientListenAddress)
+	config.AdvertiseClientUrls = c.buildURLs(c.ClientAddress)
+	config.ListenPeerUrls = c.buildURLs(c.PeerListenAddress)
+	config.AdvertisePeerUrls = c.buildURLs(c.PeerAddress)
+
+	members := []string{c.Name + "=" + c.GetPeerURL()}
+	for name, peerURL := range c.OtherMembers {
+		members = append(members, name+"="+peerURL)
+	}
+	config.InitialCluster = strings.Join(members, ",")
+	config.ClusterState = embed.ClusterStateFlagExisting
+	if c.NewCluster {
+		config.ClusterState = embed.ClusterStateFlagNew
+		config.InitialClusterToken = rand.Text()
+	}
+
+	config.TickMs = heartbeatIntervalMs
+	config.ElectionMs = electionTimeoutMs
+	config.AutoCompactionMode = embed.CompactorModePeriodic
+	config.AutoCompactionRetention = historyRetention
+	config.QuotaBackendBytes = backendQuota
+	// The strict check refuses every change for 5 s after a member connects. Members join as learners,
+	// which cannot cost the quorum that the check protects.
+	config.StrictReconfigCheck = false
+	config.MaxLearners = 8
+	config.EnableGRPCGateway = false
+	config.ServiceRegister = c.RegisterServices
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(c.LogOutput))
+	return config
+}
+
+func newLogger(output io.Writer) *zap.Logger {
+	if output == nil {
+		return zap.NewNop()
+	}
+	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
+	core := zapcore.NewCore(encoder, zapcore.Lock(zapcore.AddSync(output)), zap.WarnLevel)
+	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 3, 0)).Named("etcd")
+}

@@ -1,0 +1,108 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// Catalog is a local, watched copy of all metadata except manifests. It keeps its last state while the
+// meta nodes are unreachable.
+type Catalog struct {
+	store   *Store
+	current atomic.Pointer[Snapshot]
+	// entries is indexed by etcd key and belongs to the watch goroutine.
+	entries map[string]catalogEntry
+}
+
+// OpenCatalog waits until the cluster is bootstrapped and its catalog is listed. The catalog follows
+// changes until the Store is closed.
+func (s *Store) OpenCatalog(ctx context.Context) (*Catalog, error) {
+	catalog := &Catalog{store: s}
+	catalog.current.Store(buildSnapshot(nil, 0))
+	s.background.Go(func() { s.followPrefix(s.lifetime, catalogPrefix, catalog) })
+	snapshot, err := catalog.WaitUntil(ctx, func(snapshot *Snapshot) bool { return snapshot.ClusterID != "" })
+	if err != nil {
+		return nil, fmt.Errorf("wait for a bootstrapped cluster: %w", err)
+	}
+	if snapshot.formatVersion != formatVersion {
+		return nil, fmt.Errorf("metadata has format version %d, expected %d", snapshot.formatVersion, formatVersion)
+	}
+	return catalog, nil
+}
+
+// Snapshot returns the latest state received. It costs one atomic load.
+func (c *Catalog) Snapshot() *Snapshot {
+	return c.current.Load()
+}
+
+// Sync returns a snapshot that includes every change committed before the call. Later calls of
+// Snapshot return one at least as recent.
+func (c *Catalog) Sync(ctx context.Context) (*Snapshot, error) {
+	newest, err := c.store.readRange(ctx, catalogPrefix, append(clientv3.WithLastRev(), clientv3.WithKeysOnly())...)
+	if err != nil {
+		return nil, err
+	}
+	if len(newest.Kvs) == 0 {
+		return nil, fmt.Errorf("catalog is empty at revision %d", newest.Header.Revision)
+	}
+	// Manifest commits advance the revision without a catalog event, so a snapshot may never reach the
+	// header's revision. Only deletions can follow the newest write, and each lowers the key count.
+	return c.WaitUntil(ctx, func(snapshot *Snapshot) bool {
+		return snapshot.Revision >= newest.Header.Revision ||
+			snapshot.Revision >= newest.Kvs[0].ModRevision && snapshot.keyCount == newest.Count
+	})
+}
+
+// WaitUntil returns the first snapshot, starting with the current one, that is seen to satisfy condition.
+func (c *Catalog) WaitUntil(ctx context.Context, condition func(*Snapshot) bool) (*Snapshot, error) {
+	for {
+		snapshot := c.Snapshot()
+		if condition(snapshot) {
+			return snapshot, nil
+		}
+		select {
+		case <-snapshot.Changed():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-c.store.lifetime.Done():
+			return nil, ErrClosed
+		}
+	}
+}
+
+func (c *Catalog) applyListing(pairs []*mvccpb.KeyValue, revision int64) {
+	c.entries = make(map[string]catalogEntry, len(pairs))
+	for _, pair := range pairs {
+		c.putEntry(pair)
+	}
+	c.publishSnapshot(revision)
+}
+
+func (c *Catalog) applyEvents(events []*clientv3.Event, revision int64) {
+	for _, event := range events {
+		if event.Type == clientv3.EventTypeDelete {
+			delete(c.entries, string(event.Kv.Key))
+		} else {
+			c.putEntry(event.Kv)
+		}
+	}
+	c.publishSnapshot(revision)
+}
+
+func (c *Catalog) putEntry(pair *mvccpb.KeyValue) {
+	key := string(pair.Key)
+	entry, err := decodeCatalogEntry(key, pair.Value)
+	if err != nil {
+		c.store.logger.Error("ignoring an undecodable catalog key", "key", key, "error", err)
+		entry = ignoreEntry
+	}
+	c.entries[key] = entry
+}
+
+func (c *Catalog) publishSnapshot(revision int64) {
+	close(c.current.Swap(buildSnapshot(c.entries, revision)).changed)
+}

@@ -1,0 +1,62 @@
+// Package metatest starts a bootstrapped single-member etcd for tests. No coordinator runs, so tests
+// choose placements themselves.
+package metatest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/etcdserver"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// Server is an etcd member on loopback, with a client. Both stop when the test ends.
+type Server struct {
+	Endpoints []string
+	Store     *metastore.Store
+	Catalog   *metastore.Catalog
+}
+
+// Start starts a Server.
+func Start(t testing.TB) *Server {
+	t.Helper()
+	member, err := etcdserver.Start(etcdserver.Config{
+		Name:                "meta",
+		Directory:           t.TempDir(),
+		ClientListenAddress: "127.0.0.1:0",
+		ClientAddress:       "127.0.0.1:0",
+		PeerListenAddress:   "127.0.0.1:0",
+		PeerAddress:         "127.0.0.1:0",
+		NewCluster:          true,
+	})
+	require.NoError(t, err)
+	t.Cleanup(member.Close)
+	require.NoError(t, member.WaitUntilReady(t.Context()))
+
+	server := &Server{Endpoints: []string{member.Clients[0].Addr().String()}}
+	server.Store = server.OpenStore(t)
+	_, err = server.Store.InitializeCluster(t.Context())
+	require.NoError(t, err)
+	server.Catalog, err = server.Store.OpenCatalog(t.Context())
+	require.NoError(t, err)
+	return server
+}
+
+// OpenStore returns another client, which is closed when the test ends.
+func (s *Server) OpenStore(t testing.TB) *metastore.Store {
+	t.Helper()
+	store, err := metastore.Open(t.Context(), metastore.Config{Endpoints: s.Endpoints})
+	require.NoError(t, err)
+	t.Cleanup(store.Close)
+	return store
+}
+
+// PutPlacement stores a placement, as the coordinator would.
+func (s *Server) PutPlacement(t testing.TB, collectionID uint64, placement *metapb.Placement) {
+	t.Helper()
+	snapshot, err := s.Catalog.Sync(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, s.Store.PutPlacement(t.Context(), snapshot, collectionID, placement))
+}

@@ -1,0 +1,76 @@
+package metastore
+
+import (
+	"context"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+const (
+	// LeaseTTL is how long a node stays in Snapshot.LiveNodes after its last renewal.
+	LeaseTTL           = 3 * time.Second
+	leaseRenewInterval = 500 * time.Millisecond
+	// leaseRevokeTimeout bounds the delay of a shutdown while the meta nodes are down.
+	leaseRevokeTimeout = 500 * time.Millisecond
+)
+
+// RegisterNode returns at once. In the background it stores the node's record and keeps the node in
+// Snapshot.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
+func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) {
+	s.background.Go(func() {
+		ctx, cancel := joinContexts(ctx, s.lifetime)
+		defer cancel()
+		for {
+			err := s.holdLease(ctx, node)
+			if !sleepContext(ctx, retryDelay) {
+				return
+			}
+			s.logger.Warn("lost the liveness lease; registering again", "error", err)
+		}
+	})
+}
+
+// holdLease registers node under one lease and renews it until it expires or ctx ends.
+func (s *Store) holdLease(ctx context.Context, node *metapb.Node) error {
+	record, err := node.MarshalVT()
+	if err != nil {
+		return err
+	}
+	var lease *clientv3.LeaseGrantResponse
+	err = s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+		lease, err = client.Grant(ctx, int64(LeaseTTL/time.Second))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer s.revokeLease(lease.ID)
+	_, err = s.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{
+		clientv3.OpPut(nodePrefix+node.Name, string(record)),
+		clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease.ID)),
+	}})
+	for err == nil && sleepContext(ctx, leaseRenewInterval) {
+		err = s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
+			// A member forwards renewals to the leader. Retry before the lease ends if that one is paused.
+			ctx, cancel := context.WithTimeout(ctx, LeaseTTL/3)
+			defer cancel()
+			_, err := client.KeepAliveOnce(ctx, lease.ID)
+			return err
+		})
+	}
+	return err
+}
+
+// revokeLease makes one attempt: a lease that is not revoked expires.
+func (s *Store) revokeLease(lease clientv3.LeaseID) {
+	ctx, cancel := context.WithTimeout(context.Background(), leaseRevokeTimeout)
+	defer cancel()
+	ctx, client, release := s.endpoints.acquireClient(ctx)
+	defer release()
+	if _, err := client.Revoke(ctx, lease); err != nil {
+		s.logger.Debug("could not revoke the liveness lease", "error", err)
+	}
+}

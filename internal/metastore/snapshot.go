@@ -1,0 +1,110 @@
+package metastore
+
+import (
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// Snapshot is the catalog at one etcd revision. Neither it nor the messages in it may be modified.
+type Snapshot struct {
+	ClusterID string
+	Revision  int64
+	// Coordinator names the meta node that was elected last. It may be dead.
+	Coordinator string
+	// Nodes holds every registered node, live or not.
+	Nodes map[string]*metapb.Node
+	// LiveNodes holds the nodes with a lease. A node without one may still be serving.
+	LiveNodes map[string]bool
+	// Collections, CollectionsByName and Placements exclude dropped collections.
+	Collections       map[uint64]*metapb.Collection
+	CollectionsByName map[string]*metapb.Collection
+	// Placements lacks a new collection until the coordinator has placed it.
+	Placements map[uint64]*metapb.Placement
+	// Dropped holds the collections with a tombstone, which alone permits deleting their data.
+	Dropped map[uint64]bool
+	// PendingDrops holds the dropped collections whose name is not yet free.
+	PendingDrops map[uint64]PendingDrop
+
+	formatVersion uint32
+	keyCount      int64
+	changed       chan struct{}
+}
+
+// PendingDrop is a collection with a tombstone whose logs may not have ended yet.
+type PendingDrop struct {
+	Collection *metapb.Collection
+	// Placement is nil if the collection was never placed.
+	Placement *metapb.Placement
+}
+
+// Changed returns a channel that is closed when a newer snapshot exists.
+func (s *Snapshot) Changed() <-chan struct{} {
+	return s.changed
+}
+
+// catalogEntry adds one decoded key to a snapshot under construction. Keeping entries between
+// snapshots means that a change decodes only the keys it wrote.
+type catalogEntry func(*Snapshot)
+
+func ignoreEntry(*Snapshot) {}
+
+func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
+	snapshot := &Snapshot{
+		Revision:          revision,
+		Nodes:             map[string]*metapb.Node{},
+		LiveNodes:         map[string]bool{},
+		Collections:       map[uint64]*metapb.Collection{},
+		CollectionsByName: map[string]*metapb.Collection{},
+		Placements:        map[uint64]*metapb.Placement{},
+		Dropped:           map[uint64]bool{},
+		PendingDrops:      map[uint64]PendingDrop{},
+		keyCount:          int64(len(entries)),
+		changed:           make(chan struct{}),
+	}
+	for _, addEntry := range entries {
+		addEntry(snapshot)
+	}
+	for id, collection := range snapshot.Collections {
+		if !snapshot.Dropped[id] {
+			snapshot.CollectionsByName[collection.Name] = collection
+			continue
+		}
+		snapshot.PendingDrops[id] = PendingDrop{Collection: collection, Placement: snapshot.Placements[id]}
+		delete(snapshot.Collections, id)
+		delete(snapshot.Placements, id)
+	}
+	return snapshot
+}
+
+// decodeCatalogEntry ignores unknown keys, which a later release may add.
+func decodeCatalogEntry(key string, value []byte) (catalogEntry, error) {
+	_, name, _ := strings.Cut(strings.TrimPrefix(key, catalogPrefix), "/")
+	switch strings.TrimSuffix(key, name) {
+	case clusterKey:
+		cluster := &metapb.Cluster{}
+		err := cluster.UnmarshalVT(value)
+		return func(s *Snapshot) { s.ClusterID, s.formatVersion = cluster.Id, cluster.FormatVersion }, err
+	case coordinatorKey:
+		return func(s *Snapshot) { s.Coordinator = string(value) }, nil
+	case nodePrefix:
+		node := &metapb.Node{}
+		return func(s *Snapshot) { s.Nodes[name] = node }, node.UnmarshalVT(value)
+	case livenessPrefix:
+		return func(s *Snapshot) { s.LiveNodes[name] = true }, nil
+	case collectionPrefix:
+		collection := &metapb.Collection{}
+		return func(s *Snapshot) { s.Collections[collection.Id] = collection }, collection.UnmarshalVT(value)
+	case placementPrefix:
+		id, err := parseCollectionID(name)
+		if err != nil {
+			return nil, err
+		}
+		placement, err := decodePlacement(value)
+		return func(s *Snapshot) { s.Placements[id] = placement }, err
+	case tombstonePrefix:
+		id, err := parseCollectionID(name)
+		return func(s *Snapshot) { s.Dropped[id] = true }, err
+	}
+	return ignoreEntry, nil
+}

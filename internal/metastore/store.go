@@ -1,0 +1,164 @@
+// Package metastore reads and writes the cluster metadata in etcd: nodes, schemas, placements and manifests.
+//
+// Every call retries until it has a definite outcome or its context ends.
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+)
+
+const (
+	attemptTimeout = 5 * time.Second
+	retryDelay     = 50 * time.Millisecond
+)
+
+var (
+	// ErrConflict means that the stored metadata contradicts the request.
+	ErrConflict = errors.New("conflict")
+	// ErrNotFound means that the named collection or node does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrFenced means that the caller does not own the shard, or that its collection was dropped.
+	ErrFenced = errors.New("fenced")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("metadata store is closed")
+)
+
+// Config configures a Store.
+type Config struct {
+	// Endpoints are the etcd client addresses of the meta nodes, as host:port.
+	Endpoints   []string
+	DialOptions []grpc.DialOption
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Store is a client of the meta nodes. It is safe for concurrent use.
+type Store struct {
+	logger    *slog.Logger
+	endpoints *endpointSelector
+
+	// lifetime ends when Close is called; Close then waits for background.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+}
+
+// Open returns a Store without waiting for a connection. The Store outlives ctx, until Close.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	endpoints, err := newEndpointSelector(config)
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{logger: config.Logger, endpoints: endpoints}
+	store.lifetime, store.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	store.background.Go(func() { endpoints.monitorHealth(store.lifetime) })
+	return store, nil
+}
+
+// Close revokes the leases of RegisterNode and stops all watches.
+func (s *Store) Close() {
+	s.cancel()
+	s.background.Wait()
+	s.endpoints.close()
+}
+
+// callWithRetry repeats call, on the endpoint selected at the time, until it succeeds.
+func (s *Store) callWithRetry(ctx context.Context, call func(context.Context, *clientv3.Client) error) error {
+	for {
+		selectionCtx, client, release := s.endpoints.acquireClient(ctx)
+		attemptCtx, cancel := context.WithTimeout(selectionCtx, attemptTimeout)
+		err := call(attemptCtx, client)
+		cancel()
+		release()
+		if err == nil || isPermanent(err) {
+			return err
+		}
+		if s.lifetime.Err() != nil {
+			return ErrClosed
+		}
+		if !sleepContext(ctx, retryDelay) {
+			return fmt.Errorf("meta nodes did not answer (last error: %s): %w", err.Error(), ctx.Err())
+		}
+	}
+}
+
+func isPermanent(err error) bool {
+	etcdError, ok := errors.AsType[rpctypes.EtcdError](err)
+	return ok && (etcdError.Code() == codes.InvalidArgument || etcdError.Code() == codes.NotFound)
+}
+
+// transaction runs onSuccess if all conditions hold, and onFailure otherwise.
+type transaction struct {
+	conditions           []clientv3.Cmp
+	onSuccess, onFailure []clientv3.Op
+}
+
+// commitTransaction is linearizable. An abandoned attempt can be applied at any later time, so the
+// conditions must make a repetition harmless, and they may fail because an earlier attempt succeeded.
+func (s *Store) commitTransaction(ctx context.Context, txn transaction) (*clientv3.TxnResponse, error) {
+	var response *clientv3.TxnResponse
+	err := s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+		response, err = client.Txn(ctx).If(txn.conditions...).Then(txn.onSuccess...).Else(txn.onFailure...).Commit()
+		return err
+	})
+	return response, err
+}
+
+// readRange is a linearizable read.
+func (s *Store) readRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	response, err := s.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{clientv3.OpGet(key, options...)}})
+	if err != nil {
+		return nil, err
+	}
+	return (*clientv3.GetResponse)(response.Responses[0].GetResponseRange()), nil
+}
+
+// getFirstValue returns the value that the first operation of a transaction read, or nil if the key is absent.
+func getFirstValue(response *clientv3.TxnResponse) []byte {
+	if pairs := response.Responses[0].GetResponseRange().Kvs; len(pairs) > 0 {
+		return pairs[0].Value
+	}
+	return nil
+}
+
+func requireAbsent(key string) clientv3.Cmp {
+	return clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+}
+
+// requireNoWriteAfter holds if key is absent or was last written at or before revision.
+func requireNoWriteAfter(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
+}
+
+// sleepContext reports whether duration elapsed before ctx ended.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// joinContexts returns a child of parent that also ends with other.
+func joinContexts(parent, other context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	stop := context.AfterFunc(other, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
