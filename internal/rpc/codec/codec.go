@@ -1,0 +1,53 @@
+// Package codec is the gRPC protobuf codec of nodes and of the Go client.
+package codec
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Codec uses generated vtprotobuf methods, and the standard codec for messages of other modules.
+// Decoded bytes and strings alias one garbage-collected buffer per message, so a field that is kept
+// for long should be cloned.
+type Codec struct{}
+
+type generatedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVTUnsafe([]byte) error
+}
+
+var standardCodec = encoding.GetCodecV2(proto.Name)
+
+// bufferPool has a tier for each power of two, because a pool clears a buffer's whole capacity and
+// gRPC's default pool has no tier between 32 KiB and 1 MiB.
+var bufferPool = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20, 4<<20)
+
+// Name implements encoding.CodecV2.
+func (Codec) Name() string { return proto.Name }
+
+// Marshal implements encoding.CodecV2.
+func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	message, ok := value.(generatedMessage)
+	if !ok {
+		return standardCodec.Marshal(value)
+	}
+	size := message.SizeVT()
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		data := make([]byte, size)
+		_, err := message.MarshalToSizedBufferVT(data)
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	}
+	data := bufferPool.Get(size)
+	_, err := message.MarshalToSizedBufferVT(*data)
+	return mem.BufferSlice{mem.NewBuffer(data, bufferPool)}, err
+}
+
+// Unmarshal implements encoding.CodecV2.
+func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	if message, ok := value.(generatedMessage); ok {
+		return message.UnmarshalVTUnsafe(data.Materialize())
+	}
+	return standardCodec.Unmarshal(data, value)
+}
