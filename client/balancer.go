@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+)
+
+// monitorInterval is how long an endpoint with calls in progress may be silent before it is probed.
+const monitorInterval = 50 * time.Millisecond
+
+// balancer spreads attempts over connections and moves them off a gateway that stops responding.
+//
+// A slow call says nothing about its gateway: it may be a large search or be waiting for an election.
+// So a silent gateway is probed with a call that does no work, and only a failed probe cancels attempts.
+type balancer struct {
+	// Adjacent endpoints belong to different gateways.
+	endpoints    []*endpoint
+	nextIndex    atomic.Uint64
+	probeTimeout time.Duration
+	stopMonitors context.CancelFunc
+	monitors     sync.WaitGroup
+}
+
+// endpoint is one connection to a gateway.
+type endpoint struct {
+	address    string
+	connection *grpc.ClientConn
+
+	activeCount   atomic.Int64
+	responseCount atomic.Uint64
+	// unresponsive is set by a transport error or a failed probe, and cleared by a successful probe.
+	unresponsive atomic.Bool
+	// generation is nil if there is no other gateway to fail over to.
+	generation atomic.Pointer[generation]
+}
+
+// generation is a set of attempts that are canceled together.
+type generation struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newGeneration() *generation {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &generation{ctx, cancel}
+}
+
+func newBalancer(config Config) (*balancer, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	b := &balancer{probeTimeout: config.ProbeTimeout, stopMonitors: cancel}
+	b.nextIndex.Store(uint64(rand.Uint32()))
+	for _, address := range slices.Repeat(config.Addresses, config.ConnectionsPerGateway) {
+		connection, err := dialGateway(address, config)
+		if err != nil {
+			return nil, errors.Join(err, b.close())
+		}
+		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection})
+	}
+	if len(config.Addresses) > 1 {
+		for _, e := range b.endpoints {
+			e.generation.Store(newGeneration())
+			b.monitors.Go(func() { b.monitorEndpoint(ctx, e) })
+		}
+	}
+	return b, nil
+}
+
+func (b *balancer) close() error {
+	b.stopMonitors()
+	b.monitors.Wait()
+	var errs []error
+	for _, e := range b.endpoints {
+		errs = append(errs, e.connection.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// pickEndpoint returns the next endpoint in rotation. It prefers a responsive one, and among those
+// one whose address is not failedAddress.
+func (b *balancer) pickEndpoint(failedAddress string) *endpoint {
+	start, endpointCount := b.nextIndex.Add(1), uint64(len(b.endpoints))
+	fallback := b.endpoints[start%endpointCount]
+	for offset := range endpointCount {
+		if e := b.endpoints[(start+offset)%endpointCount]; e.isResponsive() {
+			if e.address != failedAddress {
+				if offset > 0 {
+					// Otherwise the successor of a skipped endpoint would receive its whole share.
+					b.nextIndex.Add(offset)
+				}
+				return e
+			}
+			fallback = e
+		}
+	}
+	return fallback
+}
+
+func (b *balancer) monitorEndpoint(ctx context.Context, e *endpoint) {
+	for {
+		responseCount := e.responseCount.Load()
+		if !sleep(ctx, monitorInterval) {
+			return
+		}
+		isSilent := func() bool { return e.responseCount.Load() == responseCount }
+		if e.isResponsive() && (e.activeCount.Load() == 0 || !isSilent()) {
+			continue
+		}
+		if e.sendProbe(ctx, b.probeTimeout) {
+			e.unresponsive.Store(false)
+		} else if isSilent() {
+			e.unresponsive.Store(true)
+			if slices.ContainsFunc(b.endpoints, func(other *endpoint) bool { return other.address != e.address && other.isResponsive() }) {
+				b.abandonGateway(e.address)
+			}
+		}
+	}
+}
+
+// abandonGateway cancels the attempts on every connection to address.
+func (b *balancer) abandonGateway(address string) {
+	for _, e := range b.endpoints {
+		if e.address == address {
+			e.unresponsive.Store(true)
+			e.generation.Swap(newGeneration()).cancel()
+		}
+	}
+}
+
+func (e *endpoint) isResponsive() bool { return !e.unresponsive.Load() }
+
+// sendProbe reports whether the gateway process replied within timeout. An error reply counts.
+func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// The health messages lack the generated methods that the connection's codec requires.
+	codec := grpc.ForceCodecV2(encoding.GetCodecV2("proto"))
+	_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, codec)
+	code := status.Code(err)
+	return code != codes.Unavailable && code != codes.DeadlineExceeded
+}
+
+// runAttempt calls send with a context that ends if the balancer abandons the gateway.
+func (e *endpoint) runAttempt(ctx context.Context, send func(context.Context) error) error {
+	generation := e.generation.Load()
+	if generation == nil {
+		return send(ctx)
+	}
+	attemptCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(generation.ctx, cancel)()
+	e.activeCount.Add(1)
+	defer e.activeCount.Add(-1)
+
+	err := send(attemptCtx)
+	switch errorStatus := status.Convert(err); {
+	case err == nil:
+		e.responseCount.Add(1)
+	case errorStatus.Code() == codes.Canceled && generation.ctx.Err() != nil && ctx.Err() == nil:
+		return status.Errorf(codes.Unavailable, "gateway %s does not respond", e.address)
+	case errorStatus.Code() == codes.Unavailable && len(errorStatus.Details()) == 0:
+		e.unresponsive.Store(true)
+	}
+	return err
+}

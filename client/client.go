@@ -1,0 +1,69 @@
+// Package client is the Go client of veclog. It retries safely, fails over between gateways, and
+// sends position tokens with reads so that a Client reads its own writes.
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// DefaultTimeout is the default of Config.Timeout.
+	DefaultTimeout = 30 * time.Second
+	// DefaultProbeTimeout is the default of Config.ProbeTimeout.
+	DefaultProbeTimeout = 250 * time.Millisecond
+	// MaxRowCount is the largest number of rows or keys in one call.
+	MaxRowCount = 10_000
+	// MaxMessageSize is the largest request or response in bytes.
+	MaxMessageSize = 64 << 20
+)
+
+// Config configures a Client. Only Addresses is required.
+type Config struct {
+	// Addresses holds the gRPC host:port of each gateway. Calls rotate over the responsive ones.
+	Addresses []string
+	// Timeout limits a call, including its retries, whose context has no deadline.
+	Timeout time.Duration
+	// ProbeTimeout is how long a silent gateway has to answer a probe before its calls move to another.
+	ProbeTimeout time.Duration
+	// ConnectionsPerGateway defaults to 1. One goroutine reads each connection, which limits its request rate.
+	ConnectionsPerGateway int
+	// TLS enables TLS if it is not nil.
+	TLS *tls.Config
+	// APIKey is sent as a bearer token. Without TLS, every address must be a loopback address.
+	APIKey string
+}
+
+// Client is safe for concurrent use. Create one per process and share it.
+type Client struct {
+	timeout  time.Duration
+	balancer *balancer
+	producer *producer
+	session  session
+}
+
+// New returns a Client. It connects on the first call.
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, errors.New("client configuration: Addresses is empty, expected at least one gateway address")
+	}
+	if config.Timeout < 0 || config.ProbeTimeout < 0 || config.ConnectionsPerGateway < 0 {
+		return nil, fmt.Errorf("client configuration: Timeout (%s), ProbeTimeout (%s) and ConnectionsPerGateway (%d) must not be negative",
+			config.Timeout, config.ProbeTimeout, config.ConnectionsPerGateway)
+	}
+	config.ProbeTimeout = cmp.Or(config.ProbeTimeout, DefaultProbeTimeout)
+	config.ConnectionsPerGateway = cmp.Or(config.ConnectionsPerGateway, 1)
+	balancer, err := newBalancer(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: newProducer()}, nil
+}
+
+// Close closes the connections. Calls in progress fail.
+func (c *Client) Close() error {
+	return c.balancer.close()
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+// Metric selects the distance function of a collection.
+type Metric string
+
+const (
+	// L2 is the squared Euclidean distance.
+	L2 Metric = "l2"
+	// Cosine is 1 minus the cosine similarity.
+	Cosine Metric = "cosine"
+	// Dot is the negated dot product.
+	Dot Metric = "dot"
+)
+
+// Collection is the schema of a collection. In CreateCollection, a zero ShardCount, SealInterval or
+// LogGroupCount selects the server's default, and ID is ignored.
+type Collection struct {
+	Name       string
+	Dimension  int
+	Metric     Metric
+	ShardCount int
+	// SealInterval is the maximum age of a row before it is written to object storage.
+	SealInterval time.Duration
+	// LogGroupCount is the number of Raft groups that replicate the shard logs.
+	LogGroupCount int
+	// ID changes when a collection is created again under the same name.
+	ID string
+}
+
+// Shard is the placement and progress of one shard.
+type Shard struct {
+	Index      int      `json:"shard"`
+	LogLeader  string   `json:"log_leader"`
+	FlushNode  string   `json:"flush_node"`
+	QueryNodes []string `json:"query_nodes"`
+	// Head is the position of the last committed write.
+	Head uint64 `json:"head"`
+	// Checkpoint is the position of the last write in object storage.
+	Checkpoint   uint64 `json:"checkpoint"`
+	SegmentCount int    `json:"segment_count"`
+}
+
+// CreateCollection returns once the collection accepts writes and searches. Repeating an identical
+// call succeeds; another schema under the same name fails with ErrConflict.
+func (c *Client) CreateCollection(ctx context.Context, collection Collection) (Collection, error) {
+	if err := cmp.Or(checkCount("dimension", collection.Dimension), checkCount("shard_count", collection.ShardCount),
+		checkCount("log_group_count", collection.LogGroupCount)); err != nil {
+		return Collection{}, err
+	}
+	request := &veclogv1.CreateCollectionRequest{
+		Name:          collection.Name,
+		Dimension:     uint32(collection.Dimension),
+		Metric:        string(collection.Metric),
+		ShardCount:    encodeOptionalCount(collection.ShardCount),
+		LogGroupCount: encodeOptionalCount(collection.LogGroupCount),
+	}
+	if collection.SealInterval != 0 {
+		request.SealInterval = durationpb.New(collection.SealInterval)
+	}
+	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.CreateCollection, request)
+	return decodeCollection(response), err
+}
+
+// ListCollections returns all collections in name order.
+func (c *Client) ListCollections(ctx context.Context) ([]Collection, error) {
+	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.ListCollections, &veclogv1.ListCollectionsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return convertSlice(response.Collections, decodeCollection), nil
+}
+
+// DescribeCollection returns the schema of a collection, or ErrNotFound.
+func (c *Client) DescribeCollection(ctx context.Context, name string) (Collection, error) {
+	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.DescribeCollection, &veclogv1.DescribeCollectionRequest{Name: name})
+	return decodeCollection(response), err
+}
+
+// DropCollection deletes a collection and all of its rows, or returns ErrNotFound.
+func (c *Client) DropCollection(ctx context.Context, name string) error {
+	// A retry after a lost reply must neither report ErrNotFound nor drop a successor of the same name,
+	// so every attempt first checks that the name still has the ID that the first one saw.
+	collectionID := ""
+	failure := c.runCall(ctx, call{
+		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
+			collection, err := stub.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: name})
+			if err != nil {
+				return err
+			}
+			if collectionID = cmp.Or(collectionID, collection.Id); collectionID == collection.Id {
+				_, err = stub.DropCollection(ctx, &veclogv1.DropCollectionRequest{Name: name})
+			}
+			return err
+		},
+		handleFailure: func(failure *Error) bool { return failure.Code == codes.NotFound && collectionID != "" },
+	})
+	if failure != nil {
+		return failure
+	}
+	c.session.removeCollection(name, collectionID)
+	return nil
+}
+
+// ListShards returns the state of every shard of a collection, in index order.
+func (c *Client) ListShards(ctx context.Context, collection string) ([]Shard, error) {
+	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.ListShards, &veclogv1.ListShardsRequest{Collection: collection})
+	if err != nil {
+		return nil, err
+	}
+	return convertSlice(response.Shards, func(shard *veclogv1.Shard) Shard {
+		return Shard{
+			Index: int(shard.Shard), LogLeader: shard.LogLeader, FlushNode: shard.FlushNode, QueryNodes: shard.QueryNodes,
+			Head: shard.Head, Checkpoint: shard.Checkpoint, SegmentCount: int(shard.SegmentCount),
+		}
+	}), nil
+}
+
+func decodeCollection(collection *veclogv1.Collection) Collection {
+	return Collection{
+		Name:          collection.GetName(),
+		Dimension:     int(collection.GetDimension()),
+		Metric:        Metric(collection.GetMetric()),
+		ShardCount:    int(collection.GetShardCount()),
+		SealInterval:  collection.GetSealInterval().AsDuration(),
+		LogGroupCount: int(collection.GetLogGroupCount()),
+		ID:            collection.GetId(),
+	}
+}
+
+// checkCount rejects a value that conversion to uint32 would change. The server checks the field's own range.
+func checkCount(field string, value int) error {
+	if value < 0 || value > math.MaxInt32 {
+		return newInvalidArgumentError("%s is %d, which is out of range", field, value)
+	}
+	return nil
+}
+
+func encodeOptionalCount(value int) *uint32 {
+	if value == 0 {
+		return nil
+	}
+	return new(uint32(value))
+}
+
+func convertSlice[From, To any](values []From, convert func(From) To) []To {
+	result := make([]To, len(values))
+	for index, value := range values {
+		result[index] = convert(value)
+	}
+	return result
+}

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	vtcodec "github.com/planetscale/vtprotobuf/codec/grpc"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+// flowControlWindowSize lets large requests and responses proceed without waiting for window updates.
+// Setting it also turns off gRPC's bandwidth probing, which costs a ping per burst of frames.
+const flowControlWindowSize = 16 << 20
+
+func dialGateway(address string, config Config) (*grpc.ClientConn, error) {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, fmt.Errorf("gateway address %q is invalid, expected host:port", address)
+	}
+	transportCredentials := insecure.NewCredentials()
+	if config.TLS != nil {
+		transportCredentials = credentials.NewTLS(config.TLS)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(vtcodec.Codec{}), grpc.MaxCallSendMsgSize(MaxMessageSize), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+		grpc.WithStaticStreamWindowSize(flowControlWindowSize),
+		grpc.WithStaticConnWindowSize(flowControlWindowSize),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	}
+	if config.APIKey != "" {
+		if config.TLS == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return nil, fmt.Errorf("an API key requires TLS for the non-loopback gateway address %q", address)
+		}
+		options = append(options, grpc.WithPerRPCCredentials(bearerCredentials{"authorization": "Bearer " + config.APIKey}))
+	}
+	return grpc.NewClient("dns:///"+address, options...)
+}
+
+// bearerCredentials is the metadata of every request.
+type bearerCredentials map[string]string
+
+func (c bearerCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return c, nil
+}
+
+// RequireTransportSecurity returns false because dialGateway makes that check, with an exception for loopback.
+func (bearerCredentials) RequireTransportSecurity() bool { return false }

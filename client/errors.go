@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+// These errors classify an *Error by its Code, for use with errors.Is. An *Error also matches
+// context.Canceled and context.DeadlineExceeded.
+var (
+	ErrInvalidArgument = errors.New("invalid argument")
+	ErrNotFound        = errors.New("not found")
+	ErrConflict        = errors.New("conflict")
+	ErrOverloaded      = errors.New("overloaded")
+	ErrUnavailable     = errors.New("unavailable")
+	ErrAccessDenied    = errors.New("access denied")
+)
+
+var errorsByCode = map[codes.Code]error{
+	codes.InvalidArgument:   ErrInvalidArgument,
+	codes.NotFound:          ErrNotFound,
+	codes.AlreadyExists:     ErrConflict,
+	codes.ResourceExhausted: ErrOverloaded,
+	codes.Unavailable:       ErrUnavailable,
+	codes.Unauthenticated:   ErrAccessDenied,
+	codes.PermissionDenied:  ErrAccessDenied,
+	codes.Canceled:          context.Canceled,
+	codes.DeadlineExceeded:  context.DeadlineExceeded,
+}
+
+// Error is the error of every failed call. Code and Message describe the last attempt; the other
+// fields describe all attempts together.
+type Error struct {
+	Code    codes.Code
+	Message string
+	// Retryable reports whether the same call can succeed later.
+	Retryable bool
+	// RetryDelay is the delay that the server asked for, or zero.
+	RetryDelay time.Duration
+	// RefusedRows holds the indexes of the rows of a write that no attempt wrote.
+	RefusedRows []int
+	// UnknownRows holds the indexes of the rows of a write that may commit, even later.
+	UnknownRows []int
+	// Position is the token of the other rows of a write, which are durable. It is empty if there are none.
+	Position string
+}
+
+func (e *Error) Error() string {
+	if len(e.UnknownRows) == 0 && e.Position == "" {
+		return e.Message
+	}
+	return fmt.Sprintf("%s (refused rows: %d, rows with unknown outcome: %d)", e.Message, len(e.RefusedRows), len(e.UnknownRows))
+}
+
+// Unwrap returns the error that classifies Code, if there is one.
+func (e *Error) Unwrap() error { return errorsByCode[e.Code] }
+
+// GRPCStatus lets status.Code read Code.
+func (e *Error) GRPCStatus() *status.Status { return status.New(e.Code, e.Message) }
+
+// convertError converts the error of one attempt.
+func convertError(err error) *Error {
+	errorStatus := status.Convert(err)
+	result := &Error{Code: errorStatus.Code(), Message: errorStatus.Message()}
+	result.Retryable = result.Code == codes.Unavailable || result.Code == codes.DeadlineExceeded
+	details := errorStatus.Details()
+	if result.Code == codes.ResourceExhausted && len(details) == 0 {
+		// gRPC itself reports an oversized message this way. An overloaded gateway always adds details.
+		result.Code = codes.InvalidArgument
+	}
+	for _, detail := range details {
+		switch detail := detail.(type) {
+		case *veclogv1.ErrorDetail:
+			result.Retryable = detail.Retryable
+			result.RefusedRows = convertIndexes(detail.RefusedRows)
+			result.UnknownRows = convertIndexes(detail.UnknownRows)
+			result.Position = detail.Position
+		case *errdetails.RetryInfo:
+			result.RetryDelay = detail.RetryDelay.AsDuration()
+		}
+	}
+	return result
+}
+
+func convertIndexes(indexes []uint32) []int {
+	var result []int
+	for _, index := range indexes {
+		result = append(result, int(index))
+	}
+	return result
+}
+
+func newInvalidArgumentError(format string, arguments ...any) *Error {
+	return &Error{Code: codes.InvalidArgument, Message: fmt.Sprintf(format, arguments...)}
+}

@@ -1,0 +1,63 @@
+package client
+
+// WriteOption changes one Insert or Delete call.
+type WriteOption interface{ applyToWrite(*writeOptions) }
+
+// ReadOption changes one read call.
+type ReadOption interface{ applyToRead(*readOptions) }
+
+// CallOption changes a read or a write.
+type CallOption interface {
+	WriteOption
+	ReadOption
+}
+
+type writeOptions struct {
+	retriesDisabled bool
+	requestID       string
+}
+
+type readOptions struct {
+	retriesDisabled bool
+	sessionDisabled bool
+	positions       []string
+	consistency     string
+}
+
+type writeOptionFunc func(*writeOptions)
+
+func (f writeOptionFunc) applyToWrite(options *writeOptions) { f(options) }
+
+type readOptionFunc func(*readOptions)
+
+func (f readOptionFunc) applyToRead(options *readOptions) { f(options) }
+
+type withoutRetries struct{}
+
+func (withoutRetries) applyToWrite(options *writeOptions) { options.retriesDisabled = true }
+func (withoutRetries) applyToRead(options *readOptions)   { options.retriesDisabled = true }
+
+// WithoutRetries makes one attempt and returns its error, even if that is retryable.
+func WithoutRetries() CallOption { return withoutRetries{} }
+
+// WithRequestID deduplicates the write by requestID instead of by the Client's own sequence numbers,
+// so that a later call, from any process, can safely resend the same rows for 5 minutes.
+func WithRequestID(requestID string) WriteOption {
+	return writeOptionFunc(func(options *writeOptions) { options.requestID = requestID })
+}
+
+// WithPositions makes the read include the writes of the given position tokens, such as another process's.
+func WithPositions(positions ...string) ReadOption {
+	return readOptionFunc(func(options *readOptions) { options.positions = append(options.positions, positions...) })
+}
+
+// WithoutSessionPositions omits the positions of the Client's earlier calls. The read does not wait
+// for them, and may miss writes acknowledged in the last second.
+func WithoutSessionPositions() ReadOption {
+	return readOptionFunc(func(options *readOptions) { options.sessionDisabled = true })
+}
+
+// WithStrongConsistency makes the read include every write acknowledged to any client before the call.
+func WithStrongConsistency() ReadOption {
+	return readOptionFunc(func(options *readOptions) { options.consistency = "strong" })
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+// Query describes a search. Exactly one of Vector and Key is required.
+type Query struct {
+	Vector []float32
+	// Key searches with the vector of a stored row, which is itself a hit.
+	Key string
+	// TopK is the maximum number of hits. Zero selects the default of 10.
+	TopK int
+	// Filter is a CEL expression over attributes, applied before top-k.
+	Filter string
+	// MaxDistance, if set, is an inclusive upper bound on the distance of a hit.
+	MaxDistance *float32
+}
+
+// Hit is one result of a search.
+type Hit struct {
+	Key        string         `json:"key"`
+	Distance   float32        `json:"distance"`
+	Attributes map[string]any `json:"attributes,omitempty"`
+}
+
+// SearchResult holds hits ordered by distance, then by key, and the position token of the state that was read.
+type SearchResult struct {
+	Hits     []Hit  `json:"hits"`
+	Position string `json:"position"`
+}
+
+// GetResult holds the rows that exist, in request order, and the position token of the state that was read.
+type GetResult struct {
+	Rows     []Row  `json:"rows"`
+	Position string `json:"position"`
+}
+
+// CountResult holds the number of live keys and the position token of the state that was read.
+type CountResult struct {
+	RowCount uint64 `json:"row_count"`
+	Position string `json:"position"`
+}
+
+// Search returns the exact nearest neighbors of the query.
+func (c *Client) Search(ctx context.Context, collection string, query Query, options ...ReadOption) (SearchResult, error) {
+	if err := checkCount("top_k", query.TopK); err != nil {
+		return SearchResult{}, err
+	}
+	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Search, func(positions []string, consistency string) *veclogv1.SearchRequest {
+		return &veclogv1.SearchRequest{
+			Collection: collection, Vector: query.Vector, Key: query.Key, TopK: encodeOptionalCount(query.TopK),
+			Filter: query.Filter, MaxDistance: query.MaxDistance, Positions: positions, Consistency: consistency,
+		}
+	})
+	if err != nil {
+		return SearchResult{}, err
+	}
+	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
+		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: decodeAttributes(hit.Attributes)}
+	})
+	return SearchResult{Hits: hits, Position: response.Position}, nil
+}
+
+// Get returns the rows that exist among keys, with their vectors as written.
+func (c *Client) Get(ctx context.Context, collection string, keys []string, options ...ReadOption) (GetResult, error) {
+	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Get, func(positions []string, consistency string) *veclogv1.GetRequest {
+		return &veclogv1.GetRequest{Collection: collection, Keys: keys, Positions: positions, Consistency: consistency}
+	})
+	if err != nil {
+		return GetResult{}, err
+	}
+	return GetResult{Rows: convertSlice(response.Rows, decodeRow), Position: response.Position}, nil
+}
+
+// Count returns the number of live keys.
+func (c *Client) Count(ctx context.Context, collection string, options ...ReadOption) (CountResult, error) {
+	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Count, func(positions []string, consistency string) *veclogv1.CountRequest {
+		return &veclogv1.CountRequest{Collection: collection, Positions: positions, Consistency: consistency}
+	})
+	return CountResult{RowCount: response.GetRowCount(), Position: response.GetPosition()}, err
+}
+
+// runRead calls method with the session's positions and adds the response's position to the session.
+func runRead[Request any, Response interface{ GetPosition() string }](ctx context.Context, c *Client, collection string, optionList []ReadOption,
+	method unaryMethod[Request, Response], buildRequest func(positions []string, consistency string) Request,
+) (Response, error) {
+	var options readOptions
+	for _, option := range optionList {
+		option.applyToRead(&options)
+	}
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	for {
+		var collectionIDs, positions []string
+		if !options.sessionDisabled {
+			collectionIDs, positions = c.session.getPositions(collection)
+		}
+		request := buildRequest(append(positions, options.positions...), options.consistency)
+		var response Response
+		failure := c.runCall(ctx, call{retriesDisabled: options.retriesDisabled, send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
+			response, err = method(stub, ctx, request)
+			return err
+		}})
+		if failure == nil {
+			c.session.addPosition(collection, response.GetPosition())
+			return response, nil
+		}
+		if failure.Code != codes.InvalidArgument || len(collectionIDs) == 0 {
+			return response, failure
+		}
+		if removed, err := c.removeDroppedPositions(ctx, collection, collectionIDs); err != nil {
+			return response, err
+		} else if !removed {
+			return response, failure
+		}
+	}
+}
+
+// removeDroppedPositions removes from the session those of collectionIDs that the name no longer
+// refers to. They were all observed before this call, so none can be newer than the ID that it reads.
+func (c *Client) removeDroppedPositions(ctx context.Context, name string, collectionIDs []string) (removed bool, err error) {
+	current, err := c.DescribeCollection(ctx, name)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return false, err
+	}
+	for _, collectionID := range collectionIDs {
+		if collectionID != current.ID {
+			c.session.removeCollection(name, collectionID)
+			removed = true
+		}
+	}
+	return removed, nil
+}

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+const (
+	initialBackoff = 5 * time.Millisecond
+	maxBackoff     = 500 * time.Millisecond
+	// minAttemptDuration is the least time before the deadline in which a retry starts. An attempt that
+	// is cut off would replace a definite refusal with an unknown outcome.
+	minAttemptDuration = 50 * time.Millisecond
+)
+
+// call describes one API call to the retry loop.
+type call struct {
+	retriesDisabled bool
+	// send makes one attempt.
+	send func(context.Context, veclogv1.VeclogClient) error
+	// handleFailure, if set, receives the error of each attempt and reports whether the call has nevertheless succeeded.
+	handleFailure func(*Error) (succeeded bool)
+}
+
+// runCall makes attempts until one succeeds, an error is not retryable, or the deadline is too near.
+func (c *Client) runCall(ctx context.Context, call call) *Error {
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	failedAddress := ""
+	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		e := c.balancer.pickEndpoint(failedAddress)
+		err := e.runAttempt(ctx, func(ctx context.Context) error { return call.send(ctx, veclogv1.NewVeclogClient(e.connection)) })
+		if err == nil {
+			return nil
+		}
+		failure := convertError(err)
+		if call.handleFailure != nil && call.handleFailure(failure) {
+			return nil
+		}
+		delay := getRetryDelay(backoff, failure.RetryDelay)
+		if !failure.Retryable || call.retriesDisabled || time.Until(deadline) < delay+minAttemptDuration {
+			return failure
+		}
+		if !sleep(ctx, delay) {
+			if contextFailure := convertError(status.FromContextError(ctx.Err()).Err()); contextFailure.Code == codes.Canceled {
+				return contextFailure
+			}
+			return failure
+		}
+		failedAddress = e.address
+	}
+}
+
+// getRetryDelay adds up to 50% of jitter, so that clients that were refused together do not retry together.
+func getRetryDelay(backoff, serverDelay time.Duration) time.Duration {
+	delay := max(backoff, serverDelay)
+	return delay + rand.N(delay/2)
+}
+
+func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.timeout)
+}
+
+// sleep reports whether duration elapsed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// unaryMethod is a method expression of veclogv1.VeclogClient.
+type unaryMethod[Request, Response any] func(veclogv1.VeclogClient, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+// invokeMethod calls an idempotent method with retries.
+func invokeMethod[Request, Response any](ctx context.Context, c *Client, method unaryMethod[Request, Response], request Request) (Response, error) {
+	var response Response
+	failure := c.runCall(ctx, call{send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
+		response, err = method(stub, ctx, request)
+		return err
+	}})
+	if failure != nil {
+		return response, failure
+	}
+	return response, nil
+}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+// maxWriteDuration keeps every attempt of a write inside the log's deduplication window of 5 minutes.
+const maxWriteDuration = 4 * time.Minute
+
+// WriteResult describes a write whose rows are all durable.
+type WriteResult struct {
+	// Position is an opaque token. A read that passes it to WithPositions sees the write.
+	Position string
+	// ShardPositions holds the position of the write's last row in each shard that it wrote, in shard order.
+	ShardPositions []*veclogv1.ShardPosition
+}
+
+// Insert inserts rows, replacing those with the same keys. It succeeds only if every row is durable;
+// otherwise the *Error lists the rows that are not. If rows repeats a key, the last occurrence wins.
+func (c *Client) Insert(ctx context.Context, collection string, rows []Row, options ...WriteOption) (WriteResult, error) {
+	request, failure := encodeInsertRequest(collection, rows)
+	if failure != nil {
+		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
+	}
+	return c.runWrite(ctx, collection, len(rows), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+		request.RequestId, request.Producer = attempt.requestID, attempt.producer
+		return attempt.stub.Insert(ctx, request, attempt.callOption)
+	})
+}
+
+// Delete deletes rows by key, with the guarantees of Insert. Deleting a missing key succeeds.
+func (c *Client) Delete(ctx context.Context, collection string, keys []string, options ...WriteOption) (WriteResult, error) {
+	return c.runWrite(ctx, collection, len(keys), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+		request := &veclogv1.DeleteRequest{Collection: collection, Keys: keys, RequestId: attempt.requestID, Producer: attempt.producer}
+		return attempt.stub.Delete(ctx, request, attempt.callOption)
+	})
+}
+
+// Flush returns a position token once every write acknowledged before the call is in object storage.
+func (c *Client) Flush(ctx context.Context, collection string) (position string, err error) {
+	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.Flush, &veclogv1.FlushRequest{Collection: collection})
+	if err != nil {
+		return "", err
+	}
+	c.session.addPosition(collection, response.Position)
+	return response.Position, nil
+}
+
+// writeAttempt holds what one attempt sends. Exactly one of requestID and producer is set.
+type writeAttempt struct {
+	stub       veclogv1.VeclogClient
+	requestID  string
+	producer   *veclogv1.Producer
+	callOption grpc.CallOption
+}
+
+func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, optionList []WriteOption,
+	send func(context.Context, writeAttempt) (*veclogv1.WriteResponse, error),
+) (WriteResult, error) {
+	var options writeOptions
+	for _, option := range optionList {
+		option.applyToWrite(&options)
+	}
+	startTime := time.Now()
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	if deadline, _ := ctx.Deadline(); deadline.Sub(startTime) > maxWriteDuration {
+		ctx, cancel = context.WithTimeout(ctx, maxWriteDuration)
+		defer cancel()
+	}
+	var producer *veclogv1.Producer
+	if options.requestID == "" {
+		producer = &veclogv1.Producer{Id: c.producer.id[:], Sequence: c.producer.beginWrite()}
+		defer c.producer.finishWrite(producer.Sequence)
+	}
+
+	var response *veclogv1.WriteResponse
+	// gRPC sets gateway only if it opened a stream, so an attempt without an address sent nothing.
+	var gateway peer.Peer
+	outcome := writeOutcome{rowCount: rowCount}
+	failure := c.runCall(ctx, call{
+		retriesDisabled: options.retriesDisabled,
+		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
+			if producer != nil {
+				producer.LowestPendingSequence = c.producer.lowestPending.Load()
+				producer.RetryAgeMs = uint32(time.Since(startTime).Milliseconds())
+			}
+			gateway = peer.Peer{}
+			response, err = send(ctx, writeAttempt{stub, options.requestID, producer, grpc.Peer(&gateway)})
+			return err
+		},
+		handleFailure: func(failure *Error) bool {
+			if gateway.Addr != nil {
+				outcome.addFailure(failure)
+			}
+			c.session.addPosition(collection, failure.Position)
+			return outcome.isComplete()
+		},
+	})
+	if failure != nil {
+		return WriteResult{}, outcome.annotateError(failure)
+	}
+	if response == nil {
+		return outcome.getResult(), nil
+	}
+	c.session.addPosition(collection, response.Position)
+	return WriteResult{Position: response.Position, ShardPositions: response.ShardPositions}, nil
+}
