@@ -1,0 +1,180 @@
+package logclient
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// Write is the part of one request that belongs to one shard.
+type Write struct {
+	Shard uint32
+	record.Write
+}
+
+// AppendResult holds the position of a committed write's last row, or an error.
+type AppendResult struct {
+	Position uint64
+	Err      *AppendError
+}
+
+// AppendError describes a write that was not acknowledged. When the context ends, Code is
+// CODE_UNKNOWN_OUTCOME if MayCommit is set, and CODE_NOT_LEADER otherwise.
+type AppendError struct {
+	Code       logpb.Code
+	Message    string
+	RetryDelay time.Duration
+	// MayCommit is set if an attempt of this call has no definite outcome.
+	MayCommit bool
+}
+
+func (e *AppendError) Error() string { return e.Message }
+
+// appendCall collects the results of one Append.
+type appendCall struct {
+	collection *metapb.Collection
+	startTime  time.Time
+	done       chan struct{}
+
+	// mutex also guards the attempt state of the call's pending writes.
+	mutex          sync.Mutex
+	remainingCount int
+}
+
+// pendingWrite is in at most one of the retry queue, a stream's queue and a stream's in-flight table.
+type pendingWrite struct {
+	*Write
+	call   *appendCall
+	group  groupID
+	result *AppendResult
+	// unresolvedAttemptCount counts the attempts that were sent and not definitely rejected.
+	unresolvedAttemptCount int
+	finished               bool
+}
+
+// Append returns the result of each write. It retries across leader changes until ctx ends; the
+// log's retry table makes that safe. The client may read the writes after Append returns, so the
+// caller must not modify or reuse them.
+func (c *Client) Append(ctx context.Context, collection *metapb.Collection, writes []Write) []AppendResult {
+	if len(writes) == 0 {
+		return nil
+	}
+	call := &appendCall{collection: collection, startTime: time.Now(), done: make(chan struct{}), remainingCount: len(writes)}
+	results := make([]AppendResult, len(writes))
+	pending := make([]pendingWrite, len(writes))
+	batch := make([]*pendingWrite, len(writes))
+	for index := range writes {
+		pending[index] = pendingWrite{Write: &writes[index], call: call, group: getGroupID(collection, writes[index].Shard), result: &results[index]}
+		batch[index] = &pending[index]
+	}
+	if ctx.Err() == nil {
+		c.dispatchWrites(batch)
+	}
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		for index := range pending {
+			message := fmt.Sprintf("no log leader acknowledged the write to shard %d: %v", writes[index].Shard, ctx.Err())
+			pending[index].finish(0, &AppendError{Code: logpb.Code_CODE_NOT_LEADER, Message: message})
+		}
+	}
+	return results
+}
+
+// beginAttempt reports whether the write may be sent. A write reported as refused is never sent later.
+func (w *pendingWrite) beginAttempt() bool {
+	w.call.mutex.Lock()
+	defer w.call.mutex.Unlock()
+	w.unresolvedAttemptCount++
+	return !w.finished
+}
+
+// rejectAttempt records that one attempt definitely wrote nothing.
+func (w *pendingWrite) rejectAttempt() {
+	w.call.mutex.Lock()
+	defer w.call.mutex.Unlock()
+	w.unresolvedAttemptCount--
+}
+
+func (w *pendingWrite) isFinished() bool {
+	w.call.mutex.Lock()
+	defer w.call.mutex.Unlock()
+	return w.finished
+}
+
+// finish sets the write's result, unless it has one.
+func (w *pendingWrite) finish(position uint64, err *AppendError) {
+	w.call.mutex.Lock()
+	defer w.call.mutex.Unlock()
+	if w.finished {
+		return
+	}
+	if err != nil && w.unresolvedAttemptCount > 0 {
+		err.MayCommit = true
+		if err.Code == logpb.Code_CODE_NOT_LEADER {
+			err.Code = logpb.Code_CODE_UNKNOWN_OUTCOME
+		}
+	}
+	*w.result, w.finished = AppendResult{position, err}, true
+	if w.call.remainingCount--; w.call.remainingCount == 0 {
+		close(w.call.done)
+	}
+}
+
+// dispatchWrites queues each write for its leader, with one lock acquisition per leader. It reorders writes.
+func (c *Client) dispatchWrites(writes []*pendingWrite) {
+	for len(writes) > 0 {
+		target, count := c.leaders.partitionByFirstLeader(writes)
+		if target == nil || !target.appends.enqueueWrites(writes[:count]) {
+			c.deferWrites(writes[:count])
+		}
+		writes = writes[count:]
+	}
+}
+
+// partitionByFirstLeader moves the count writes that share the leader of writes[0] to the front.
+func (t *leaderTable) partitionByFirstLeader(writes []*pendingWrite) (target *peer, count int) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	target = t.leaders[writes[0].group].peer
+	for index, write := range writes {
+		if t.leaders[write.group].peer == target {
+			writes[count], writes[index] = write, writes[count]
+			count++
+		}
+	}
+	return target, count
+}
+
+// retryQueue holds the writes of running Append calls that wait for a leader.
+type retryQueue struct {
+	mutex  sync.Mutex
+	writes []*pendingWrite
+}
+
+// deferWrites retries writes after the next announcement or retryInterval.
+func (c *Client) deferWrites(writes []*pendingWrite) {
+	dropped := c.getSnapshot().Dropped
+	c.retries.mutex.Lock()
+	defer c.retries.mutex.Unlock()
+	for _, write := range writes {
+		if dropped[write.group.collection] {
+			write.finish(0, &AppendError{Code: logpb.Code_CODE_DROPPED, Message: ErrDropped.Error()})
+		} else if !write.isFinished() {
+			c.retries.writes = append(c.retries.writes, write)
+		}
+	}
+}
+
+func (q *retryQueue) takeWrites() []*pendingWrite {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	writes := q.writes
+	q.writes = nil
+	return writes
+}

@@ -1,0 +1,203 @@
+package logclient
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+)
+
+// targetFrameSize ends an AppendRequest. A single larger write is sent alone.
+const targetFrameSize = 1 << 20
+
+// appendStream coalesces the writes for one log node: each frame holds what was queued while the
+// previous one was sent. The callers' limits on running Append calls bound its queue.
+type appendStream struct {
+	peer      *peer
+	startOnce sync.Once
+	queued    signal
+
+	mutex       sync.Mutex
+	queue       []*pendingWrite
+	inFlight    map[uint64]*pendingWrite
+	nextWriteID uint64
+}
+
+// enqueueWrites returns false if the peer has been removed.
+func (s *appendStream) enqueueWrites(writes []*pendingWrite) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.peer.lifetime.Err() != nil {
+		return false
+	}
+	s.startOnce.Do(func() { s.peer.maintainStream(s.run) })
+	s.queue = append(s.queue, writes...)
+	s.queued.notify()
+	return true
+}
+
+// takeMisrouted moves the writes that have another leader to writes, and discards the finished ones.
+func (s *appendStream) takeMisrouted(writes []*pendingWrite) []*pendingWrite {
+	take := func(write *pendingWrite) bool {
+		misrouted := s.peer.client.leaders.getPeer(write.group) != s.peer
+		if misrouted {
+			writes = append(writes, write)
+		}
+		return misrouted || write.isFinished()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = slices.DeleteFunc(s.queue, take)
+	maps.DeleteFunc(s.inFlight, func(_ uint64, write *pendingWrite) bool { return take(write) })
+	return writes
+}
+
+func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	stream, err := log.Append(ctx)
+	if err != nil {
+		return err
+	}
+	group.Go(func() error { return s.sendFrames(ctx, stream) })
+	group.Go(func() error { return s.receiveResults(stream) })
+	err = group.Wait()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = slices.AppendSeq(s.queue, maps.Values(s.inFlight))
+	clear(s.inFlight)
+	return err
+}
+
+func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendClient) error {
+	var encoder frameEncoder
+	var batch []*pendingWrite
+	for {
+		var firstWriteID uint64
+		var err error
+		if batch, firstWriteID = s.takeBatch(batch[:0]); len(batch) == 0 {
+			err = s.queued.wait(ctx)
+		} else {
+			err = stream.Send(encoder.encodeFrame(batch, firstWriteID))
+			clear(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// takeBatch moves the queue's leading writes of one collection to the in-flight table, in shard order.
+func (s *appendStream) takeBatch(batch []*pendingWrite) (_ []*pendingWrite, firstWriteID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	size, takenCount := 0, 0
+	for _, write := range s.queue {
+		size += write.EncodedSize()
+		if len(batch) > 0 && (size > targetFrameSize || write.group.collection != batch[0].group.collection) {
+			break
+		}
+		takenCount++
+		if write.beginAttempt() {
+			batch = append(batch, write)
+		}
+	}
+	s.queue = slices.Delete(s.queue, 0, takenCount)
+	slices.SortFunc(batch, func(left, right *pendingWrite) int { return cmp.Compare(left.Shard, right.Shard) })
+	firstWriteID = s.nextWriteID
+	for _, write := range batch {
+		s.inFlight[s.nextWriteID] = write
+		s.nextWriteID++
+	}
+	return batch, firstWriteID
+}
+
+// frameEncoder reuses its buffers, because Send has marshaled a frame when it returns.
+type frameEncoder struct {
+	request logpb.AppendRequest
+	buffer  []byte
+	writes  []record.Write
+}
+
+// encodeFrame encodes one record for each shard of batch, which is in shard order.
+func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64) *logpb.AppendRequest {
+	if cap(e.buffer) > 2*targetFrameSize {
+		*e = frameEncoder{}
+	}
+	collection, request, now := batch[0].call.collection, &e.request, time.Now()
+	request.CollectionId, request.FirstWriteId = collection.Id, firstWriteID
+	request.Shards, request.Records, e.buffer = request.Shards[:0], request.Records[:0], e.buffer[:0]
+	for index, pending := range batch {
+		write := pending.Write.Write
+		write.RetryAgeMillis = uint32(min(int64(write.RetryAgeMillis)+now.Sub(pending.call.startTime).Milliseconds(), math.MaxUint32))
+		e.writes = append(e.writes, write)
+		if index+1 < len(batch) && batch[index+1].Shard == pending.Shard {
+			continue
+		}
+		start := len(e.buffer)
+		e.buffer = record.Append(e.buffer, int(collection.Dimension), e.writes)
+		request.Shards, request.Records = append(request.Shards, pending.Shard), append(request.Records, e.buffer[start:])
+		clear(e.writes)
+		e.writes = e.writes[:0]
+	}
+	return request
+}
+
+func (s *appendStream) receiveResults(stream logpb.Log_AppendClient) error {
+	var writes []*pendingWrite
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		writes = s.takeInFlight(writes[:0], response.WriteIds)
+		for index, write := range writes {
+			if write != nil {
+				write.finish(response.Positions[index], nil)
+			}
+		}
+		clear(writes)
+		for _, failure := range response.Failures {
+			s.handleFailure(failure)
+		}
+	}
+}
+
+// takeInFlight appends the write of each ID to writes, or nil if it has moved to another leader.
+func (s *appendStream) takeInFlight(writes []*pendingWrite, writeIDs []uint64) []*pendingWrite {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, writeID := range writeIDs {
+		writes = append(writes, s.inFlight[writeID])
+		delete(s.inFlight, writeID)
+	}
+	return writes
+}
+
+func (s *appendStream) handleFailure(failure *logpb.AppendFailure) {
+	writes := slices.DeleteFunc(s.takeInFlight(nil, failure.WriteIds), func(write *pendingWrite) bool { return write == nil })
+	if failure.Code != logpb.Code_CODE_UNKNOWN_OUTCOME {
+		for _, write := range writes {
+			write.rejectAttempt()
+		}
+	}
+	if failure.Code == logpb.Code_CODE_UNKNOWN_OUTCOME || failure.Code == logpb.Code_CODE_NOT_LEADER {
+		s.peer.client.deferWrites(writes)
+		return
+	}
+	message := cmp.Or(strings.Clone(failure.Message), failure.Code.String())
+	for _, write := range writes {
+		write.finish(0, &AppendError{Code: failure.Code, Message: message, RetryDelay: time.Duration(failure.RetryDelayMs) * time.Millisecond})
+	}
+}

@@ -1,0 +1,163 @@
+// Package logclient appends to shard logs, subscribes to them and reads their confirmed heads.
+//
+// It detects no failures itself. Every log node announces the groups that it leads, and the client
+// moves its outstanding work to the announcement with the highest term.
+package logclient
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+)
+
+// retryInterval is the delay before a reconnection, and before a retry that no announcement triggers.
+const retryInterval = 50 * time.Millisecond
+
+var (
+	// ErrDropped means that the collection was dropped.
+	ErrDropped = errors.New("collection was dropped")
+	// ErrTruncated means that the log no longer holds a subscription's next position.
+	ErrTruncated = errors.New("log is truncated past the subscription's position")
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	getSnapshot func() *metastore.Snapshot
+	connect     func(nodeName string) (*grpc.ClientConn, error)
+
+	leaders       leaderTable
+	retries       retryQueue
+	subscriptions subscriptionTable
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// peer is the client's state for one log node. Its append and subscription streams start on first use.
+type peer struct {
+	client *Client
+	name   string
+	// lifetime ends when the node leaves the catalog or the client closes.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	appends       appendStream
+	subscriptions subscriptionStream
+}
+
+// New returns a client of the log nodes in the runtime's catalog.
+func New(runtime *node.Runtime) *Client {
+	return newClient(runtime.Catalog.Snapshot, runtime.Connect)
+}
+
+func newClient(getSnapshot func() *metastore.Snapshot, connect func(string) (*grpc.ClientConn, error)) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Client{
+		getSnapshot:   getSnapshot,
+		connect:       connect,
+		leaders:       leaderTable{leaders: map[groupID]leader{}, changed: make(chan struct{})},
+		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}},
+		cancel:        cancel,
+	}
+	c.goroutines.Go(func() { c.followLeaders(ctx) })
+	return c
+}
+
+// Close ends all streams and waits for running Consumer calls. No other method may be in progress.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// followLeaders moves appends and subscriptions to the current leaders.
+func (c *Client) followLeaders(ctx context.Context) {
+	ticker := time.NewTicker(retryInterval)
+	defer ticker.Stop()
+	peers := map[string]*peer{}
+	var snapshot *metastore.Snapshot
+	for {
+		changed := c.leaders.getChanged()
+		previousPeers := slices.Collect(maps.Values(peers))
+		if current := c.getSnapshot(); current != snapshot {
+			snapshot = current
+			c.updatePeers(ctx, peers, snapshot)
+			c.leaders.removeObsolete(snapshot.Dropped)
+		}
+		writes := c.retries.takeWrites()
+		for _, p := range previousPeers {
+			writes = p.appends.takeMisrouted(writes)
+		}
+		c.dispatchWrites(writes)
+		c.reconcileSubscriptions(snapshot.Dropped)
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapshot *metastore.Snapshot) {
+	for name, p := range peers {
+		if snapshot.Nodes[name] == nil {
+			p.cancel()
+			delete(peers, name)
+		}
+	}
+	for name, registration := range snapshot.Nodes {
+		if registration.Role != "log" || peers[name] != nil {
+			continue
+		}
+		p := &peer{client: c, name: name}
+		p.lifetime, p.cancel = context.WithCancel(ctx)
+		p.appends = appendStream{peer: p, inFlight: map[uint64]*pendingWrite{}, queued: make(signal, 1)}
+		p.subscriptions = subscriptionStream{peer: p, request: new(logpb.SubscribeRequest), queued: make(signal, 1)}
+		peers[name] = p
+		p.maintainStream(p.watchLeaders)
+	}
+}
+
+// maintainStream calls runStream in the background, again after each failure, for the peer's lifetime.
+func (p *peer) maintainStream(runStream func(context.Context, logpb.LogClient) error) {
+	p.client.goroutines.Go(func() {
+		for p.lifetime.Err() == nil {
+			if connection, err := p.client.connect(p.name); err == nil {
+				// Every stream error is transient: the node restarts, or another leader announces itself.
+				_ = runStream(p.lifetime, logpb.NewLogClient(connection))
+			}
+			select {
+			case <-time.After(retryInterval):
+			case <-p.lifetime.Done():
+			}
+		}
+	})
+}
+
+// signal is a channel of capacity 1 that wakes a goroutine.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) wait(ctx context.Context) error {
+	select {
+	case <-s:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

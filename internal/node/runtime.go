@@ -1,0 +1,184 @@
+// Package node provides what every role's process needs: a locked data directory, a memory limit,
+// metrics, an internal gRPC server, connections to other nodes, and the cluster's metadata.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+
+	"github.com/gofrs/flock"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+const anyLoopbackPort = "127.0.0.1:0"
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
+
+// Runtime is the environment of one role.
+type Runtime struct {
+	Config
+	Logger   *slog.Logger
+	Registry *prometheus.Registry
+	// Metrics creates metrics in Registry.
+	Metrics     promauto.Factory
+	Server      *grpc.Server
+	Connections *rpc.Pool
+	// Faults is nil unless fault injection is enabled.
+	Faults *faults.Injector
+	// Meta and Catalog are set by ConnectMeta.
+	Meta    *metastore.Store
+	Catalog *metastore.Catalog
+
+	dialOptions []grpc.DialOption
+	ready       atomic.Bool
+	cleanups    []func()
+}
+
+// Open locks the data directory, applies the memory limit and starts the admin server.
+func Open(config Config) (*Runtime, error) {
+	if !namePattern.MatchString(config.Name) {
+		return nil, fmt.Errorf("--name is %q, expected a match of %s", config.Name, namePattern)
+	}
+	config.ListenAddress = cmp.Or(config.ListenAddress, anyLoopbackPort)
+	config.AdminAddress = cmp.Or(config.AdminAddress, anyLoopbackPort)
+	r := &Runtime{
+		Config:   config,
+		Logger:   slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", config.Name),
+		Registry: prometheus.NewRegistry(),
+		Server:   grpc.NewServer(rpc.ServerOptions()...),
+	}
+	r.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r.Metrics = promauto.With(r.Registry)
+	if config.FaultInjection {
+		r.Faults = new(faults.Injector)
+		r.dialOptions = append(r.dialOptions, grpc.WithContextDialer(r.Faults.Dial))
+	}
+	for _, step := range []func() error{r.lockDataDirectory, r.applyMemoryLimit, r.serveAdmin} {
+		if err := step(); err != nil {
+			r.Close()
+			return nil, err
+		}
+	}
+	r.Connections = rpc.NewPool(r.dialOptions...)
+	r.addCleanup(r.Connections.Close)
+	return r, nil
+}
+
+func (r *Runtime) lockDataDirectory() error {
+	if r.DataDirectory == "" {
+		return errors.New("--data-dir is required")
+	}
+	if err := os.MkdirAll(r.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(r.DataDirectory, "LOCK"))
+	locked, err := lock.TryLock()
+	if err != nil {
+		return err
+	}
+	if !locked {
+		return fmt.Errorf("data directory %s is locked by another process", r.DataDirectory)
+	}
+	r.addCleanup(func() { lock.Close() })
+	return nil
+}
+
+func (r *Runtime) applyMemoryLimit() error {
+	if r.MemoryLimit == 0 {
+		size, err := DetectMemory()
+		if err != nil {
+			return err
+		}
+		r.MemoryLimit = ByteSize(float64(size) * defaultMemoryShare)
+	}
+	debug.SetMemoryLimit(int64(r.MemoryLimit))
+	r.Metrics.NewGauge(prometheus.GaugeOpts{
+		Name: "veclog_memory_limit_bytes", Help: "The node's memory limit.",
+	}).Set(float64(r.MemoryLimit))
+	return nil
+}
+
+// ConnectMeta blocks until it has read the cluster's metadata.
+func (r *Runtime) ConnectMeta(ctx context.Context) error {
+	if len(r.MetaEndpoints) == 0 {
+		return errors.New("--meta-endpoints is required")
+	}
+	store, err := metastore.Open(ctx, metastore.Config{Endpoints: r.MetaEndpoints, DialOptions: r.dialOptions, Logger: r.Logger})
+	if err != nil {
+		return err
+	}
+	r.addCleanup(func() { store.Close() })
+	r.Meta = store
+	r.Catalog, err = store.OpenCatalog(ctx)
+	return err
+}
+
+// Serve starts Server in the background, registers the node and reports it ready.
+func (r *Runtime) Serve() error {
+	listener, err := net.Listen("tcp", r.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen-address: %w", err)
+	}
+	if r.AdvertiseAddress == "" && listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
+		listener.Close()
+		return fmt.Errorf("--advertise-address is required when --listen-address is %s", r.ListenAddress)
+	}
+	r.AdvertiseAddress = cmp.Or(r.AdvertiseAddress, listener.Addr().String())
+	go func() {
+		if err := r.Server.Serve(listener); err != nil {
+			r.SetReady(false)
+			r.Logger.Error("gRPC server stopped", "error", err)
+		}
+	}()
+	r.addCleanup(r.Server.Stop)
+
+	registration, cancel := context.WithCancel(context.Background())
+	r.addCleanup(cancel)
+	r.Meta.RegisterNode(registration, &metapb.Node{
+		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone,
+	})
+	r.SetReady(true)
+	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)
+	return nil
+}
+
+// SetReady sets the result of /readyz.
+func (r *Runtime) SetReady(ready bool) { r.ready.Store(ready) }
+
+// Connect returns the shared connection to the node named nodeName.
+func (r *Runtime) Connect(nodeName string) (*grpc.ClientConn, error) {
+	registration, ok := r.Catalog.Snapshot().Nodes[nodeName]
+	if !ok {
+		return nil, fmt.Errorf("node %q is not registered", nodeName)
+	}
+	return r.Connections.Get(registration.Address)
+}
+
+func (r *Runtime) addCleanup(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }
+
+// Close stops the servers, closes the connections and unlocks the data directory.
+func (r *Runtime) Close() {
+	r.SetReady(false)
+	for _, cleanup := range slices.Backward(r.cleanups) {
+		cleanup()
+	}
+	r.cleanups = nil
+}
