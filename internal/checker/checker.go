@@ -1,0 +1,115 @@
+// Package checker verifies, online, the history of writes and reads that a client observes.
+// It sees only what the public API returns and imports no server code.
+//
+// Every written row is a version of a key, numbered in send order. Its vector is derived from the seed, the key
+// and that number, so no vector is stored. A read may return any version that was not refused and is not known to
+// precede a version that the read must see. Once every present and future read must see a version, it is settled:
+// it replaces the key's fixed-size state and its history is freed.
+package checker
+
+import (
+	"container/list"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// FreshnessBound is the age at which an acknowledged write must be visible to every read.
+const FreshnessBound = time.Second
+
+// maxStoredViolations limits the violations kept with their messages. All violations are counted.
+const maxStoredViolations = 100
+
+// Config describes the collection under test.
+type Config struct {
+	Seed       uint64
+	Dimension  int
+	ShardCount int
+	// Metric is "l2" (the default), "cosine" or "dot".
+	Metric string
+	// KeyPrefix precedes the decimal index in every key.
+	KeyPrefix string
+	// SharedCollection permits rows with other key prefixes. They are checked only for uniqueness and order.
+	SharedCollection bool
+	// Clock returns monotonic time. The default is the system clock.
+	Clock func() time.Duration
+}
+
+// Kind classifies a violation.
+type Kind string
+
+// The kinds of violation.
+const (
+	DuplicateKey  Kind = "duplicate key"
+	WrongVersion  Kind = "wrong version"
+	MissingRow    Kind = "missing row"
+	RefusedRow    Kind = "refused row visible"
+	UnexpectedKey Kind = "unexpected key"
+	WrongOrder    Kind = "wrong order"
+	WrongCount    Kind = "wrong count"
+	WrongPosition Kind = "wrong position"
+)
+
+// Violation is an answer that no correct server could have given.
+type Violation struct {
+	Kind    Kind
+	Time    time.Duration
+	Message string
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s at %s: %s", v.Kind, v.Time.Round(time.Millisecond), v.Message)
+}
+
+// Checker is the model of one collection. It is safe for concurrent use.
+type Checker struct {
+	*Dataset
+	config Config
+
+	mutex sync.Mutex
+	history
+	// shardHeads holds the highest acknowledged position of each shard.
+	shardHeads []uint64
+	// endedWrites holds the writes whose acknowledged versions are not settled, in order of completion.
+	endedWrites []*Write
+	// activeReads holds *Read values in start order.
+	activeReads list.List
+
+	violationMutex sync.Mutex
+	violations     []Violation
+	violationCount int
+}
+
+// New returns the model of an empty collection.
+func New(config Config) *Checker {
+	if config.Clock == nil {
+		start := time.Now()
+		config.Clock = func() time.Duration { return time.Since(start) }
+	}
+	return &Checker{Dataset: NewDataset(config), config: config, shardHeads: make([]uint64, config.ShardCount)}
+}
+
+// GetViolations returns the first violations and the count of all.
+func (c *Checker) GetViolations() (first []Violation, totalCount int) {
+	c.violationMutex.Lock()
+	defer c.violationMutex.Unlock()
+	return slices.Clone(c.violations), c.violationCount
+}
+
+// ReportViolation records a violation.
+func (c *Checker) ReportViolation(kind Kind, format string, arguments ...any) {
+	c.violationMutex.Lock()
+	defer c.violationMutex.Unlock()
+	c.violationCount++
+	if len(c.violations) < maxStoredViolations {
+		c.violations = append(c.violations, Violation{kind, c.config.Clock(), fmt.Sprintf(format, arguments...)})
+	}
+}
+
+// GetKeyCount returns one more than the highest key index written.
+func (c *Checker) GetKeyCount() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.keyCount
+}

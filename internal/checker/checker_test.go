@@ -1,0 +1,187 @@
+package checker
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fixture is a one-shard checker with a manual clock.
+type fixture struct {
+	*Checker
+	now time.Duration
+}
+
+func newFixture() *fixture {
+	f := &fixture{}
+	f.Checker = New(Config{Dimension: 16, ShardCount: 1, KeyPrefix: "k", Clock: func() time.Duration {
+		f.now += time.Microsecond
+		return f.now
+	}})
+	return f
+}
+
+func acknowledgeAt(position uint64) Outcome {
+	return Outcome{GetPosition: func(uint32) uint64 { return position }}
+}
+
+func (f *fixture) beginInsert() *Write { return f.BeginWrite([]uint64{0}, false) }
+
+func (f *fixture) insertKey(outcome Outcome) *Write {
+	write := f.beginInsert()
+	write.End(outcome)
+	return write
+}
+
+// settleAll advances the clock past the freshness bound and triggers settling.
+func (f *fixture) settleAll() {
+	f.now += 2 * FreshnessBound
+	f.BeginWrite(nil, false).End(Outcome{})
+}
+
+// isPermitted reports whether a get of key 0 may return the row of write, or no row if write is nil.
+func (f *fixture) isPermitted(options ReadOptions, write *Write) bool {
+	var rows []Row
+	if write != nil {
+		rows = []Row{{"k0", make([]float32, f.dimension)}}
+		write.FillVector(rows[0].Vector, 0)
+	}
+	_, countBefore := f.GetViolations()
+	read := f.BeginRead(options)
+	read.CheckGet([]uint64{0}, rows)
+	read.End()
+	_, countAfter := f.GetViolations()
+	return countAfter == countBefore
+}
+
+func TestAcknowledgedWriteIsRequiredByTokenStrengthOrAge(t *testing.T) {
+	f := newFixture()
+	write := f.insertKey(acknowledgeAt(1))
+	require.False(t, f.isPermitted(ReadOptions{After: write}, nil))
+	require.False(t, f.isPermitted(ReadOptions{Latest: true}, nil))
+	f.now += FreshnessBound - time.Millisecond
+	require.True(t, f.isPermitted(ReadOptions{}, nil))
+	f.now += time.Millisecond
+	require.False(t, f.isPermitted(ReadOptions{}, nil))
+	require.True(t, f.isPermitted(ReadOptions{}, write))
+}
+
+func TestConcurrentWritesAreOrderedByPosition(t *testing.T) {
+	f := newFixture()
+	first, second := f.beginInsert(), f.beginInsert()
+	first.End(acknowledgeAt(2))
+	f.settleAll()
+	second.End(acknowledgeAt(1))
+	for range 2 {
+		require.True(t, f.isPermitted(ReadOptions{}, first))
+		require.False(t, f.isPermitted(ReadOptions{}, second))
+		f.settleAll()
+	}
+}
+
+func TestUnknownWriteMayCommitLateButOnlyOnce(t *testing.T) {
+	f := newFixture()
+	unknown := f.insertKey(Outcome{UnknownRows: []int{0}})
+	later := f.insertKey(acknowledgeAt(1))
+	f.settleAll()
+	require.True(t, f.isPermitted(ReadOptions{Latest: true}, later))
+	require.True(t, f.isPermitted(ReadOptions{Latest: true}, unknown))
+	f.insertKey(acknowledgeAt(3))
+	require.False(t, f.isPermitted(ReadOptions{Latest: true}, unknown))
+}
+
+func TestRefusedWriteIsNeverVisible(t *testing.T) {
+	f := newFixture()
+	require.False(t, f.isPermitted(ReadOptions{}, f.insertKey(Outcome{RefusedRows: []int{0}})))
+
+	f = newFixture()
+	pending := f.beginInsert()
+	require.True(t, f.isPermitted(ReadOptions{}, pending))
+	pending.End(Outcome{RefusedRows: []int{0}})
+	require.Equal(t, map[Kind]bool{RefusedRow: true}, getKinds(f.Checker))
+}
+
+func TestMonotonicReadRequiresObservedVersion(t *testing.T) {
+	f := newFixture()
+	require.True(t, f.isPermitted(ReadOptions{Monotonic: true}, f.beginInsert()))
+	require.True(t, f.isPermitted(ReadOptions{}, nil))
+	require.False(t, f.isPermitted(ReadOptions{Monotonic: true}, nil))
+}
+
+func TestReusedPositionIsViolation(t *testing.T) {
+	f := newFixture()
+	f.insertKey(acknowledgeAt(5))
+	f.BeginWrite([]uint64{1}, false).End(acknowledgeAt(5))
+	require.Equal(t, map[Kind]bool{WrongPosition: true}, getKinds(f.Checker))
+}
+
+func TestSlowReadRetainsHistory(t *testing.T) {
+	f := newFixture()
+	read := f.BeginRead(ReadOptions{Latest: true})
+	f.insertKey(acknowledgeAt(1))
+	f.settleAll()
+	read.CheckGet([]uint64{0}, nil)
+	read.CheckCount(0)
+	require.Empty(t, getKinds(f.Checker))
+}
+
+func TestMemoryFollowsKeysAndNotHistory(t *testing.T) {
+	f := newFixture()
+	for index := range uint64(100_000) {
+		f.now += time.Millisecond
+		outcome := acknowledgeAt(index + 1)
+		if index%3 == 0 {
+			outcome = Outcome{}
+		}
+		f.BeginWrite([]uint64{index % 50}, false).End(outcome)
+	}
+	require.Less(t, f.lastIndex, uint32(1200))
+	require.Empty(t, getKinds(f.Checker))
+}
+
+func TestVectorsAreUnitLengthAndWithinTheirCluster(t *testing.T) {
+	for _, dimension := range []int{1, 2, 7, 64, 768} {
+		dataset := NewDataset(Config{Seed: 1, Dimension: dimension})
+		for key := range uint64(200) {
+			vector := dataset.NewVector(key, 1)
+			require.InDelta(t, 1, computeDotProduct(vector, vector), 1e-5)
+			center := dataset.getCenter(int(dataset.hashVersion(key, 1) % clusterCount))
+			require.GreaterOrEqual(t, computeDotProduct(vector, center), math.Cos(math.Asin(noiseLength))-1e-5)
+		}
+	}
+}
+
+func getKinds(c *Checker) map[Kind]bool {
+	kinds := map[Kind]bool{}
+	violations, _ := c.GetViolations()
+	for _, violation := range violations {
+		kinds[violation.Kind] = true
+	}
+	return kinds
+}
+
+// BenchmarkWrite measures recording, vector generation and settling at a simulated 1 million rows/s.
+func BenchmarkWrite(b *testing.B) {
+	var now time.Duration
+	c := New(Config{Dimension: 64, ShardCount: 256, Clock: func() time.Duration { return now }})
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, 1<<20)
+	keys, vector, nextKey := make([]uint64, 100), make([]float32, 64), uint64(0)
+	for b.Loop() {
+		now += 100 * time.Microsecond
+		for index := range keys {
+			keys[index], nextKey = nextKey, nextKey+1
+			if index%10 == 0 {
+				keys[index] = zipf.Uint64()
+			}
+		}
+		write := c.BeginWrite(keys, false)
+		for index := range keys {
+			write.FillVector(vector, index)
+		}
+		write.End(acknowledgeAt(nextKey))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(nextKey), "ns/row")
+}

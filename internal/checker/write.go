@@ -1,0 +1,147 @@
+package checker
+
+import (
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Write is one insert or delete request.
+type Write struct {
+	// Keys holds the primary key of each row.
+	Keys []string
+
+	checker       *Checker
+	rows          []writtenRow
+	firstSequence uint64
+	endedAt       time.Duration
+}
+
+type writtenRow struct {
+	key   uint64
+	shard uint32
+	// versionIndex is 0 once the row is known to be unacknowledged.
+	versionIndex uint32
+}
+
+// Outcome is the final result of a write, after all of its attempts. Rows in neither list are acknowledged.
+type Outcome struct {
+	// GetPosition returns the acknowledged position in a shard, or 0 if the response lacks it.
+	// It is nil after an error, which reports no positions.
+	GetPosition func(shard uint32) uint64
+	// RefusedRows lists the rows that no attempt wrote.
+	RefusedRows []int
+	// UnknownRows lists the rows that may commit at any later time.
+	UnknownRows []int
+}
+
+// BeginWrite records a request before it is sent. Memory use is proportional to the highest key index.
+func (c *Checker) BeginWrite(keys []uint64, isDelete bool) *Write {
+	w := &Write{checker: c, Keys: c.FormatKeys(keys), rows: make([]writtenRow, len(keys))}
+	for index, key := range keys {
+		w.rows[index] = writtenRow{key: key, shard: c.routeKey(w.Keys[index])}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	w.firstSequence = c.lastSequence + 1
+	for index := range w.rows {
+		row := &w.rows[index]
+		row.versionIndex = c.addVersion(row.key, isDelete, c.shardHeads[row.shard])
+	}
+	return w
+}
+
+// FormatKeys returns the primary keys with the given indexes. The strings share one allocation.
+func (d *Dataset) FormatKeys(keys []uint64) []string {
+	buffer := make([]byte, 0, 2048)
+	ends := make([]int, 0, 128)
+	for _, key := range keys {
+		buffer = d.appendKey(buffer, key)
+		ends = append(ends, len(buffer))
+	}
+	names, text, start := make([]string, len(keys)), string(buffer), 0
+	for index, end := range ends {
+		names[index], start = text[start:end], end
+	}
+	return names
+}
+
+func (c *Checker) routeKey(name string) uint32 {
+	return uint32(xxhash.Sum64String(name) % uint64(c.config.ShardCount))
+}
+
+// FillVector writes the vector of the row at rowIndex to output.
+func (w *Write) FillVector(output []float32, rowIndex int) {
+	w.checker.FillVector(output, w.rows[rowIndex].key, w.firstSequence+uint64(rowIndex))
+}
+
+// End records the outcome. It is called once.
+func (w *Write) End(outcome Outcome) {
+	c := w.checker
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	w.endedAt = c.config.Clock()
+	for _, index := range outcome.UnknownRows {
+		w.rows[index].versionIndex = 0
+	}
+	for _, index := range outcome.RefusedRows {
+		c.refuseRow(&w.rows[index])
+	}
+	for _, row := range w.rows {
+		if row.versionIndex == 0 {
+			continue
+		}
+		v := c.getVersion(row.versionIndex)
+		v.acknowledgedAt, v.committedBy = w.endedAt, min(v.committedBy, c.lastSequence)
+		if outcome.GetPosition != nil {
+			c.assignPosition(v, row.shard, outcome.GetPosition(row.shard))
+		}
+	}
+	c.endedWrites = append(c.endedWrites, w)
+	c.settleWrites(w.endedAt)
+}
+
+func (c *Checker) refuseRow(row *writtenRow) {
+	if row.versionIndex == 0 {
+		return
+	}
+	v := c.getVersion(row.versionIndex)
+	if v.committedBy != math.MaxUint64 {
+		c.ReportViolation(RefusedRow, "%s: version %v was returned by a read and then refused", c.describeKey(v.key), *v)
+	}
+	c.removeVersion(v)
+	row.versionIndex = 0
+}
+
+func (c *Checker) assignPosition(v *version, shard uint32, position uint64) {
+	if position < v.position {
+		c.ReportViolation(WrongPosition, "%s: acknowledged at position %d, but position %d was acknowledged before it was sent",
+			c.describeKey(v.key), position, v.position-1)
+		return
+	}
+	v.position, v.hasPosition = position, true
+	c.shardHeads[shard] = max(c.shardHeads[shard], position)
+}
+
+// settleWrites settles a bounded number of writes, so that the end of a slow read causes no long pause.
+func (c *Checker) settleWrites(now time.Duration) {
+	const maxWritesPerCall = 8
+	earliestStart := now
+	if oldest := c.activeReads.Front(); oldest != nil {
+		earliestStart = oldest.Value.(*Read).startedAt
+	}
+	for range min(maxWritesPerCall, len(c.endedWrites)) {
+		w := c.endedWrites[0]
+		if w.endedAt >= earliestStart-FreshnessBound {
+			return
+		}
+		for _, row := range w.rows {
+			if row.versionIndex != 0 {
+				c.settleVersion(c.getVersion(row.versionIndex))
+			}
+		}
+		c.endedWrites[0] = nil
+		c.endedWrites = c.endedWrites[1:]
+	}
+}
