@@ -22,7 +22,7 @@ func (m Manifest) Encode() []byte {
 	for _, s := range m.Segments {
 		message.Segments = append(message.Segments, &manifestpb.Segment{
 			Start: s.Start, End: s.End, Epoch: s.Epoch, Sequence: s.Sequence,
-			RowCount: s.RowCount, Size: s.Size, Checksum: s.Checksum, OldestDeleteUnixMs: s.OldestDeleteUnixMillis,
+			RowCount: s.RowCount, Size: s.Size, Checksum: s.Checksum,
 		})
 	}
 	body, err := message.MarshalVT()
@@ -53,7 +53,7 @@ func Decode(data []byte) (Manifest, error) {
 	for _, s := range message.Segments {
 		m.Segments = append(m.Segments, Segment{
 			SegmentID: SegmentID{Start: s.Start, End: s.End, Epoch: s.Epoch, Sequence: s.Sequence},
-			RowCount:  s.RowCount, Size: s.Size, Checksum: s.Checksum, OldestDeleteUnixMillis: s.OldestDeleteUnixMs,
+			RowCount:  s.RowCount, Size: s.Size, Checksum: s.Checksum,
 		})
 	}
 	if err := m.Validate(); err != nil {

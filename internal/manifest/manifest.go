@@ -30,9 +30,6 @@ type Segment struct {
 	RowCount int64
 	Size     int64
 	Checksum uint64
-	// OldestDeleteUnixMillis is when a flush node received the earliest delete of the range whose
-	// key may still have bytes in the manifest's segments. It is zero if there is no such delete.
-	OldestDeleteUnixMillis int64
 }
 
 // Manifest is the sealed state of one shard. The zero value describes a shard that has never had an

@@ -99,17 +99,16 @@ func (x *Manifest) GetSegments() []*Segment {
 }
 
 type Segment struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Start              uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End                uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Epoch              uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence           uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	RowCount           int64                  `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	Size               int64                  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum           uint64                 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	OldestDeleteUnixMs int64                  `protobuf:"varint,8,opt,name=oldest_delete_unix_ms,json=oldestDeleteUnixMs,proto3" json:"oldest_delete_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	RowCount      int64                  `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Size          int64                  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum      uint64                 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -191,13 +190,6 @@ func (x *Segment) GetChecksum() uint64 {
 	return 0
 }
 
-func (x *Segment) GetOldestDeleteUnixMs() int64 {
-	if x != nil {
-		return x.OldestDeleteUnixMs
-	}
-	return 0
-}
-
 var File_internal_manifest_manifestpb_manifest_proto protoreflect.FileDescriptor
 
 const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
@@ -210,7 +202,7 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\x04R\n" +
 	"checkpoint\x124\n" +
-	"\bsegments\x18\x05 \x03(\v2\x18.veclog.manifest.SegmentR\bsegments\"\xe3\x01\n" +
+	"\bsegments\x18\x05 \x03(\v2\x18.veclog.manifest.SegmentR\bsegments\"\xb0\x01\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +
@@ -218,8 +210,7 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x03R\browCount\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x03R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\a \x01(\x06R\bchecksum\x121\n" +
-	"\x15oldest_delete_unix_ms\x18\b \x01(\x03R\x12oldestDeleteUnixMsBAZ?github.com/gunnarsen-visual/veclog/internal/manifest/manifestpbb\x06proto3"
+	"\bchecksum\x18\a \x01(\x06R\bchecksumBAZ?github.com/gunnarsen-visual/veclog/internal/manifest/manifestpbb\x06proto3"
 
 var (
 	file_internal_manifest_manifestpb_manifest_proto_rawDescOnce sync.Once

@@ -60,7 +60,6 @@ func (m *Segment) CloneVT() *Segment {
 	r.RowCount = m.RowCount
 	r.Size = m.Size
 	r.Checksum = m.Checksum
-	r.OldestDeleteUnixMs = m.OldestDeleteUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -142,9 +141,6 @@ func (this *Segment) EqualVT(that *Segment) bool {
 		return false
 	}
 	if this.Checksum != that.Checksum {
-		return false
-	}
-	if this.OldestDeleteUnixMs != that.OldestDeleteUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -254,11 +250,6 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OldestDeleteUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestDeleteUnixMs))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Checksum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Checksum))
@@ -353,9 +344,6 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	if m.Checksum != 0 {
 		n += 9
-	}
-	if m.OldestDeleteUnixMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestDeleteUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -688,25 +676,6 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldestDeleteUnixMs", wireType)
-			}
-			m.OldestDeleteUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OldestDeleteUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1060,25 +1029,6 @@ func (m *Segment) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldestDeleteUnixMs", wireType)
-			}
-			m.OldestDeleteUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OldestDeleteUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,190 @@
+package objectstore
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// temporaryDirectoryName holds objects that are being written. No valid key reaches it.
+	temporaryDirectoryName = ".tmp"
+	cleanupInterval        = time.Second
+	writeBufferSize        = 64 << 10
+	maxDurableDirectories  = 1 << 16
+)
+
+// directoryStore keeps each object in a file. It publishes a synced temporary file with link(2),
+// which, unlike rename(2), fails if the target exists, atomically across processes.
+type directoryStore struct {
+	root       string
+	fileSystem fileSystem
+	cleanup    rate.Sometimes
+
+	mutex sync.Mutex
+	// durableDirectories caches the directories whose own entry, and that of each ancestor, is synced.
+	durableDirectories map[string]bool
+}
+
+func openDirectory(location *url.URL) (Store, error) {
+	if location.Host != "" || !filepath.IsAbs(location.Path) || location.RawQuery != "" || location.Fragment != "" {
+		return nil, errors.New("expected file:///ABSOLUTE/PATH, with any ? or # percent-encoded")
+	}
+	return newDirectoryStore(filepath.Clean(location.Path), osFileSystem{}), nil
+}
+
+func newDirectoryStore(root string, fileSystem fileSystem) *directoryStore {
+	return &directoryStore{
+		root: root, fileSystem: fileSystem,
+		cleanup: rate.Sometimes{Interval: cleanupInterval}, durableDirectories: map[string]bool{},
+	}
+}
+
+func (s *directoryStore) getPath(key string) string { return filepath.Join(s.root, key) }
+
+func (s *directoryStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	s.removeAbandonedFiles()
+	file, err := s.fileSystem.CreateTemporary(s.getPath(temporaryDirectoryName))
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	buffered := bufio.NewWriterSize(file, writeBufferSize)
+	if err := write(buffered); err != nil {
+		return err
+	}
+	if err := errors.Join(buffered.Flush(), ctx.Err()); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return s.publishFile(file.Name(), s.getPath(key))
+}
+
+func (s *directoryStore) publishFile(temporaryPath, path string) error {
+	directory := filepath.Dir(path)
+	if err := s.fileSystem.MakeDirectories(directory); err != nil {
+		return err
+	}
+	linkErr := s.fileSystem.Link(temporaryPath, path)
+	if linkErr != nil && !errors.Is(linkErr, fs.ErrExist) {
+		return linkErr
+	}
+	// A conflict needs the sync too: the other writer may have crashed before its own.
+	if err := s.syncDirectory(directory); err != nil {
+		return err
+	}
+	if linkErr != nil {
+		return ErrExists
+	}
+	return nil
+}
+
+// syncDirectory makes the entries of directory durable, and the path that leads to it.
+func (s *directoryStore) syncDirectory(directory string) error {
+	if err := s.fileSystem.SyncDirectory(directory); err != nil {
+		if len(directory) < len(s.root) && isSyncUnsupported(err) {
+			return nil // The store did not create this ancestor of its root.
+		}
+		return err
+	}
+	s.mutex.Lock()
+	durable := s.durableDirectories[directory]
+	s.mutex.Unlock()
+	parent := filepath.Dir(directory)
+	if durable || parent == directory {
+		return nil
+	}
+	if err := s.syncDirectory(parent); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.durableDirectories) >= maxDurableDirectories {
+		clear(s.durableDirectories)
+	}
+	s.durableDirectories[directory] = true
+	return nil
+}
+
+func (s *directoryStore) removeAbandonedFiles() {
+	s.cleanup.Do(func() { s.fileSystem.RemoveAbandoned(s.getPath(temporaryDirectoryName)) })
+}
+
+func (s *directoryStore) openFile(key string) (*os.File, error) {
+	file, err := os.Open(s.getPath(key))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNotFound
+	}
+	return file, err
+}
+
+func (s *directoryStore) Get(_ context.Context, key string) (io.ReadCloser, error) {
+	file, err := s.openFile(key)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (s *directoryStore) ReadAt(_ context.Context, key string, buffer []byte, offset int64) error {
+	file, err := s.openFile(key)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(buffer, offset)
+	return err
+}
+
+func (s *directoryStore) List(_ context.Context, prefix string) ([]string, error) {
+	s.removeAbandonedFiles()
+	entries, err := s.fileSystem.ReadDirectory(s.getPath(prefix))
+	if err == nil {
+		// A listed file may have been linked by a writer that has not synced the directory yet.
+		// A read-only file system, such as a backup, has no such writer.
+		if err = s.syncDirectory(s.getPath(prefix)); isSyncUnsupported(err) {
+			err = nil
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var keys []string
+	for _, entry := range entries {
+		switch name := entry.Name(); {
+		case name[0] == '.':
+		case entry.IsDir():
+			keys = append(keys, prefix+name+"/")
+		default:
+			keys = append(keys, prefix+name)
+		}
+	}
+	slices.Sort(keys)
+	return keys, nil
+}
+
+// Delete does not sync. An object that returns after a power loss is garbage, and is collected again.
+func (s *directoryStore) Delete(_ context.Context, key string) error {
+	if err := os.Remove(s.getPath(key)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *directoryStore) DeleteAll(_ context.Context, prefix string) error {
+	return os.RemoveAll(s.getPath(prefix))
+}

@@ -1,0 +1,107 @@
+package objectstore
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// fileSystem holds the calls that the durability of a directory store depends on, so that a test
+// can run them on a file system that loses unsynced writes.
+type fileSystem interface {
+	// CreateTemporary creates a file with a unique name in directory, which it creates if needed.
+	CreateTemporary(directory string) (temporaryFile, error)
+	// RemoveAbandoned removes, as far as it can, the temporary files of processes that have exited.
+	RemoveAbandoned(directory string)
+	Link(oldPath, newPath string) error
+	MakeDirectories(directory string) error
+	ReadDirectory(directory string) ([]fs.DirEntry, error)
+	SyncDirectory(directory string) error
+}
+
+type temporaryFile interface {
+	io.Writer
+	Name() string
+	Sync() error
+	// Discard closes the file and removes its temporary name.
+	Discard()
+}
+
+type osFileSystem struct{}
+
+// lockedFile holds a flock(2) lock. The kernel releases it when the process exits, which tells an
+// abandoned file from that of a slow or paused writer without any timeout.
+type lockedFile struct{ *os.File }
+
+func (f lockedFile) Discard() {
+	_ = os.Remove(f.Name())
+	_ = f.Close()
+}
+
+func tryLockFile(file *os.File) error {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+}
+
+func (f osFileSystem) CreateTemporary(directory string) (temporaryFile, error) {
+	if err := f.MakeDirectories(directory); err != nil {
+		return nil, err
+	}
+	for {
+		file, err := os.OpenFile(filepath.Join(directory, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+		if err != nil {
+			return nil, err
+		}
+		// RemoveAbandoned may take the file between its creation and the lock.
+		if err = tryLockFile(file); err == nil {
+			_, err = os.Stat(file.Name())
+		}
+		if err == nil {
+			return lockedFile{file}, nil
+		}
+		lockedFile{file}.Discard()
+		if !errors.Is(err, syscall.EWOULDBLOCK) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+}
+
+func (osFileSystem) RemoveAbandoned(directory string) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		// NFS grants an exclusive lock only on a descriptor that is open for writing.
+		file, err := os.OpenFile(filepath.Join(directory, entry.Name()), os.O_WRONLY, 0)
+		if err != nil {
+			continue
+		}
+		if tryLockFile(file) == nil {
+			_ = os.Remove(file.Name())
+		}
+		_ = file.Close()
+	}
+}
+
+func (osFileSystem) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
+
+func (osFileSystem) MakeDirectories(directory string) error { return os.MkdirAll(directory, 0o750) }
+
+func (osFileSystem) ReadDirectory(directory string) ([]fs.DirEntry, error) {
+	return os.ReadDir(directory)
+}
+
+func (osFileSystem) SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
+
+// isSyncUnsupported reports whether err means that a directory is unreadable or on a read-only file system.
+func isSyncUnsupported(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
+}
