@@ -1,0 +1,41 @@
+package querynode
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/pflag"
+)
+
+// Config configures a query node.
+type Config struct {
+	ObjectStore        string
+	MaxPendingReads    int
+	MaxConcurrentScans int
+}
+
+// DefaultConfig returns the defaults. ObjectStore has none.
+func DefaultConfig() Config {
+	return Config{MaxPendingReads: 4096, MaxConcurrentScans: 2}
+}
+
+// RegisterFlags adds a flag for each field, with the current value as its default.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.ObjectStore, "object-store", c.ObjectStore, "URL of the object store that holds sealed segments")
+	flags.IntVar(&c.MaxPendingReads, "max-pending-reads", c.MaxPendingReads,
+		"reads that may be waiting or running; further reads get a retryable error")
+	flags.IntVar(&c.MaxConcurrentScans, "max-concurrent-scans", c.MaxConcurrentScans,
+		"scans that run at once per collection; further searches queue and share a scan")
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.ObjectStore == "":
+		return errors.New("--object-store is required")
+	case c.MaxPendingReads < 1:
+		return fmt.Errorf("--max-pending-reads is %d, expected at least 1", c.MaxPendingReads)
+	case c.MaxConcurrentScans < 1:
+		return fmt.Errorf("--max-concurrent-scans is %d, expected at least 1", c.MaxConcurrentScans)
+	}
+	return nil
+}

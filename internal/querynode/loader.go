@@ -1,0 +1,223 @@
+package querynode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+)
+
+// shardLoader is the goroutine that builds one shard's replica, keeps it subscribed to the log and
+// hands it off to new manifests.
+type shardLoader struct {
+	*dependencies
+	shard  *servedShard
+	schema *metapb.Collection
+	logger *slog.Logger
+	cancel context.CancelFunc
+	done   chan struct{}
+	// watchedManifests holds the latest manifest from the watch that the goroutine has not received.
+	watchedManifests chan manifest.Manifest
+
+	// Only the goroutine uses the fields below.
+	latestManifest   manifest.Manifest
+	installedVersion uint64
+	// segments holds one reference to each loaded segment, so that a retry resumes a partial load.
+	segments map[manifest.SegmentID]*replica.Segment
+}
+
+func newShardLoader(shared *dependencies, schema *metapb.Collection, shardIndex uint32) *shardLoader {
+	return &shardLoader{
+		dependencies:     shared,
+		shard:            newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}),
+		schema:           schema,
+		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
+		done:             make(chan struct{}),
+		watchedManifests: make(chan manifest.Manifest, 1),
+		segments:         make(map[manifest.SegmentID]*replica.Segment),
+	}
+}
+
+// offerManifest replaces any manifest that is still queued. Calls must be serial.
+func (l *shardLoader) offerManifest(m manifest.Manifest) {
+	select {
+	case <-l.watchedManifests:
+	default:
+	}
+	l.watchedManifests <- m
+}
+
+func (l *shardLoader) observeManifest(m manifest.Manifest) {
+	if m.Version > l.latestManifest.Version {
+		l.latestManifest = m
+	}
+}
+
+func (l *shardLoader) start(ctx context.Context) {
+	ctx, l.cancel = context.WithCancel(ctx)
+	go l.run(ctx)
+}
+
+func (l *shardLoader) run(ctx context.Context) {
+	defer close(l.done)
+	defer l.unloadShard()
+	for l.retryOperation(ctx, "rebuild", l.rebuildReplica) {
+		err := l.followLog(ctx)
+		if ctx.Err() != nil || errors.Is(err, logclient.ErrDropped) {
+			return
+		}
+		l.logger.Info("log subscription ended", "applied", l.shard.applied.Load(), "cause", err)
+		waitForDelay(ctx, minRetryDelay)
+	}
+}
+
+// retryOperation calls operation until it succeeds. It returns false if ctx ends first.
+func (l *shardLoader) retryOperation(ctx context.Context, name string, operation func(context.Context) error) bool {
+	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		err := operation(ctx)
+		if err == nil {
+			return true
+		}
+		if ctx.Err() == nil {
+			l.metrics.loadFailures.Inc()
+			l.logger.Warn("shard operation failed", "operation", name, "retry_delay", delay, "error", err)
+			waitForDelay(ctx, delay)
+		}
+	}
+	return false
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+}
+
+// rebuildReplica leaves a replica attached whose applied position is at least the committed checkpoint.
+func (l *shardLoader) rebuildReplica(ctx context.Context) error {
+	m, err := l.manifests.GetManifest(ctx, l.shard.id)
+	if err != nil {
+		return fmt.Errorf("read manifest: %w", err)
+	}
+	l.observeManifest(m)
+	segments, err := l.loadSegments(ctx, m)
+	if err != nil {
+		return err
+	}
+	// A rebuild can take seconds, so it runs on the detached replica and not under the shard's mutex.
+	detached := l.shard.swapReplica(nil)
+	if detached == nil {
+		detached = replica.New(l.getReplicaConfig(l.schema))
+	}
+	if m.Checkpoint > detached.Applied() {
+		detached.Rebuild(m, segments)
+		l.metrics.rebuilds.Inc()
+	}
+	l.installedVersion = detached.Manifest().Version
+	l.shard.swapReplica(detached)
+	return nil
+}
+
+// followLog subscribes from the applied position, hands off until the subscription ends, and returns the cause.
+func (l *shardLoader) followLog(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var applied uint64
+	l.shard.accessReplica(func(r *replica.Replica) { applied = r.Applied() })
+	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, applied, &logConsumer{shard: l.shard, fail: fail})
+	defer subscription.Close()
+	for l.retryOperation(ctx, "handoff", l.installNextManifest) {
+	}
+	return context.Cause(ctx)
+}
+
+// installNextManifest waits for a version above the installed one and hands off to it. It keeps that
+// version while it waits for the log, or a lagging replica would follow ever newer ones and install none.
+func (l *shardLoader) installNextManifest(ctx context.Context) error {
+	for l.latestManifest.Version <= l.installedVersion || len(l.watchedManifests) > 0 {
+		select {
+		case m := <-l.watchedManifests:
+			l.observeManifest(m)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	m := l.latestManifest
+	segments, err := l.loadSegments(ctx, m)
+	if err != nil {
+		return err
+	}
+	if !l.shard.waitForRequirement(ctx, requirement{position: m.Checkpoint, freshTime: replica.NeverFresh}) {
+		return ctx.Err()
+	}
+	return l.installManifest(m, segments)
+}
+
+func (l *shardLoader) installManifest(m manifest.Manifest, segments []*replica.Segment) (err error) {
+	// Holding the previous view moves the release of its chunks out of the critical section.
+	var previous replica.View
+	l.shard.accessReplica(func(r *replica.Replica) {
+		previous = r.AcquireView()
+		err = r.Install(m, segments)
+	})
+	defer previous.Release()
+	if err != nil {
+		return err
+	}
+	l.installedVersion = m.Version
+	if m.Checkpoint > previous.Manifest().Checkpoint {
+		l.metrics.handoffs.Inc()
+	}
+	return nil
+}
+
+// loadSegments returns the segments of m in order. They are valid until the next call.
+func (l *shardLoader) loadSegments(ctx context.Context, m manifest.Manifest) ([]*replica.Segment, error) {
+	l.releaseSegmentsExcept(m)
+	if err := l.cache.RetainSegments(l.shard.id, m); err != nil {
+		l.logger.Warn("cache cleanup failed", "error", err)
+	}
+	space := getSpace(l.schema)
+	segments := make([]*replica.Segment, len(m.Segments))
+	for index, entry := range m.Segments {
+		if l.segments[entry.SegmentID] == nil {
+			file, unmap, err := l.cache.LoadSegment(ctx, l.shard.id, space.Dimension, entry)
+			if err != nil {
+				return nil, err
+			}
+			l.segments[entry.SegmentID] = replica.NewSegment(space, entry, file, unmap)
+		}
+		segments[index] = l.segments[entry.SegmentID]
+	}
+	return segments, nil
+}
+
+func (l *shardLoader) releaseSegmentsExcept(m manifest.Manifest) {
+	for id, loaded := range l.segments {
+		if !m.Contains(id) {
+			loaded.Release()
+			delete(l.segments, id)
+		}
+	}
+}
+
+// unloadShard releases the shard's memory. Its cache files remain for the next start.
+func (l *shardLoader) unloadShard() {
+	if detached := l.shard.swapReplica(nil); detached != nil {
+		detached.Close()
+	}
+	l.releaseSegmentsExcept(manifest.Manifest{})
+}

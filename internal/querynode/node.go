@@ -1,0 +1,142 @@
+// Package querynode implements the query role. It follows the logs of the shards placed on it, hands
+// growing rows off to sealed segments, and serves reads from views that are proven fresh.
+// docs/query.md describes the design.
+package querynode
+
+import (
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// Run serves the query role until ctx ends.
+func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	objects, err := objectstore.Open(config.ObjectStore, runtime.Faults)
+	if err != nil {
+		return err
+	}
+	if err := runtime.ConnectMeta(ctx); err != nil {
+		return err
+	}
+	logClient := logclient.New(runtime)
+	defer logClient.Close()
+
+	n := newQueryNode(runtime.Name, config, runtime.Metrics, &dependencies{
+		logger:    runtime.Logger,
+		log:       logClientReader{logClient},
+		manifests: runtime.Meta,
+		cache:     diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects),
+	})
+	querypb.RegisterQueryServer(runtime.Server, n)
+	if err := runtime.Serve(); err != nil {
+		return err
+	}
+	n.run(ctx, runtime.Catalog)
+	return nil
+}
+
+// logReader is the part of logclient.Client that a query node uses.
+type logReader interface {
+	Subscribe(schema *metapb.Collection, shardIndex uint32, afterPosition uint64, consumer logclient.Consumer) logSubscription
+	ReadHeads(context.Context, *metapb.Collection, logclient.HeadsRequest) error
+}
+
+type logSubscription interface {
+	Close()
+}
+
+type logClientReader struct{ *logclient.Client }
+
+func (r logClientReader) Subscribe(schema *metapb.Collection, shardIndex uint32, afterPosition uint64, consumer logclient.Consumer) logSubscription {
+	return r.Client.Subscribe(schema, shardIndex, afterPosition, consumer)
+}
+
+// dependencies is what all shards of a node share. newQueryNode sets metrics and allocator.
+type dependencies struct {
+	logger    *slog.Logger
+	log       logReader
+	manifests *metastore.Store
+	cache     *diskcache.Cache
+	metrics   *metrics
+	allocator *chunkAllocator
+}
+
+const (
+	minChunkSize = 4 << 10
+	maxChunkSize = 8 << 20
+	// activeChunkBudget bounds the partly filled chunks of one collection, one per shard.
+	activeChunkBudget = 128 << 20
+)
+
+func (d *dependencies) getReplicaConfig(schema *metapb.Collection) replica.Config {
+	// A random seed keeps clients from choosing keys that collide.
+	seed := maphash.MakeSeed()
+	return replica.Config{
+		Space:        getSpace(schema),
+		Allocator:    d.allocator,
+		HashKey:      func(key []byte) uint64 { return maphash.Bytes(seed, key) },
+		MinChunkSize: minChunkSize,
+		MaxChunkSize: min(activeChunkBudget/int(schema.ShardCount), maxChunkSize),
+	}
+}
+
+func getSpace(schema *metapb.Collection) vector.Space {
+	return vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric)}
+}
+
+type queryNode struct {
+	querypb.UnimplementedQueryServer
+	*dependencies
+	name      string
+	config    Config
+	startTime time.Time
+	scanner   *vector.Scanner
+	searches  *searchQueue
+	// Only followPlacement replaces assignment.
+	assignment       atomic.Pointer[assignment]
+	pendingReadCount atomic.Int64
+}
+
+func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
+	shared.metrics, shared.allocator = newMetrics(factory), &chunkAllocator{}
+	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: vector.NewScanner()}
+	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
+	n.assignment.Store(&assignment{})
+	n.registerGauges(factory)
+	return n
+}
+
+func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { n.followPlacement(ctx, catalog) })
+	tasks.Go(func() { n.pollHeads(ctx) })
+	tasks.Go(func() {
+		n.manifests.WatchManifests(ctx, func(id shard.ID, m manifest.Manifest) {
+			if loader := n.getAssignment().getLoader(id); loader != nil {
+				loader.offerManifest(m)
+			}
+		})
+	})
+	tasks.Wait()
+}

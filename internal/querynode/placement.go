@@ -1,0 +1,116 @@
+package querynode
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// assignment is the immutable set of shards that the node holds, by collection ID.
+type assignment map[uint64]*assignedCollection
+
+type assignedCollection struct {
+	schema *metapb.Collection
+	// shardIndexes lists the shards that the node holds, in ascending order.
+	shardIndexes []uint32
+	// loaders is indexed by shard, and nil for a shard of other nodes.
+	loaders []*shardLoader
+	// isServing is indexed by shard, and false while the node is in loading_query_nodes.
+	isServing []bool
+}
+
+// getLoader returns nil unless the node holds the shard. The receiver may be nil.
+func (c *assignedCollection) getLoader(shardIndex uint32) *shardLoader {
+	if c == nil || shardIndex >= uint32(len(c.loaders)) {
+		return nil
+	}
+	return c.loaders[shardIndex]
+}
+
+func (a assignment) getLoader(id shard.ID) *shardLoader { return a[id.Collection].getLoader(id.Index) }
+
+func (a assignment) iterateLoaders() iter.Seq[*shardLoader] {
+	return func(yield func(*shardLoader) bool) {
+		for _, collection := range a {
+			for _, shardIndex := range collection.shardIndexes {
+				if !yield(collection.loaders[shardIndex]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (n *queryNode) getAssignment() assignment { return *n.assignment.Load() }
+
+// followPlacement applies each catalog snapshot until ctx ends, and then unloads every shard.
+func (n *queryNode) followPlacement(ctx context.Context, catalog *metastore.Catalog) {
+	defer n.applyAssignment(ctx, assignment{})
+	for ctx.Err() == nil {
+		snapshot := catalog.Snapshot()
+		n.applyAssignment(ctx, n.buildAssignment(snapshot))
+		n.removeUnassignedCacheFiles()
+		select {
+		case <-snapshot.Changed():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// buildAssignment reuses the loaders of shards that the node already holds.
+func (n *queryNode) buildAssignment(snapshot *metastore.Snapshot) assignment {
+	current, next := n.getAssignment(), assignment{}
+	for collectionID, schema := range snapshot.Collections {
+		placements := snapshot.Placements[collectionID].GetShards()
+		collection := &assignedCollection{
+			schema:    schema,
+			loaders:   make([]*shardLoader, len(placements)),
+			isServing: make([]bool, len(placements)),
+		}
+		for index, placement := range placements {
+			collection.isServing[index] = slices.Contains(placement.QueryNodes, n.name)
+			if !collection.isServing[index] && !slices.Contains(placement.LoadingQueryNodes, n.name) {
+				continue
+			}
+			loader := current[collectionID].getLoader(uint32(index))
+			if loader == nil {
+				loader = newShardLoader(n.dependencies, schema, uint32(index))
+			}
+			collection.loaders[index] = loader
+			collection.shardIndexes = append(collection.shardIndexes, uint32(index))
+			next[collectionID] = collection
+		}
+	}
+	return next
+}
+
+// applyAssignment publishes next before it starts new loaders. A loader therefore learns of every
+// manifest, either from its first read or from the watch.
+func (n *queryNode) applyAssignment(ctx context.Context, next assignment) {
+	previous := *n.assignment.Swap(&next)
+	for loader := range next.iterateLoaders() {
+		if previous.getLoader(loader.shard.id) == nil {
+			loader.start(ctx)
+		}
+	}
+	for loader := range previous.iterateLoaders() {
+		if next.getLoader(loader.shard.id) == nil {
+			loader.cancel()
+			<-loader.done
+		}
+	}
+}
+
+func (n *queryNode) removeUnassignedCacheFiles() {
+	var shardIDs []shard.ID
+	for loader := range n.getAssignment().iterateLoaders() {
+		shardIDs = append(shardIDs, loader.shard.id)
+	}
+	if err := n.cache.RetainShards(shardIDs); err != nil {
+		n.logger.Warn("cache cleanup failed", "error", err)
+	}
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+const (
+	// slotSize covers the offset of a row's key, the key length and the attribute length.
+	slotSize        = 8
+	vectorAlignment = 64
+)
+
+// Chunk is an append-only run of growing rows with consecutive positions, in one slotted buffer:
+//
+//	| slots -> | vectors ->        <- keys and attributes |
+//
+// The buffer holds no pointers, so a byte-for-byte copy of it, such as a spill file, is the same chunk.
+type Chunk struct {
+	referenceCount
+	space         vector.Space
+	data          []byte
+	firstPosition uint64
+	vectorSize    int
+	vectorsStart  int
+	vectors       []float32
+	block         *vector.Block
+	isSpilled     bool
+
+	// Only the writer uses these fields. A view derives its row count from its applied position.
+	rowCount    int
+	fieldsStart int
+}
+
+// getMinimumChunkSize returns a buffer size that is certain to hold row.
+func getMinimumChunkSize(dimension int, row *record.Row) int {
+	// The slots take at most two thirds of a buffer, at dimension 1.
+	return 4*dimension + slotSize + 3*(2*vectorAlignment+len(row.Key)+len(row.Attributes))
+}
+
+// newChunk returns an empty chunk in data. The last Release calls freeData.
+func newChunk(space vector.Space, firstPosition uint64, data []byte, freeData func()) *Chunk {
+	c := &Chunk{space: space, data: data, firstPosition: firstPosition, vectorSize: 4 * space.Dimension, fieldsStart: len(data)}
+	capacity := (len(data) - vectorAlignment) / (slotSize + c.vectorSize)
+	c.vectorsStart = (capacity*slotSize + vectorAlignment - 1) &^ (vectorAlignment - 1)
+	c.vectors = vector.AsFloats(data[c.vectorsStart:][:capacity*c.vectorSize])
+	c.block = vector.NewBlock(space, c.vectors)
+	c.initialize(func() {
+		c.block.Release()
+		freeData()
+	})
+	return c
+}
+
+// Bytes returns the buffer of a frozen chunk.
+func (c *Chunk) Bytes() []byte { return c.data }
+
+func (c *Chunk) getLastPosition() uint64 { return c.firstPosition + uint64(c.rowCount) - 1 }
+
+func (c *Chunk) getUsedSize() int {
+	return c.rowCount*(slotSize+c.vectorSize) + len(c.data) - c.fieldsStart
+}
+
+func (c *Chunk) hasCapacity(row *record.Row) bool {
+	vectorBytes := (c.rowCount + 1) * c.vectorSize
+	return vectorBytes <= 4*len(c.vectors) && c.vectorsStart+vectorBytes+len(row.Key)+len(row.Attributes) <= c.fieldsStart
+}
+
+// appendRow requires hasCapacity. A tombstone gets a zero vector, as in a sealed segment.
+func (c *Chunk) appendRow(row *record.Row) {
+	c.fieldsStart -= len(row.Key) + len(row.Attributes)
+	copy(c.data[c.fieldsStart:], row.Key)
+	copy(c.data[c.fieldsStart+len(row.Key):], row.Attributes)
+
+	slot := c.data[c.rowCount*slotSize:][:slotSize]
+	binary.LittleEndian.PutUint32(slot, uint32(c.fieldsStart))
+	binary.LittleEndian.PutUint16(slot[4:], uint16(len(row.Key)))
+	binary.LittleEndian.PutUint16(slot[6:], uint16(len(row.Attributes)))
+
+	destination := c.data[c.vectorsStart+c.rowCount*c.vectorSize:][:c.vectorSize]
+	clear(destination[copy(destination, row.Vector):])
+	c.rowCount++
+}
+
+func (c *Chunk) getFieldOffsets(row int) (keyStart, keyEnd, attributesEnd int) {
+	slot := c.data[row*slotSize:][:slotSize]
+	keyStart = int(binary.LittleEndian.Uint32(slot))
+	keyEnd = keyStart + int(binary.LittleEndian.Uint16(slot[4:]))
+	return keyStart, keyEnd, keyEnd + int(binary.LittleEndian.Uint16(slot[6:]))
+}
+
+// GetKey returns the key of the row at index row. The result aliases the buffer.
+func (c *Chunk) GetKey(row int) []byte {
+	start, end, _ := c.getFieldOffsets(row)
+	return c.data[start:end:end]
+}
+
+// GetAttributes returns the encoded attributes of the row at index row. The result aliases the buffer.
+func (c *Chunk) GetAttributes(row int) []byte {
+	_, start, end := c.getFieldOffsets(row)
+	return c.data[start:end:end]
+}

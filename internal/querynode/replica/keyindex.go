@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"bytes"
+	"unsafe"
+)
+
+const (
+	// The index is split into partitions, so that one resize moves a sixteenth of the entries.
+	partitionBits        = 4
+	minimumPartitionSize = 8
+)
+
+// keyStore resolves the positions that a keyIndex holds.
+type keyStore interface {
+	getKey(position uint64) []byte
+}
+
+// keyIndex maps each live key to the position of its latest write. It stores a hash instead of the
+// key, and confirms every hash match against the key stored at the position.
+type keyIndex struct {
+	partitions [1 << partitionBits]indexPartition
+	keyCount   int64
+}
+
+// indexPartition is a linear-probing table. A resize leaves it 56% full and it grows at 85%,
+// which costs 14 to 22 bytes per key.
+type indexPartition struct {
+	entries  []indexEntry
+	keyCount int
+}
+
+// indexEntry splits the position to avoid padding. Position 0 marks an empty slot.
+type indexEntry struct {
+	hash, positionLow, positionHigh uint32
+}
+
+func (e indexEntry) getPosition() uint64 { return uint64(e.positionHigh)<<32 | uint64(e.positionLow) }
+
+func (x *keyIndex) getPartition(hash uint64) *indexPartition {
+	return &x.partitions[hash>>(64-partitionBits)]
+}
+
+// get returns the position of key, or 0 if it is absent.
+func (x *keyIndex) get(hash uint64, key []byte, keys keyStore) uint64 {
+	_, position := x.getPartition(hash).findSlot(uint32(hash), key, keys)
+	return position
+}
+
+// put maps key to position. It returns the previous position, or 0 if key was absent.
+func (x *keyIndex) put(hash uint64, key []byte, position uint64, keys keyStore) uint64 {
+	partition := x.getPartition(hash)
+	if (partition.keyCount+1)*100 > len(partition.entries)*85 {
+		partition.resize()
+	}
+	slot, previous := partition.findSlot(uint32(hash), key, keys)
+	partition.entries[slot] = indexEntry{uint32(hash), uint32(position), uint32(position >> 32)}
+	if previous == 0 {
+		partition.keyCount++
+		x.keyCount++
+	}
+	return previous
+}
+
+// remove deletes key. It returns the previous position, or 0 if key was absent.
+func (x *keyIndex) remove(hash uint64, key []byte, keys keyStore) uint64 {
+	partition := x.getPartition(hash)
+	slot, previous := partition.findSlot(uint32(hash), key, keys)
+	if previous != 0 {
+		partition.clearSlot(slot)
+		partition.keyCount--
+		x.keyCount--
+	}
+	return previous
+}
+
+// shrink resizes the partitions that deletes have left less than half full.
+func (x *keyIndex) shrink() {
+	for index := range x.partitions {
+		partition := &x.partitions[index]
+		if len(partition.entries) > max(2*partition.keyCount, minimumPartitionSize) {
+			partition.resize()
+		}
+	}
+}
+
+func (x *keyIndex) getByteCount() int64 {
+	var slotCount int64
+	for index := range x.partitions {
+		slotCount += int64(len(x.partitions[index].entries))
+	}
+	return slotCount * int64(unsafe.Sizeof(indexEntry{}))
+}
+
+// getHomeSlot is monotonic in hash, so a resize reads and writes memory sequentially.
+func (p *indexPartition) getHomeSlot(hash uint32) int {
+	return int(uint64(hash) * uint64(len(p.entries)) >> 32)
+}
+
+func (p *indexPartition) getNextSlot(slot int) int {
+	if slot+1 == len(p.entries) {
+		return 0
+	}
+	return slot + 1
+}
+
+func (p *indexPartition) getProbeDistance(from, to int) int {
+	if to < from {
+		return to + len(p.entries) - from
+	}
+	return to - from
+}
+
+// findSlot returns the slot and position of key, or the empty slot that ends its probe sequence and 0.
+func (p *indexPartition) findSlot(hash uint32, key []byte, keys keyStore) (slot int, position uint64) {
+	if len(p.entries) == 0 {
+		return 0, 0
+	}
+	for slot = p.getHomeSlot(hash); ; slot = p.getNextSlot(slot) {
+		entry := p.entries[slot]
+		position = entry.getPosition()
+		if position == 0 || entry.hash == hash && bytes.Equal(keys.getKey(position), key) {
+			return slot, position
+		}
+	}
+}
+
+// clearSlot empties a slot by backward-shift deletion, which needs no tombstones.
+func (p *indexPartition) clearSlot(emptySlot int) {
+	for slot := p.getNextSlot(emptySlot); p.entries[slot].getPosition() != 0; slot = p.getNextSlot(slot) {
+		if p.getProbeDistance(p.getHomeSlot(p.entries[slot].hash), slot) >= p.getProbeDistance(emptySlot, slot) {
+			p.entries[emptySlot], emptySlot = p.entries[slot], slot
+		}
+	}
+	p.entries[emptySlot] = indexEntry{}
+}
+
+func (p *indexPartition) resize() {
+	previous := p.entries
+	p.entries = make([]indexEntry, max(p.keyCount*100/56, minimumPartitionSize))
+	for _, entry := range previous {
+		if entry.getPosition() == 0 {
+			continue
+		}
+		slot := p.getHomeSlot(entry.hash)
+		for p.entries[slot].getPosition() != 0 {
+			slot = p.getNextSlot(slot)
+		}
+		p.entries[slot] = entry
+	}
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// rowFields is implemented by sealed batches and growing chunks.
+type rowFields interface {
+	GetKey(row int) []byte
+	GetAttributes(row int) []byte
+}
+
+// part is the rows [startRow, endRow) of one sealed batch or growing chunk.
+type part struct {
+	// firstPosition is the position of startRow.
+	firstPosition uint64
+	// startRow is nonzero only in the chunk that contains the checkpoint.
+	startRow int
+	// endRow is openEndRow in the last chunk, which may still grow.
+	endRow int
+	// sparsePositions holds the position of every row. It is nil if positions are consecutive.
+	sparsePositions []uint64
+	fields          rowFields
+	vectors         []float32
+	block           *vector.Block
+}
+
+const openEndRow = -1
+
+func (p *part) getPosition(row int) uint64 {
+	if p.sparsePositions != nil {
+		return p.sparsePositions[row]
+	}
+	return p.firstPosition + uint64(row-p.startRow)
+}
+
+// getEndRow resolves openEndRow for a view at applied.
+func (p *part) getEndRow(applied uint64) int {
+	if p.endRow == openEndRow {
+		return p.findRow(applied) + 1
+	}
+	return p.endRow
+}
+
+// findRow returns the index of the first row at or after position.
+func (p *part) findRow(position uint64) int {
+	if p.sparsePositions == nil {
+		return p.startRow + int(position-p.firstPosition)
+	}
+	row, _ := slices.BinarySearch(p.sparsePositions, position)
+	return row
+}
+
+// layout is the immutable list of a shard's segments and chunks. Views share it, so it changes only
+// for a new chunk, a spill or a handoff. It holds one reference to each segment and chunk.
+type layout struct {
+	referenceCount
+	manifest manifest.Manifest
+	segments []*Segment
+	// chunks cover (manifest.Checkpoint, applied]. The first may start at or before the checkpoint.
+	chunks []*Chunk
+	// parts ascend by position and hold each stored position exactly once.
+	parts []part
+}
+
+func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layout {
+	l := &layout{manifest: m, segments: segments, chunks: chunks, parts: make([]part, 0, len(segments)+len(chunks))}
+	for _, s := range segments {
+		s.Retain()
+		l.parts = append(l.parts, s.parts...)
+	}
+	for _, c := range chunks {
+		c.Retain()
+		firstPosition := max(c.firstPosition, m.Checkpoint+1)
+		l.parts = append(l.parts, part{
+			firstPosition: firstPosition,
+			startRow:      int(firstPosition - c.firstPosition),
+			endRow:        c.rowCount,
+			fields:        c,
+			vectors:       c.vectors,
+			block:         c.block,
+		})
+	}
+	if len(chunks) > 0 {
+		l.parts[len(l.parts)-1].endRow = openEndRow
+	}
+	l.initialize(func() {
+		ReleaseAll(segments)
+		ReleaseAll(chunks)
+	})
+	return l
+}
+
+// findPart returns the last part that starts at or before position, or nil.
+func (l *layout) findPart(position uint64) *part {
+	next := sort.Search(len(l.parts), func(index int) bool { return l.parts[index].firstPosition > position })
+	if next == 0 {
+		return nil
+	}
+	return &l.parts[next-1]
+}
+
+// storesSealedPosition reports whether a segment holds position, which must be at most the checkpoint.
+func (l *layout) storesSealedPosition(position uint64) bool {
+	p := l.findPart(position)
+	if p == nil {
+		return false
+	}
+	row := p.findRow(position)
+	return row < p.endRow && p.getPosition(row) == position
+}
+
+// findRow returns the location of position, which the layout must store.
+func (l *layout) findRow(position uint64) (p *part, row int) {
+	p = l.findPart(position)
+	row = p.findRow(position)
+	if p.getPosition(row) != position {
+		panic(fmt.Sprintf("replica: live position %d is absent from its segment", position))
+	}
+	return p, row
+}
+
+func (l *layout) getKey(position uint64) []byte {
+	p, row := l.findRow(position)
+	return p.fields.GetKey(row)
+}

@@ -1,0 +1,169 @@
+// Package replica holds the state of one shard on a query node: sealed segments, growing chunks,
+// the key index and the superseded set. It produces the immutable views that reads use.
+//
+// The package has no goroutines, clocks or I/O, so a single-threaded simulation can drive it.
+// docs/query.md describes the design.
+package replica
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// Allocator provides the buffers of growing chunks.
+type Allocator interface {
+	// Allocate returns size bytes with any content, aligned to 8 bytes. size is a power of two.
+	Allocate(size int) []byte
+	// Free is called once per buffer, by whichever goroutine releases its last view.
+	Free(buffer []byte)
+}
+
+// Config holds the dependencies of a Replica.
+type Config struct {
+	Space     vector.Space
+	Allocator Allocator
+	// HashKey affects only speed. It must be independent of the hash that routes keys to shards.
+	HashKey func(key []byte) uint64
+	// Chunk sizes adapt to the write rate between these bounds, rounded up to powers of two.
+	MinChunkSize, MaxChunkSize int
+}
+
+// Replica is the mutable state of one shard. The caller serializes all method calls.
+type Replica struct {
+	config Config
+	layout *layout
+	// applied is at least layout.manifest.Checkpoint.
+	applied uint64
+	// Every stored position is in exactly one of index (live rows) and superseded (overwritten rows,
+	// deleted rows and tombstones). Neither holds a position that is no longer stored.
+	index      keyIndex
+	superseded positionSet
+	// activeChunk is nil or the last chunk of layout. All other chunks are frozen.
+	activeChunk   *Chunk
+	nextChunkSize int
+}
+
+// New returns a replica of an empty log.
+func New(config Config) *Replica {
+	return &Replica{config: config, layout: newLayout(manifest.Manifest{}, nil, nil), nextChunkSize: config.MinChunkSize}
+}
+
+// Close releases the replica's references. Acquired views stay valid.
+func (r *Replica) Close() {
+	r.layout.Release()
+	r.layout = nil
+}
+
+// Applied returns the position of the last applied write.
+func (r *Replica) Applied() uint64 { return r.applied }
+
+// Manifest returns the installed manifest.
+func (r *Replica) Manifest() manifest.Manifest { return r.layout.manifest }
+
+// Apply copies the rows of a committed record, whose first row has position firstPosition.
+// It changes nothing if the record does not directly follow the applied position.
+func (r *Replica) Apply(firstPosition uint64, committed record.Record) error {
+	if firstPosition != r.applied+1 {
+		return fmt.Errorf("record starts at position %d, expected %d", firstPosition, r.applied+1)
+	}
+	if committed.Dimension() != r.config.Space.Dimension {
+		return fmt.Errorf("record at position %d has dimension %d, expected %d",
+			firstPosition, committed.Dimension(), r.config.Space.Dimension)
+	}
+	for _, row := range committed.Rows() {
+		if r.activeChunk == nil || !r.activeChunk.hasCapacity(&row) {
+			r.startChunk(getMinimumChunkSize(r.config.Space.Dimension, &row))
+		}
+		r.activeChunk.appendRow(&row)
+		r.applied++
+		r.indexRow(row.Key, r.applied, row.Deleted)
+	}
+	r.activeChunk.block.Extend(r.activeChunk.rowCount)
+	return nil
+}
+
+func (r *Replica) indexRow(key []byte, position uint64, isDeleted bool) {
+	var previous uint64
+	if isDeleted {
+		previous = r.index.remove(r.config.HashKey(key), key, r.layout)
+		r.superseded.add(position)
+	} else {
+		previous = r.index.put(r.config.HashKey(key), key, position, r.layout)
+	}
+	if previous != 0 {
+		r.superseded.add(previous)
+	}
+}
+
+func (r *Replica) startChunk(minimumSize int) {
+	if full := r.activeChunk; full != nil {
+		full.block.Extend(full.rowCount)
+		r.setNextChunkSize(2 * len(full.data))
+	}
+	allocator := r.config.Allocator
+	data := allocator.Allocate(max(r.nextChunkSize, roundUpToPowerOfTwo(minimumSize)))
+	r.activeChunk = newChunk(r.config.Space, r.applied+1, data, func() { allocator.Free(data) })
+	r.replaceLayout(r.layout.manifest, r.layout.segments, append(slices.Clip(r.layout.chunks), r.activeChunk))
+	r.activeChunk.Release()
+}
+
+func (r *Replica) setNextChunkSize(size int) {
+	r.nextChunkSize = roundUpToPowerOfTwo(min(max(size, r.config.MinChunkSize), r.config.MaxChunkSize))
+}
+
+func roundUpToPowerOfTwo(size int) int { return 1 << bits.Len(uint(size-1)) }
+
+func (r *Replica) replaceLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) {
+	previous := r.layout
+	r.layout = newLayout(m, segments, chunks)
+	previous.Release()
+}
+
+// AcquireView returns the current state without allocating. The caller must release it.
+func (r *Replica) AcquireView() View {
+	r.layout.Retain()
+	return View{
+		layout:       r.layout,
+		superseded:   r.superseded.snapshot(),
+		applied:      r.applied,
+		liveRowCount: r.index.keyCount,
+		dimension:    r.config.Space.Dimension,
+	}
+}
+
+// FindPosition returns the position of the live row with key, or 0 if there is none.
+// The result is valid in a view acquired before the next Apply.
+func (r *Replica) FindPosition(key []byte) uint64 {
+	return r.index.get(r.config.HashKey(key), key, r.layout)
+}
+
+// Statistics describes the size of a replica.
+type Statistics struct {
+	LiveRowCount, SupersededRowCount, GrowingRowCount int64
+	// ResidentBytes and SpilledBytes are the sizes of the growing chunks in memory and on disk.
+	ResidentBytes, SpilledBytes int64
+	IndexBytes                  int64
+}
+
+// GetStatistics takes time proportional to the number of chunks.
+func (r *Replica) GetStatistics() Statistics {
+	statistics := Statistics{
+		LiveRowCount:       r.index.keyCount,
+		SupersededRowCount: r.superseded.positionCount,
+		GrowingRowCount:    int64(r.applied - r.layout.manifest.Checkpoint),
+		IndexBytes:         r.index.getByteCount(),
+	}
+	for _, c := range r.layout.chunks {
+		if c.isSpilled {
+			statistics.SpilledBytes += int64(len(c.data))
+		} else {
+			statistics.ResidentBytes += int64(len(c.data))
+		}
+	}
+	return statistics
+}

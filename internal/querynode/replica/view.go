@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// View is an immutable snapshot of a shard that equals its log replayed through Applied.
+// It is safe for concurrent use. Everything read from it is valid until Release.
+type View struct {
+	layout       *layout
+	superseded   positionSet
+	applied      uint64
+	liveRowCount int64
+	dimension    int
+}
+
+// Row is the content of one insert.
+type Row struct {
+	Key, Attributes []byte
+	Vector          []float32
+}
+
+// Release ends the use of the view. Call it exactly once.
+func (v View) Release() { v.layout.Release() }
+
+// Applied returns the position of the last write that the view includes.
+func (v View) Applied() uint64 { return v.applied }
+
+// LiveRowCount returns the number of keys whose latest write is an insert.
+func (v View) LiveRowCount() int64 { return v.liveRowCount }
+
+// Manifest returns the manifest whose segments hold the positions up to its checkpoint.
+func (v View) Manifest() manifest.Manifest { return v.layout.manifest }
+
+// GetRow returns the row at position, which must be live in the view.
+func (v View) GetRow(position uint64) Row {
+	p, row := v.layout.findRow(position)
+	return Row{
+		Key:        p.fields.GetKey(row),
+		Attributes: p.fields.GetAttributes(row),
+		Vector:     p.vectors[row*v.dimension:][:v.dimension:v.dimension],
+	}
+}
+
+// SourceRows gives access to the rows of one vector.Source, as of its view.
+type SourceRows struct {
+	part       *part
+	superseded *positionSet
+}
+
+// IsVisible reports whether the row is an insert that no later write of the view supersedes.
+func (s *SourceRows) IsVisible(row int) bool { return !s.superseded.contains(s.part.getPosition(row)) }
+
+// GetPosition returns the log position of the row.
+func (s *SourceRows) GetPosition(row int) uint64 { return s.part.getPosition(row) }
+
+// GetKey returns the key of the row.
+func (s *SourceRows) GetKey(row int) []byte { return s.part.fields.GetKey(row) }
+
+// GetAttributes returns the encoded attributes of the row.
+func (s *SourceRows) GetAttributes(row int) []byte { return s.part.fields.GetAttributes(row) }
+
+// SourceList is the input of one scan over several views. The zero value is empty, and reuse avoids allocation.
+type SourceList struct {
+	// Rows[i] belongs to Sources[i].
+	Sources []vector.Source
+	Rows    []SourceRows
+}
+
+// Reset replaces the content with the rows of views, which must not change while the list is in use.
+func (l *SourceList) Reset(views []View) {
+	clear(l.Sources)
+	clear(l.Rows)
+	l.Sources, l.Rows = l.Sources[:0], l.Rows[:0]
+	for viewIndex := range views {
+		view := &views[viewIndex]
+		for partIndex := range view.layout.parts {
+			p := &view.layout.parts[partIndex]
+			l.Sources = append(l.Sources, vector.Source{Block: p.block, Start: p.startRow, End: p.getEndRow(view.applied)})
+			l.Rows = append(l.Rows, SourceRows{part: p, superseded: &view.superseded})
+		}
+	}
+	// Rows no longer moves, so pointers into it stay valid.
+	for index := range l.Sources {
+		l.Sources[index].Rows = &l.Rows[index]
+	}
+}

@@ -1,0 +1,105 @@
+package querynode
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+const maxTopK = 16384
+
+// searchQuery is a validated search.
+type searchQuery struct {
+	vector.Query
+}
+
+func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
+	if err := space.Validate(request.Vector); err != nil {
+		return searchQuery{}, fmt.Errorf("vector: %w", err)
+	}
+	if request.TopK < 1 || request.TopK > maxTopK {
+		return searchQuery{}, fmt.Errorf("top_k is %d, expected 1 to %d", request.TopK, maxTopK)
+	}
+	query := vector.Query{Vector: request.Vector, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
+	return searchQuery{Query: query}, nil
+}
+
+// scanInput is one view of each covered shard, with their rows listed for the scanner.
+type scanInput struct {
+	views   []replica.View
+	sources replica.SourceList
+}
+
+var scanInputPool = sync.Pool{New: func() any { return new(scanInput) }}
+
+// acquireScanInput omits a shard that has become unreadable since it was selected.
+func acquireScanInput(shards []*servedShard) (*scanInput, *querypb.Coverage) {
+	input, coverage := scanInputPool.Get().(*scanInput), newCoverage(len(shards))
+	for _, served := range shards {
+		if view, _, isReadable := served.acquireView(nil); isReadable {
+			input.views = append(input.views, view)
+			addCoverage(coverage, served, view.Applied())
+		}
+	}
+	input.sources.Reset(input.views)
+	return input, coverage
+}
+
+func (s *scanInput) release() {
+	s.sources.Reset(nil)
+	replica.ReleaseAll(s.views)
+	clear(s.views)
+	s.views = s.views[:0]
+	scanInputPool.Put(s)
+}
+
+// scanShards is the node's scanFunc.
+func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
+	input, coverage := acquireScanInput(shards)
+	defer input.release()
+	scanQueries := make([]vector.Query, len(queries))
+	for index := range queries {
+		scanQueries[index] = queries[index].Query
+	}
+	n.metrics.batchSizes.Observe(float64(len(queries)))
+	hits, err := n.scanner.Search(ctx, space, scanQueries, input.sources.Sources)
+
+	results := make([]searchResult, len(queries))
+	for index := range results {
+		if err != nil {
+			results[index].err = status.FromContextError(err).Err()
+		} else {
+			results[index].response, results[index].err = input.buildResponse(coverage, hits[index])
+		}
+	}
+	return results
+}
+
+// buildResponse copies the keys and attributes of the final hits, because the response outlives the views.
+func (s *scanInput) buildResponse(coverage *querypb.Coverage, hits []vector.Hit) (*querypb.SearchResponse, error) {
+	size := 0
+	for _, hit := range hits {
+		rows := &s.sources.Rows[hit.Source]
+		size += len(rows.GetKey(hit.Row)) + len(rows.GetAttributes(hit.Row))
+	}
+	if size > maxResponseSize {
+		return nil, status.Errorf(codes.InvalidArgument, "the %d hits take %d bytes, over the response limit of %d bytes; lower top_k",
+			len(hits), size, maxResponseSize)
+	}
+	response := &querypb.SearchResponse{Coverage: coverage, Hits: make([]*querypb.Hit, len(hits))}
+	messages := make([]querypb.Hit, len(hits))
+	for index, hit := range hits {
+		rows, message := &s.sources.Rows[hit.Source], &messages[index]
+		message.Key, message.Distance, message.Attributes = string(rows.GetKey(hit.Row)), hit.Distance, bytes.Clone(rows.GetAttributes(hit.Row))
+		response.Hits[index] = message
+	}
+	return response, nil
+}

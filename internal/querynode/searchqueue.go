@@ -1,0 +1,145 @@
+package querynode
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+const (
+	maxBatchQueryCount = 256
+	// maxBatchHitCount bounds the sum of top_k in a batch, and with it the memory of one scan.
+	maxBatchHitCount = 65536
+)
+
+// scanFunc answers queries from one set of views of shards. It returns one result per query.
+type scanFunc func(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult
+
+type searchResult struct {
+	response *querypb.SearchResponse
+	err      error
+}
+
+// searchQueue limits the concurrent scans of each collection. A search starts at once if the limit allows
+// it. Otherwise it joins a queued batch with the same shards, so batches grow only with the load.
+type searchQueue struct {
+	scan               scanFunc
+	maxConcurrentScans int
+
+	mutex sync.Mutex
+	// collections has an entry for each collection with a running scan.
+	collections map[uint64]*collectionQueue
+}
+
+type collectionQueue struct {
+	runningScanCount int
+	// batches have not started. The oldest is first.
+	batches []*searchBatch
+}
+
+type searchBatch struct {
+	space  vector.Space
+	shards []*servedShard
+	// ctx ends when every caller has left.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// The queue's mutex guards these fields. queries is immutable once the batch has started.
+	queries     []searchQuery
+	hitCount    int
+	callerCount int
+
+	// results is set before done is closed.
+	results []searchResult
+	done    chan struct{}
+}
+
+func newSearchQueue(scan scanFunc, maxConcurrentScans int) *searchQueue {
+	return &searchQueue{scan: scan, maxConcurrentScans: maxConcurrentScans, collections: make(map[uint64]*collectionQueue)}
+}
+
+// runSearch answers query from shards, which belong to one collection and must not be empty.
+func (q *searchQueue) runSearch(ctx context.Context, space vector.Space, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
+	batch, queryIndex := q.joinBatch(space, shards, query)
+	select {
+	case <-batch.done:
+		return batch.results[queryIndex].response, batch.results[queryIndex].err
+	case <-ctx.Done():
+		q.leaveBatch(batch)
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query searchQuery) (batch *searchBatch, queryIndex int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	collectionID := shards[0].id.Collection
+	queue := q.collections[collectionID]
+	if queue == nil {
+		queue = &collectionQueue{}
+		q.collections[collectionID] = queue
+	}
+	if batch = queue.findOpenBatch(shards, query.TopK); batch == nil {
+		batch = &searchBatch{space: space, shards: shards, done: make(chan struct{})}
+		batch.ctx, batch.cancel = context.WithCancel(context.Background())
+		queue.batches = append(queue.batches, batch)
+	}
+	batch.queries = append(batch.queries, query)
+	batch.hitCount += query.TopK
+	batch.callerCount++
+	if queue.runningScanCount < q.maxConcurrentScans {
+		queue.runningScanCount++
+		go q.runBatches(collectionID)
+	}
+	return batch, len(batch.queries) - 1
+}
+
+func (c *collectionQueue) findOpenBatch(shards []*servedShard, topK int) *searchBatch {
+	for _, batch := range c.batches {
+		if len(batch.queries) < maxBatchQueryCount && batch.hitCount+topK <= maxBatchHitCount && slices.Equal(batch.shards, shards) {
+			return batch
+		}
+	}
+	return nil
+}
+
+func (q *searchQueue) leaveBatch(batch *searchBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if batch.callerCount--; batch.callerCount > 0 {
+		return
+	}
+	batch.cancel()
+	if queue := q.collections[batch.shards[0].id.Collection]; queue != nil {
+		queue.batches = slices.DeleteFunc(queue.batches, func(queued *searchBatch) bool { return queued == batch })
+	}
+}
+
+func (q *searchQueue) runBatches(collectionID uint64) {
+	for batch := q.takeBatch(collectionID); batch != nil; batch = q.takeBatch(collectionID) {
+		batch.results = q.scan(batch.ctx, batch.space, batch.shards, batch.queries)
+		batch.cancel()
+		close(batch.done)
+	}
+}
+
+// takeBatch returns the oldest queued batch. If there is none, it gives up the caller's scan slot.
+func (q *searchQueue) takeBatch(collectionID uint64) *searchBatch {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queue := q.collections[collectionID]
+	if len(queue.batches) == 0 {
+		if queue.runningScanCount--; queue.runningScanCount == 0 {
+			delete(q.collections, collectionID)
+		}
+		return nil
+	}
+	batch := queue.batches[0]
+	queue.batches = slices.Delete(queue.batches, 0, 1)
+	return batch
+}

@@ -1,0 +1,115 @@
+package querynode
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const maxResponseSize = 64 << 20
+
+// admitRead counts a read against the queue limit. After a nil error the caller must call finishRead.
+func (n *queryNode) admitRead() error {
+	if n.pendingReadCount.Add(1) > int64(n.config.MaxPendingReads) {
+		n.finishRead()
+		n.metrics.refusedReads.Inc()
+		return status.Errorf(codes.ResourceExhausted, "query node %s has reached --max-pending-reads=%d", n.name, n.config.MaxPendingReads)
+	}
+	return nil
+}
+
+func (n *queryNode) finishRead() { n.pendingReadCount.Add(-1) }
+
+// Search implements querypb.QueryServer.
+func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
+	if err := n.admitRead(); err != nil {
+		return nil, err
+	}
+	defer n.finishRead()
+	schema, shards, err := n.selectShards(ctx, request.Selection)
+	if err != nil {
+		return nil, err
+	}
+	if len(shards) == 0 {
+		return &querypb.SearchResponse{Coverage: newCoverage(0)}, nil
+	}
+	query, err := parseQuery(getSpace(schema), request)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return n.searches.runSearch(ctx, getSpace(schema), shards, query)
+}
+
+// Get implements querypb.QueryServer. It ignores keys of shards that the response does not cover.
+func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*querypb.GetResponse, error) {
+	if err := n.admitRead(); err != nil {
+		return nil, err
+	}
+	defer n.finishRead()
+	schema, shards, err := n.selectShards(ctx, request.Selection)
+	if err != nil {
+		return nil, err
+	}
+	response := &querypb.GetResponse{Coverage: newCoverage(len(shards))}
+	if len(shards) == 0 {
+		return response, nil
+	}
+	keysByShard := make(map[uint32][]string)
+	for _, key := range request.Keys {
+		shardIndex := shard.RouteKey(key, schema.ShardCount)
+		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
+	}
+	responseSize := 0
+	for _, served := range shards {
+		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
+			addCoverage(response.Coverage, served, view.Applied())
+			responseSize += copyRows(response, view, positions, maxResponseSize-responseSize)
+			view.Release()
+		}
+		if responseSize > maxResponseSize {
+			return nil, status.Errorf(codes.InvalidArgument, "the rows of %d keys exceed the response limit of %d bytes", len(request.Keys), maxResponseSize)
+		}
+	}
+	return response, nil
+}
+
+// copyRows appends the rows at the nonzero positions and returns their size. It stops once that exceeds maxSize.
+func copyRows(response *querypb.GetResponse, view replica.View, positions []uint64, maxSize int) (size int) {
+	for _, position := range positions {
+		if position != 0 && size <= maxSize {
+			stored := view.GetRow(position)
+			row := &querypb.Row{Key: string(stored.Key), Vector: slices.Clone(stored.Vector), Attributes: bytes.Clone(stored.Attributes)}
+			response.Rows = append(response.Rows, row)
+			size += row.SizeVT()
+		}
+	}
+	return size
+}
+
+// Count implements querypb.QueryServer.
+func (n *queryNode) Count(ctx context.Context, request *querypb.CountRequest) (*querypb.CountResponse, error) {
+	if err := n.admitRead(); err != nil {
+		return nil, err
+	}
+	defer n.finishRead()
+	_, shards, err := n.selectShards(ctx, request.Selection)
+	if err != nil {
+		return nil, err
+	}
+	response := &querypb.CountResponse{Coverage: newCoverage(len(shards))}
+	for _, served := range shards {
+		if view, _, isReadable := served.acquireView(nil); isReadable {
+			addCoverage(response.Coverage, served, view.Applied())
+			response.RowCount += uint64(view.LiveRowCount())
+			view.Release()
+		}
+	}
+	return response, nil
+}

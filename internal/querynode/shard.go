@@ -1,0 +1,166 @@
+package querynode
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// servedShard shares one replica between the log subscription, the loader and readers.
+type servedShard struct {
+	id shard.ID
+
+	// applied is the highest position that the shard has ever applied. No view below it is handed
+	// out, so a requirement that was once met holds for every later view.
+	applied atomic.Uint64
+	// freshTime is replica.NeverFresh while the shard hands out no views.
+	freshTime atomic.Int64
+
+	// mutex guards the fields below and all stores to those above. It is never held during I/O.
+	mutex sync.Mutex
+	// replica is nil while the loader rebuilds it.
+	replica   *replica.Replica
+	freshness replica.Freshness
+	// head is the highest confirmed head received.
+	head uint64
+	// progressed is nil without waiters. It is closed when freshTime changes or applied reaches wakePosition.
+	progressed   chan struct{}
+	wakePosition uint64
+}
+
+// requirement is what a reader needs of a view.
+type requirement struct {
+	position  uint64
+	freshTime time.Duration
+}
+
+func newServedShard(id shard.ID) *servedShard {
+	s := &servedShard{id: id}
+	s.freshTime.Store(int64(replica.NeverFresh))
+	return s
+}
+
+func (s *servedShard) getFreshTime() time.Duration { return time.Duration(s.freshTime.Load()) }
+
+// isReadable reports whether the shard is loaded and has applied a confirmed head.
+func (s *servedShard) isReadable() bool { return s.getFreshTime() != replica.NeverFresh }
+
+func (s *servedShard) meetsRequirement(required requirement) bool {
+	return s.applied.Load() >= required.position && s.getFreshTime() >= required.freshTime
+}
+
+// waitForRequirement returns false if ctx ends first.
+func (s *servedShard) waitForRequirement(ctx context.Context, required requirement) bool {
+	for !s.meetsRequirement(required) {
+		if ctx.Err() != nil {
+			return false
+		}
+		if progressed := s.registerWaiter(required); progressed != nil {
+			select {
+			case <-progressed:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return true
+}
+
+// registerWaiter returns nil if required is already met.
+func (s *servedShard) registerWaiter(required requirement) <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.meetsRequirement(required) {
+		return nil
+	}
+	if s.progressed == nil {
+		s.progressed, s.wakePosition = make(chan struct{}), math.MaxUint64
+	}
+	if required.position > s.applied.Load() {
+		s.wakePosition = min(s.wakePosition, required.position)
+	}
+	return s.progressed
+}
+
+func (s *servedShard) publishProgressLocked() {
+	freshTime := replica.NeverFresh
+	if s.replica != nil && s.replica.Applied() >= s.applied.Load() {
+		s.applied.Store(s.replica.Applied())
+		s.freshness.ObserveApplied(s.replica.Applied())
+		freshTime = s.freshness.GetFreshTime()
+	}
+	freshTimeChanged := freshTime != s.getFreshTime()
+	if freshTimeChanged {
+		s.freshTime.Store(int64(freshTime))
+	}
+	if s.progressed != nil && (freshTimeChanged || s.applied.Load() >= s.wakePosition) {
+		close(s.progressed)
+		s.progressed = nil
+	}
+}
+
+// swapReplica attaches next and transfers the previous replica to the caller. Either may be nil.
+func (s *servedShard) swapReplica(next *replica.Replica) (previous *replica.Replica) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous, s.replica = s.replica, next
+	s.publishProgressLocked()
+	return previous
+}
+
+// accessReplica calls access with the mutex held, unless the replica is detached.
+func (s *servedShard) accessReplica(access func(*replica.Replica)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.replica != nil {
+		access(s.replica)
+	}
+}
+
+// applyRecord ignores a record that a closed subscription delivers while the replica is detached.
+func (s *servedShard) applyRecord(firstPosition uint64, committed record.Record) (err error) {
+	s.accessReplica(func(r *replica.Replica) {
+		err = r.Apply(firstPosition, committed)
+		s.publishProgressLocked()
+	})
+	return err
+}
+
+func (s *servedShard) observeHead(head uint64, requestTime time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.head = max(s.head, head)
+	s.freshness.ObserveHead(head, requestTime, s.applied.Load())
+	s.publishProgressLocked()
+}
+
+// acquireView returns the current view, and for each of keys its position in that view or 0.
+func (s *servedShard) acquireView(keys []string) (view replica.View, positions []uint64, isReadable bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isReadable() {
+		return replica.View{}, nil, false
+	}
+	positions = make([]uint64, len(keys))
+	for index, key := range keys {
+		positions[index] = s.replica.FindPosition([]byte(key))
+	}
+	return s.replica.AcquireView(), positions, true
+}
+
+func (s *servedShard) getStatistics() (statistics replica.Statistics) {
+	s.accessReplica(func(r *replica.Replica) { statistics = r.GetStatistics() })
+	return statistics
+}
+
+// getLag returns the number of confirmed positions that are not yet applied.
+func (s *servedShard) getLag() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.head - min(s.head, s.applied.Load())
+}
