@@ -9,3 +9,7 @@ plugins:
   - local: bin/tools/protoc-gen-go-vtproto
     out: .
     opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal
+  - local: bin/tools/protoc-gen-grpc-gateway
+    out: .
+    strategy: all
+    opt: paths=source_relative,grpc_api_configuration=api/veclogv1/http.yaml

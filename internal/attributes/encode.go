@@ -34,7 +34,8 @@ const (
 	KindStringList
 )
 
-var errTooLarge = fmt.Errorf("attributes: size exceeds the limit of %d bytes (16 KiB) per row", MaxSize)
+// ErrTooLarge is wrapped by the error for an object whose encoding exceeds MaxSize.
+var ErrTooLarge = fmt.Errorf("size exceeds the limit of %d bytes (16 KiB) per row", MaxSize)
 
 // Encode validates object and returns its encoding, which is empty for a nil or empty object.
 func Encode(object *structpb.Struct) ([]byte, error) {
@@ -48,7 +49,7 @@ func Append(buffer []byte, object *structpb.Struct) ([]byte, error) {
 		return buffer, nil
 	}
 	if len(fields) > MaxSize {
-		return nil, errTooLarge
+		return nil, fmt.Errorf("attributes: %w", ErrTooLarge)
 	}
 	names := make([]string, 0, 16)
 	for name := range fields {
@@ -66,7 +67,7 @@ func Append(buffer []byte, object *structpb.Struct) ([]byte, error) {
 			return nil, fmt.Errorf("attributes[%.64q]: %w", name, err)
 		}
 		if len(buffer) > sizeLimit {
-			return nil, fmt.Errorf("%w at attribute %.64q", errTooLarge, name)
+			return nil, fmt.Errorf("attributes: %w at attribute %.64q", ErrTooLarge, name)
 		}
 	}
 	return buffer, nil

@@ -1,0 +1,16 @@
+# HTTP bindings of veclog.proto. The HTTP routes and the OpenAPI file are generated from both files.
+type: google.api.Service
+config_version: 3
+http:
+  rules:
+    - {selector: veclog.v1.Veclog.CreateCollection, post: /v1/collections, body: "*"}
+    - {selector: veclog.v1.Veclog.ListCollections, get: /v1/collections}
+    - {selector: veclog.v1.Veclog.DescribeCollection, get: "/v1/collections/{name}"}
+    - {selector: veclog.v1.Veclog.DropCollection, delete: "/v1/collections/{name}"}
+    - {selector: veclog.v1.Veclog.Insert, post: "/v1/collections/{collection}/insert", body: "*"}
+    - {selector: veclog.v1.Veclog.Delete, post: "/v1/collections/{collection}/delete", body: "*"}
+    - {selector: veclog.v1.Veclog.Search, post: "/v1/collections/{collection}/search", body: "*"}
+    - {selector: veclog.v1.Veclog.Get, post: "/v1/collections/{collection}/get", body: "*"}
+    - {selector: veclog.v1.Veclog.Count, post: "/v1/collections/{collection}/count", body: "*"}
+    - {selector: veclog.v1.Veclog.Flush, post: "/v1/collections/{collection}/flush", body: "*"}
+    - {selector: veclog.v1.Veclog.ListShards, get: "/v1/collections/{collection}/shards"}

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// catalogSyncTimeout covers an election among the meta nodes.
+const catalogSyncTimeout = 3 * time.Second
+
+// collection is a gateway's state for one collection ID.
+type collection struct {
+	schema *metapb.Collection
+	space  vector.Space
+	// allShards holds 0 to ShardCount-1 and is never modified.
+	allShards []uint32
+	// servedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
+	servedPositions []atomic.Uint64
+	routes          atomic.Pointer[routeTable]
+}
+
+func newCollection(schema *metapb.Collection) *collection {
+	return &collection{
+		schema:          schema,
+		space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric)},
+		allShards:       listIndexes(int(schema.ShardCount)),
+		servedPositions: make([]atomic.Uint64, schema.ShardCount),
+	}
+}
+
+func (c *collection) advanceServedPosition(shardIndex uint32, position uint64) {
+	served := &c.servedPositions[shardIndex]
+	for current := served.Load(); current < position && !served.CompareAndSwap(current, position); {
+		current = served.Load()
+	}
+}
+
+// collectionCache resolves collection names. It contacts the meta nodes only for a name that it does not know.
+type collectionCache struct {
+	catalog catalog
+	byID    sync.Map // uint64 to *collection
+}
+
+func (c *collectionCache) resolveName(ctx context.Context, name string) (*collection, error) {
+	if schema := c.catalog.Snapshot().CollectionsByName[name]; schema != nil {
+		return c.getState(schema), nil
+	}
+	if !collectionNamePattern.MatchString(name) {
+		return nil, newCollectionNotFoundError(name)
+	}
+	snapshot, err := c.syncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if schema := snapshot.CollectionsByName[name]; schema != nil {
+		return c.getState(schema), nil
+	}
+	return nil, newCollectionNotFoundError(name)
+}
+
+func (c *collectionCache) syncCatalog(ctx context.Context) (*metastore.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogSyncTimeout)
+	defer cancel()
+	snapshot, err := c.catalog.Sync(ctx)
+	if err != nil {
+		return nil, newError(codes.Unavailable, "the meta nodes are unavailable: %v", err)
+	}
+	return snapshot, nil
+}
+
+// getLatestSnapshot returns a linearizable snapshot, or the cached one while the meta nodes are unavailable.
+func (c *collectionCache) getLatestSnapshot(ctx context.Context) *metastore.Snapshot {
+	if snapshot, err := c.syncCatalog(ctx); err == nil {
+		return snapshot
+	}
+	return c.catalog.Snapshot()
+}
+
+func (c *collectionCache) getState(schema *metapb.Collection) *collection {
+	state, exists := c.byID.Load(schema.Id)
+	if !exists {
+		c.evictDropped()
+		state, _ = c.byID.LoadOrStore(schema.Id, newCollection(schema))
+	}
+	return state.(*collection)
+}
+
+func (c *collectionCache) evictDropped() {
+	dropped := c.catalog.Snapshot().Dropped
+	for collectionID := range c.byID.Range {
+		if dropped[collectionID.(uint64)] {
+			c.byID.Delete(collectionID)
+		}
+	}
+}
+
+// checkNotDropped returns a NotFound error once the catalog holds the tombstone of target.
+func (c *collectionCache) checkNotDropped(target *collection) error {
+	if c.catalog.Snapshot().Dropped[target.schema.Id] {
+		return newCollectionNotFoundError(target.schema.Name)
+	}
+	return nil
+}

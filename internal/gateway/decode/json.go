@@ -1,0 +1,251 @@
+package decode
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
+)
+
+// pathFieldName is the field that the URL path supplies. It is not part of a body.
+const pathFieldName = "collection"
+
+var byteOrderMark = []byte("\xef\xbb\xbf")
+
+// JSON parses an HTTP body into request. An empty body is an empty object, and null is an absent field.
+func JSON(data []byte, request proto.Message) error {
+	data = bytes.TrimPrefix(data, byteOrderMark)
+	if len(bytes.TrimSpace(data)) == 0 {
+		return nil
+	}
+	decoder := jsonDecoder{Decoder: jsontext.NewDecoder(bytes.NewBuffer(data))}
+	if err := decoder.readMessage(request.ProtoReflect()); err != nil {
+		if _, hasPath := errors.AsType[*fieldError](err); !hasPath {
+			return prependPath(err, "request body")
+		}
+		return err
+	}
+	endOffset := decoder.InputOffset()
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("request body: unexpected data after the JSON object, which ends at offset %d", endOffset)
+	}
+	return nil
+}
+
+type jsonDecoder struct {
+	*jsontext.Decoder
+}
+
+// rejectValue consumes the next value and returns an error that quotes it.
+func (d *jsonDecoder) rejectValue(expected string) error {
+	value, err := d.ReadValue()
+	if err != nil {
+		return d.describeSyntaxError(err)
+	}
+	return newValueError(value, expected)
+}
+
+func newValueError(value jsontext.Value, expected string) error {
+	return fmt.Errorf("value is %.64s, expected %s", []byte(value), expected)
+}
+
+// describeSyntaxError quotes the input at which the tokenizer failed, such as a bare NaN.
+func (d *jsonDecoder) describeSyntaxError(err error) error {
+	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		input := bytes.TrimLeft(d.UnreadBuffer(), ",: \t\r\n")
+		return fmt.Errorf("invalid JSON at offset %d, near %.24q: %w", syntaxError.ByteOffset, input, syntaxError.Err)
+	}
+	return err
+}
+
+// readToken consumes the next token, which must have the given kind.
+func (d *jsonDecoder) readToken(kind jsontext.Kind, expected string) (jsontext.Token, error) {
+	if d.PeekKind() != kind {
+		return jsontext.Token{}, d.rejectValue(expected)
+	}
+	token, err := d.ReadToken()
+	return token, d.describeSyntaxError(err)
+}
+
+func (d *jsonDecoder) readString(expected string) (string, error) {
+	token, err := d.readToken('"', expected)
+	if err != nil {
+		return "", err
+	}
+	return token.String(), nil
+}
+
+// readObject calls readMember to consume the value of each member.
+func (d *jsonDecoder) readObject(readMember func(name string) error) error {
+	if _, err := d.readToken('{', "an object"); err != nil {
+		return err
+	}
+	for d.PeekKind() != '}' {
+		name, err := d.readString("a field name")
+		if err != nil {
+			return err
+		}
+		if err := readMember(name); err != nil {
+			return err
+		}
+	}
+	_, err := d.ReadToken()
+	return d.describeSyntaxError(err)
+}
+
+// readArray calls readElement to consume each of at most limit elements.
+func (d *jsonDecoder) readArray(limit int, readElement func() error) error {
+	_, err := d.readToken('[', "an array")
+	if err != nil {
+		return err
+	}
+	elementCount := 0
+	for ; d.PeekKind() != ']'; elementCount++ {
+		if elementCount < limit {
+			err = readElement()
+		} else {
+			err = d.describeSyntaxError(d.SkipValue())
+		}
+		if err != nil {
+			return prependPath(err, "[%d]", elementCount)
+		}
+	}
+	if elementCount > limit {
+		return newElementCountError(elementCount, limit)
+	}
+	_, err = d.ReadToken()
+	return d.describeSyntaxError(err)
+}
+
+func (d *jsonDecoder) readMessage(message protoreflect.Message) error {
+	fields := message.Descriptor().Fields()
+	return d.readObject(func(name string) error {
+		field := fields.ByName(protoreflect.Name(name))
+		if field == nil || name == pathFieldName {
+			return fmt.Errorf("unknown field %.64q, expected one of %q", name, listFieldNames(fields))
+		}
+		if err := d.readField(message, field); err != nil {
+			return prependPath(err, ".%s", name)
+		}
+		return nil
+	})
+}
+
+func listFieldNames(fields protoreflect.FieldDescriptors) []protoreflect.Name {
+	names := make([]protoreflect.Name, fields.Len())
+	for index := range names {
+		names[index] = fields.Get(index).Name()
+	}
+	return slices.DeleteFunc(names, func(name protoreflect.Name) bool { return name == pathFieldName })
+}
+
+func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect.FieldDescriptor) error {
+	if d.PeekKind() == 'n' {
+		return d.describeSyntaxError(d.SkipValue())
+	}
+	if !field.IsList() {
+		value, err := d.readSingular(field, message.NewField(field))
+		if err == nil {
+			message.Set(field, value)
+		}
+		return err
+	}
+	list := message.Mutable(field).List()
+	return d.readArray(getElementLimit(field), func() error {
+		value, err := d.readSingular(field, list.NewElement())
+		if err == nil {
+			list.Append(value)
+		}
+		return err
+	})
+}
+
+// readSingular reads one value of the type of field. emptyValue is a new value of that type.
+func (d *jsonDecoder) readSingular(field protoreflect.FieldDescriptor, emptyValue protoreflect.Value) (protoreflect.Value, error) {
+	switch field.Kind() {
+	case protoreflect.StringKind:
+		text, err := d.readString("a string")
+		return protoreflect.ValueOfString(text), err
+	case protoreflect.BytesKind:
+		data, err := d.readBase64()
+		return protoreflect.ValueOfBytes(data), err
+	case protoreflect.FloatKind:
+		number, err := d.readFloat32()
+		return protoreflect.ValueOfFloat32(number), err
+	case protoreflect.Uint32Kind:
+		number, err := d.readUnsigned(32)
+		return protoreflect.ValueOfUint32(uint32(number)), err
+	case protoreflect.Uint64Kind:
+		number, err := d.readUnsigned(64)
+		return protoreflect.ValueOfUint64(number), err
+	case protoreflect.MessageKind:
+		switch field.Message().FullName() {
+		case structName:
+			object, err := d.readAttributes()
+			return protoreflect.ValueOfMessage(object.ProtoReflect()), err
+		case durationName:
+			duration, err := d.readDuration()
+			return protoreflect.ValueOfMessage(durationpb.New(duration).ProtoReflect()), err
+		}
+		return emptyValue, d.readMessage(emptyValue.Message())
+	default:
+		return emptyValue, fmt.Errorf("fields of kind %s have no JSON decoder", field.Kind())
+	}
+}
+
+func (d *jsonDecoder) readFloat32() (float32, error) {
+	value, err := d.ReadValue()
+	if err != nil {
+		return 0, d.describeSyntaxError(err)
+	}
+	// No JSON value other than a number parses: a string such as "NaN" keeps its quotes.
+	number, err := strconv.ParseFloat(string(value), 32)
+	if err != nil {
+		return 0, newValueError(value, "a finite float32 number")
+	}
+	return float32(number), nil
+}
+
+// readUnsigned accepts a JSON number or a decimal string.
+func (d *jsonDecoder) readUnsigned(bitSize int) (uint64, error) {
+	value, err := d.ReadValue()
+	if err != nil {
+		return 0, d.describeSyntaxError(err)
+	}
+	digits := bytes.TrimSuffix(bytes.Trim(value, `"`), []byte(".0"))
+	number, err := strconv.ParseUint(string(digits), 10, bitSize)
+	if err != nil {
+		return 0, newValueError(value, fmt.Sprintf("an unsigned %d-bit integer", bitSize))
+	}
+	return number, nil
+}
+
+func (d *jsonDecoder) readBase64() ([]byte, error) {
+	text, err := d.readString("a base64 string")
+	if err != nil {
+		return nil, err
+	}
+	return base64.StdEncoding.DecodeString(text)
+}
+
+func (d *jsonDecoder) readDuration() (time.Duration, error) {
+	const expected = `a duration such as "10s"`
+	text, err := d.readString(expected)
+	if err != nil {
+		return 0, err
+	}
+	duration, err := time.ParseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf("value is %.64q, expected %s", text, expected)
+	}
+	return duration, nil
+}

@@ -1,0 +1,57 @@
+// Package decode parses public API requests from JSON and from the protobuf wire format. Unlike the
+// stock decoders, it rejects unknown fields, enforces element counts before it allocates, and reports
+// the path and value of an invalid field.
+package decode
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+const (
+	// MaxRowCount is the limit on the rows or keys of one request.
+	MaxRowCount = 10_000
+	// MaxDimension is the limit on the components of one vector.
+	MaxDimension = 4096
+	// maxTokenCount is the limit on the position tokens of one read.
+	maxTokenCount = 100_000
+
+	structName   protoreflect.FullName = "google.protobuf.Struct"
+	durationName protoreflect.FullName = "google.protobuf.Duration"
+)
+
+// getElementLimit returns the maximum length of a repeated field.
+func getElementLimit(field protoreflect.FieldDescriptor) int {
+	switch field.Name() {
+	case "vector":
+		return MaxDimension
+	case "positions":
+		return maxTokenCount
+	default:
+		return MaxRowCount
+	}
+}
+
+func newElementCountError(elementCount, limit int) error {
+	return fmt.Errorf("%d elements exceed the limit of %d", elementCount, limit)
+}
+
+// fieldError is an error in the field at a path such as rows[3].vector[7].
+type fieldError struct {
+	path  string
+	cause error
+}
+
+func (e *fieldError) Error() string { return strings.TrimPrefix(e.path, ".") + ": " + e.cause.Error() }
+
+// prependPath adds a formatted segment to the front of the path of err.
+func prependPath(err error, format string, arguments ...any) error {
+	segment := fmt.Sprintf(format, arguments...)
+	if nested, ok := errors.AsType[*fieldError](err); ok {
+		return &fieldError{segment + nested.path, nested.cause}
+	}
+	return &fieldError{segment, err}
+}

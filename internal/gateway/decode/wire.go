@@ -1,0 +1,87 @@
+package decode
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
+)
+
+// maxStructWireSize exceeds the wire size of every valid attribute object. It also bounds the recursion
+// of the generated decoder, which has no depth limit.
+const maxStructWireSize = 8 * attributes.MaxSize
+
+// Request is a generated request message.
+type Request interface {
+	proto.Message
+	UnmarshalVTUnsafe(data []byte) error
+}
+
+// Wire parses protobuf data into request, whose strings and bytes then alias data. It does not validate UTF-8.
+func Wire(data []byte, request Request) error {
+	if err := checkMessage(data, request.ProtoReflect().Descriptor()); err != nil {
+		return err
+	}
+	return request.UnmarshalVTUnsafe(data)
+}
+
+func checkMessage(data []byte, descriptor protoreflect.MessageDescriptor) error {
+	fields := descriptor.Fields()
+	elementCounts := append(make([]int, 0, 16), make([]int, fields.Len())...)
+	for len(data) > 0 {
+		number, wireType, fieldSize := protowire.ConsumeField(data)
+		if fieldSize < 0 {
+			return fmt.Errorf("malformed protobuf: %w", protowire.ParseError(fieldSize))
+		}
+		field := fields.ByNumber(number)
+		if field == nil {
+			return fmt.Errorf("unknown field number %d in %s", number, descriptor.Name())
+		}
+		index := field.Index()
+		if wireType == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(data)
+			payload, _ := protowire.ConsumeBytes(data[tagSize:])
+			if err := checkPayload(payload, field); err != nil {
+				if field.IsList() && field.Message() != nil {
+					err = prependPath(err, "[%d]", elementCounts[index])
+				}
+				return prependPath(err, ".%s", field.Name())
+			}
+		}
+		elementCounts[index]++
+		data = data[fieldSize:]
+	}
+	for index, elementCount := range elementCounts {
+		if elementCount <= 1 {
+			continue
+		}
+		if field := fields.Get(index); elementCount > getElementLimit(field) {
+			return prependPath(newElementCountError(elementCount, getElementLimit(field)), ".%s", field.Name())
+		}
+	}
+	return nil
+}
+
+// checkPayload checks one length-delimited value of field.
+func checkPayload(payload []byte, field protoreflect.FieldDescriptor) error {
+	switch field.Kind() {
+	case protoreflect.FloatKind:
+		if len(payload)%4 != 0 {
+			return fmt.Errorf("malformed protobuf: %d bytes is not a whole number of float32 values", len(payload))
+		}
+		if len(payload)/4 > MaxDimension {
+			return newElementCountError(len(payload)/4, MaxDimension)
+		}
+	case protoreflect.MessageKind:
+		if field.Message().FullName() != structName {
+			return checkMessage(payload, field.Message())
+		}
+		if len(payload) > maxStructWireSize {
+			return fmt.Errorf("%d bytes: %w", len(payload), attributes.ErrTooLarge)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/token"
+)
+
+const (
+	// viewWaitTimeout is how long a query node waits for a lagging shard before the gateway tries another replica.
+	viewWaitTimeout = 100 * time.Millisecond
+	// retryInterval separates two attempts on the same node.
+	retryInterval = 25 * time.Millisecond
+)
+
+var (
+	errNoReplica = errors.New("no query node is assigned")
+	errNotFresh  = errors.New("the shard is not loaded, not fresh or behind the required position")
+)
+
+type queryResponse interface {
+	GetCoverage() *querypb.Coverage
+}
+
+// queryFunc sends one call of a read to a query node.
+type queryFunc[Response queryResponse] func(context.Context, querypb.QueryClient, *querypb.Selection) (Response, error)
+
+type callResult[Response queryResponse] struct {
+	call     *replicaCall
+	response Response
+	err      error
+}
+
+// fanOut is one read in progress. Only the goroutine in run modifies it.
+type fanOut[Response queryResponse] struct {
+	service *service
+	plan    *readPlan
+	query   queryFunc[Response]
+	tracker *coverageTracker
+	results chan callResult[Response]
+	// tokenErrors is nil until token validation starts.
+	tokenErrors chan error
+	responses   []Response
+	lastFailure error
+}
+
+// readShards returns responses that together cover each of shards, which ascend, exactly once, and their position token.
+func readShards[Response queryResponse](
+	ctx context.Context, s *service, plan *readPlan, shards []uint32, query queryFunc[Response],
+) (responses []Response, position string, err error) {
+	minimumPositions, err := s.getMinimumPositions(ctx, plan, shards)
+	if err != nil {
+		return nil, "", err
+	}
+	read := fanOut[Response]{
+		service: s, plan: plan, query: query,
+		tracker: newCoverageTracker(shards, minimumPositions), results: make(chan callResult[Response]),
+	}
+	if err := read.run(ctx); err != nil {
+		return nil, "", err
+	}
+	for _, shardIndex := range shards {
+		plan.advanceServedPosition(shardIndex, read.tracker.appliedPositions[shardIndex])
+	}
+	return read.responses, token.FromPositions(plan.schema.Id, read.tracker.appliedPositions).Encode(), nil
+}
+
+func (f *fanOut[Response]) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for f.tracker.uncoveredCount > 0 {
+		if err := f.service.collections.checkNotDropped(f.plan.collection); err != nil {
+			return err
+		}
+		for _, call := range f.tracker.planCalls(f.service.getRoutes(f.plan.collection)) {
+			go f.runCall(ctx, call)
+		}
+		select {
+		case result := <-f.results:
+			if err := f.handleResult(ctx, result); err != nil {
+				return err
+			}
+		case err := <-f.tokenErrors:
+			return err
+		case <-ctx.Done():
+			uncovered := f.tracker.listUncovered(f.tracker.shards)
+			return newError(convertError(ctx.Err()).code, "no fresh replica answered in time for %d of %d shards, including shard %d: %v",
+				len(uncovered), len(f.tracker.shards), uncovered[0], cmp.Or(f.lastFailure, ctx.Err()))
+		}
+	}
+	return nil
+}
+
+func (f *fanOut[Response]) runCall(ctx context.Context, call *replicaCall) {
+	response, err := f.sendCall(ctx, call)
+	select {
+	case f.results <- callResult[Response]{call, response, err}:
+	case <-ctx.Done():
+	}
+}
+
+func (f *fanOut[Response]) sendCall(ctx context.Context, call *replicaCall) (none Response, _ error) {
+	if call.isRepeat {
+		if err := sleepContext(ctx, retryInterval); err != nil {
+			return none, err
+		}
+	}
+	if call.nodeName == "" {
+		return none, errNoReplica
+	}
+	connection, err := f.service.connect(call.nodeName)
+	if err != nil {
+		return none, err
+	}
+	return f.query(ctx, querypb.NewQueryClient(connection), &querypb.Selection{
+		CollectionId:     f.plan.schema.Id,
+		Shards:           call.shards,
+		MinimumPositions: selectPositions(f.tracker.minimumPositions, call.shards),
+		WaitTimeoutMs:    uint32(viewWaitTimeout.Milliseconds()),
+	})
+}
+
+// handleResult returns an error only if the whole read must fail.
+func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {
+	call, err := result.call, result.err
+	f.tracker.finishCall(call)
+	switch status.Code(err) {
+	case codes.OK:
+		if err = f.tracker.acceptCoverage(call, result.response.GetCoverage()); err == nil {
+			f.responses = append(f.responses, result.response)
+		}
+	case codes.InvalidArgument:
+		return newInvalidError("%s", status.Convert(err).Message())
+	case codes.ResourceExhausted:
+		if f.tracker.recordRefusal(call, f.service.getRoutes(f.plan.collection)) {
+			return newError(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
+		}
+	}
+	if len(f.tracker.listUncovered(call.shards)) > 0 && ctx.Err() == nil {
+		f.service.metrics.readRetries.Inc()
+		f.lastFailure = fmt.Errorf("query node %q: %w", call.nodeName, cmp.Or(err, errNotFresh))
+		f.startTokenValidation(ctx)
+	}
+	return nil
+}
+
+// startTokenValidation checks the tokens of the uncovered shards against the confirmed heads, once. A replica that
+// has applied a position proves it valid, so a read whose first calls succeed never contacts the log.
+func (f *fanOut[Response]) startTokenValidation(ctx context.Context) {
+	if f.tokenErrors != nil {
+		return
+	}
+	f.tokenErrors = make(chan error, 1)
+	unproven := slices.DeleteFunc(f.tracker.listUncovered(f.tracker.shards), func(shardIndex uint32) bool {
+		return f.plan.tokenPositions[shardIndex] <= f.plan.servedPositions[shardIndex].Load()
+	})
+	if len(unproven) == 0 {
+		return
+	}
+	go func() {
+		if _, err := f.service.validateTokens(ctx, f.plan, unproven); status.Code(err) == codes.InvalidArgument {
+			f.tokenErrors <- err
+		}
+	}()
+}
+
+// selectPositions returns positions[s] for each s in shards.
+func selectPositions(positions []uint64, shards []uint32) []uint64 {
+	selected := make([]uint64, len(shards))
+	for index, shardIndex := range shards {
+		selected[index] = positions[shardIndex]
+	}
+	return selected
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,127 @@
+// Package gateway serves the public API over gRPC and HTTP/JSON. It validates requests, routes writes to the
+// shard logs, and fans reads out to query nodes. It has no durable state.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/spf13/pflag"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/gatewaypb"
+)
+
+const (
+	// Four classes of requests, each of which may occupy a few times its bytes once decoded, share the memory limit.
+	inFlightMemoryDivisor   = 16
+	defaultMaxInFlightBytes = 512 << 20
+	// shutdownTimeout lets a request with the default timeout finish.
+	shutdownTimeout = defaultTimeout + time.Second
+)
+
+// Config holds the settings of a gateway.
+type Config struct {
+	GRPCAddress, HTTPAddress string
+	// MaxInFlightBytes applies to each class of requests. Zero derives it from the memory limit.
+	MaxInFlightBytes node.ByteSize
+}
+
+// DefaultConfig returns the default settings.
+func DefaultConfig() Config {
+	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401"}
+}
+
+// RegisterFlags binds every field to a flag.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.GRPCAddress, "grpc-address", c.GRPCAddress, "address of the public gRPC API")
+	flags.StringVar(&c.HTTPAddress, "http-address", c.HTTPAddress, "address of the public HTTP/JSON API")
+	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
+		"limit on the bytes in flight for each of inserts, deletes, reads and HTTP bodies (default: 1/16 of --memory-limit, at most 512MiB)")
+}
+
+// Run serves until ctx ends, then finishes the requests in flight.
+func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
+	grpcListener, err := net.Listen("tcp", config.GRPCAddress)
+	if err != nil {
+		return fmt.Errorf("--grpc-address: %w", err)
+	}
+	defer grpcListener.Close()
+	httpListener, err := net.Listen("tcp", config.HTTPAddress)
+	if err != nil {
+		return fmt.Errorf("--http-address: %w", err)
+	}
+	defer httpListener.Close()
+	if err := runtime.ConnectMeta(ctx); err != nil {
+		return err
+	}
+	log := logclient.New(runtime)
+	defer log.Close()
+	maxInFlightBytes := cmp.Or(config.MaxInFlightBytes, min(runtime.MemoryLimit/inFlightMemoryDivisor, defaultMaxInFlightBytes))
+	api := newService(dependencies{
+		catalog: runtime.Catalog, store: runtime.Meta, log: log, logger: runtime.Logger,
+		connect: func(nodeName string) (grpc.ClientConnInterface, error) { return runtime.Connect(nodeName) },
+	}, runtime.Metrics, int64(maxInFlightBytes))
+	servers, err := newPublicServers(api)
+	if err != nil {
+		return err
+	}
+	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{catalog: runtime.Catalog})
+	if err := runtime.Serve(); err != nil {
+		return err
+	}
+	runtime.Logger.Info("serving the public API", "grpc_address", grpcListener.Addr(), "http_address", httpListener.Addr())
+	defer context.AfterFunc(ctx, func() { runtime.SetReady(false) })()
+	return servers.serve(ctx, grpcListener, httpListener)
+}
+
+// publicServers holds the two transports of one service.
+type publicServers struct {
+	grpc   *grpc.Server
+	http   *http.Server
+	health *health.Server
+}
+
+func newPublicServers(api *service) (*publicServers, error) {
+	handler, err := newAPIHandler(api, api.limiters.httpBody)
+	if err != nil {
+		return nil, err
+	}
+	healthServer := health.NewServer()
+	return &publicServers{newGRPCServer(api, healthServer), newHTTPServer(handler), healthServer}, nil
+}
+
+// serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.
+func (s *publicServers) serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
+	serveErrors := make(chan error, 2)
+	go func() { serveErrors <- s.grpc.Serve(grpcListener) }()
+	go func() { serveErrors <- s.http.Serve(httpListener) }()
+	defer s.shutDown()
+	select {
+	case err := <-serveErrors:
+		return fmt.Errorf("serve the public API: %w", err)
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (s *publicServers) shutDown() {
+	s.health.Shutdown()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, s.grpc.Stop)
+	var servers sync.WaitGroup
+	servers.Go(s.grpc.GracefulStop)
+	if s.http.Shutdown(ctx) != nil {
+		s.http.Close()
+	}
+	servers.Wait()
+}

@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+)
+
+const (
+	maxHeaderSize     = 64 << 10
+	httpHeaderTimeout = 30 * time.Second
+	// httpTransferTimeout bounds reading a body, and writing a response.
+	httpTransferTimeout = 2 * time.Minute
+	httpIdleTimeout     = 5 * time.Minute
+
+	initialBodyCapacity = 32 << 10
+	bodyGrowthFactor    = 4
+)
+
+var responseOptions = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
+
+func newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderSize, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout}
+}
+
+// apiHandler serves the HTTP/JSON form of the API. It calls the service directly, without a gRPC hop.
+type apiHandler struct {
+	routes      *runtime.ServeMux
+	bodyLimiter *byteLimiter
+}
+
+func newAPIHandler(api veclogv1.VeclogServer, bodyLimiter *byteLimiter) (*apiHandler, error) {
+	routes := runtime.NewServeMux(
+		// Every content type is JSON, because curl -d sends application/x-www-form-urlencoded.
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &jsonMarshaler{runtime.JSONPb{MarshalOptions: responseOptions}}),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithWriteContentLength(),
+		runtime.WithForwardResponseOption(func(_ context.Context, writer http.ResponseWriter, _ proto.Message) error {
+			setWriteDeadline(writer)
+			return nil
+		}),
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, _ *http.Request, err error) {
+			writeHTTPError(writer, err)
+		}),
+		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, httpStatus int) {
+			writeHTTPError(writer, newHTTPError(httpStatus, "no API call matches %.16s %.200q", request.Method, request.URL.Path))
+		}),
+	)
+	return &apiHandler{routes, bodyLimiter}, veclogv1.RegisterVeclogHandlerServer(context.Background(), routes, api)
+}
+
+func (h *apiHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	controller := http.NewResponseController(writer)
+	_ = controller.SetReadDeadline(time.Now().Add(httpTransferTimeout)) // Fails only on a closed connection.
+	body, err := h.readBody(request)
+	if err != nil {
+		h.bodyLimiter.release(cap(body))
+		refuseBody(writer, request, err)
+		return
+	}
+	defer h.bodyLimiter.release(cap(body))
+	_ = controller.SetReadDeadline(time.Time{})
+	if request.URL.RawQuery != "" {
+		writeHTTPError(writer, newInvalidError("query string is %.64q, expected none: fields belong in the JSON body", request.URL.RawQuery))
+		return
+	}
+	buffered := *request
+	buffered.Body = bufferedBody{bytes.NewBuffer(body)}
+	h.routes.ServeHTTP(writer, &buffered)
+}
+
+// readBody reads the whole body. The buffer grows with the bytes received, not with the announced length.
+// Even after an error, the caller must release cap(body) bytes.
+func (h *apiHandler) readBody(request *http.Request) (body []byte, err error) {
+	if request.ContentLength > maxMessageSize {
+		return nil, newRequestSizeError(request.ContentLength)
+	}
+	maxCapacity := maxMessageSize + 1
+	if request.ContentLength >= 0 {
+		maxCapacity = int(request.ContentLength)
+	}
+	for len(body) < maxCapacity {
+		if len(body) == cap(body) {
+			capacity := min(max(bodyGrowthFactor*cap(body), initialBodyCapacity), maxCapacity)
+			if err := h.bodyLimiter.acquire(capacity-cap(body), cap(body)); err != nil {
+				return body, err
+			}
+			body = append(make([]byte, 0, capacity), body...)
+		}
+		byteCount, err := request.Body.Read(body[len(body):cap(body)])
+		body = body[:len(body)+byteCount]
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return body, newInvalidError("read request body after %d bytes: %v", len(body), err)
+		}
+	}
+	if len(body) > maxMessageSize {
+		return body, newRequestSizeError(int64(len(body)))
+	}
+	return body, nil
+}
+
+// refuseBody sends err at once and then discards the rest of the body. Many clients read no response until
+// they have sent the whole request, and would otherwise see a connection reset instead of the error.
+func refuseBody(writer http.ResponseWriter, request *http.Request, err error) {
+	controller := http.NewResponseController(writer)
+	canDiscard := controller.EnableFullDuplex() == nil
+	writer.Header().Set("Connection", "close")
+	writeHTTPError(writer, err)
+	if canDiscard && controller.Flush() == nil {
+		_, _ = io.Copy(io.Discard, request.Body) // The read deadline bounds this.
+	}
+}
+
+type bufferedBody struct{ *bytes.Buffer }
+
+func (bufferedBody) Close() error { return nil }
+
+// jsonMarshaler replaces the request decoder of grpc-gateway.
+type jsonMarshaler struct{ runtime.JSONPb }
+
+func (*jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(request any) error {
+		return decode.JSON(body.(bufferedBody).Bytes(), request.(proto.Message))
+	})
+}
+
+func (m *jsonMarshaler) Marshal(response any) ([]byte, error) {
+	data, err := m.JSONPb.Marshal(response)
+	return append(data, '\n'), err
+}
+
+func setWriteDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(httpTransferTimeout)) // Fails only on a closed connection.
+}
+
+func writeHTTPError(writer http.ResponseWriter, err error) {
+	failure, isAPIError := errors.AsType[*apiError](err)
+	if !isAPIError {
+		failure = newError(status.Code(err), "%s", status.Convert(err).Message())
+	}
+	body, err := responseOptions.Marshal(failure.buildDetail())
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	body = append(body, '\n')
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	if failure.code == codes.ResourceExhausted {
+		writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failure.retryDelay.Seconds()))))
+	}
+	setWriteDeadline(writer)
+	writer.WriteHeader(cmp.Or(failure.httpStatus, runtime.HTTPStatusFromCode(failure.code)))
+	_, _ = writer.Write(body) // A failure means that the client is gone.
+}

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requestDuration                            *prometheus.HistogramVec
+	requestErrors                              *prometheus.CounterVec
+	acknowledgedRows, refusedRows, unknownRows prometheus.Counter
+	readRetries                                prometheus.Counter
+}
+
+func newMetrics(factory promauto.Factory, limiters limiters) metrics {
+	for _, limiter := range []*byteLimiter{limiters.insert, limiters.delete, limiters.read, limiters.httpBody} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "veclog_gateway_in_flight_bytes", Help: "Bytes reserved by requests in flight.",
+			ConstLabels: prometheus.Labels{"class": limiter.class},
+		}, func() float64 { return float64(limiter.usedBytes.Load()) })
+	}
+	rows := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "veclog_gateway_rows_total", Help: "Inserted and deleted rows by outcome.",
+	}, []string{"outcome"})
+	return metrics{
+		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "veclog_gateway_request_duration_seconds", Help: "Duration of public API calls, without decoding and encoding.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
+		}, []string{"method"}),
+		requestErrors: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "veclog_gateway_request_errors_total", Help: "Failed public API calls by gRPC status code.",
+		}, []string{"method", "code"}),
+		acknowledgedRows: rows.WithLabelValues("acknowledged"),
+		refusedRows:      rows.WithLabelValues("refused"),
+		unknownRows:      rows.WithLabelValues("unknown"),
+		readRetries: factory.NewCounter(prometheus.CounterOpts{
+			Name: "veclog_gateway_read_retries_total", Help: "Query node calls that failed or left shards uncovered.",
+		}),
+	}
+}

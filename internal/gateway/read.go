@@ -1,0 +1,210 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const (
+	defaultTopK = 10
+	maxTopK     = 16_384
+	// estimatedRowBytes is reserved for the key and attributes of each row that a read may return.
+	estimatedRowBytes = 512
+)
+
+func (s *service) countRows(ctx context.Context, request *veclogv1.CountRequest) (*veclogv1.CountResponse, error) {
+	plan, err := s.planRead(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	responses, position, err := readShards(ctx, s, plan, plan.allShards,
+		func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.CountResponse, error) {
+			return client.Count(ctx, &querypb.CountRequest{Selection: selection})
+		})
+	if err != nil {
+		return nil, err
+	}
+	total := &veclogv1.CountResponse{Position: position}
+	for _, response := range responses {
+		total.RowCount += response.RowCount
+	}
+	return total, nil
+}
+
+func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*veclogv1.GetResponse, error) {
+	plan, err := s.planRead(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := validateKeys(request.Keys); err != nil {
+		return nil, err
+	}
+	responseBytes := min(len(request.Keys)*(estimatedRowBytes+4*plan.space.Dimension), maxMessageSize)
+	if err := s.limiters.read.acquire(responseBytes, getRequestBytes(request)); err != nil {
+		return nil, err
+	}
+	defer s.limiters.read.release(responseBytes)
+
+	rowsByKey, position, err := s.fetchRows(ctx, plan, request.Keys)
+	if err != nil {
+		return nil, err
+	}
+	response := &veclogv1.GetResponse{Rows: make([]*veclogv1.Row, 0, len(rowsByKey)), Position: position}
+	for _, key := range request.Keys {
+		row, exists := rowsByKey[key]
+		if !exists {
+			continue
+		}
+		delete(rowsByKey, key)
+		object, err := decodeAttributes(key, row.Attributes)
+		if err != nil {
+			return nil, err
+		}
+		response.Rows = append(response.Rows, &veclogv1.Row{Key: key, Vector: row.Vector, Attributes: object})
+	}
+	return response, nil
+}
+
+// fetchRows reads the rows that exist among keys, from the shards of those keys only.
+func (s *service) fetchRows(ctx context.Context, plan *readPlan, keys []string) (rowsByKey map[string]*querypb.Row, position string, err error) {
+	keysByShard := map[uint32][]string{}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		shardIndex := shard.RouteKey(key, plan.schema.ShardCount)
+		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
+	}
+	responses, position, err := readShards(ctx, s, plan, slices.Sorted(maps.Keys(keysByShard)),
+		func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.GetResponse, error) {
+			request := &querypb.GetRequest{Selection: selection}
+			for _, shardIndex := range selection.Shards {
+				request.Keys = append(request.Keys, keysByShard[shardIndex]...)
+			}
+			return client.Get(ctx, request)
+		})
+	if err != nil {
+		return nil, "", err
+	}
+	rowsByKey = make(map[string]*querypb.Row, len(keys))
+	for _, response := range responses {
+		for _, row := range response.Rows {
+			rowsByKey[row.Key] = row
+		}
+	}
+	return rowsByKey, position, nil
+}
+
+func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*veclogv1.SearchResponse, error) {
+	plan, err := s.planRead(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := validateSearchOptions(request); err != nil {
+		return nil, err
+	}
+	topK := cmp.Or(request.GetTopK(), defaultTopK)
+	responseBytes := int(topK) * estimatedRowBytes
+	if err := s.limiters.read.acquire(responseBytes, getRequestBytes(request)); err != nil {
+		return nil, err
+	}
+	defer s.limiters.read.release(responseBytes)
+
+	queryVector, err := s.resolveQueryVector(ctx, plan, request)
+	if err != nil {
+		return nil, err
+	}
+	responses, position, err := readShards(ctx, s, plan, plan.allShards,
+		func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.SearchResponse, error) {
+			return client.Search(ctx, &querypb.SearchRequest{
+				Selection: selection, Vector: queryVector, TopK: topK, Filter: request.Filter, MaxDistance: request.MaxDistance,
+			})
+		})
+	if err != nil {
+		return nil, err
+	}
+	hits, err := mergeHits(responses, int(topK))
+	if err != nil {
+		return nil, err
+	}
+	return &veclogv1.SearchResponse{Hits: hits, Position: position}, nil
+}
+
+func validateSearchOptions(request *veclogv1.SearchRequest) error {
+	maxDistance := float64(request.GetMaxDistance())
+	switch {
+	case request.TopK != nil && (*request.TopK < 1 || *request.TopK > maxTopK):
+		return newInvalidError("top_k: value is %d, expected 1 to %d", *request.TopK, maxTopK)
+	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
+		return newInvalidError("max_distance: value is %v, expected a finite number", maxDistance)
+	case request.Filter != "":
+		return newInvalidError("filter: value is %.64q, but this version does not support filters", request.Filter)
+	case request.Key == "" && len(request.Vector) == 0:
+		return newInvalidError("vector and key are both empty, expected exactly one of them")
+	case request.Key != "" && len(request.Vector) > 0:
+		return newInvalidError("vector and key (%.64q) are both set, expected exactly one of them", request.Key)
+	}
+	return nil
+}
+
+// resolveQueryVector returns the validated vector of request, or the stored vector of its key.
+func (s *service) resolveQueryVector(ctx context.Context, plan *readPlan, request *veclogv1.SearchRequest) ([]float32, error) {
+	if request.Key == "" {
+		if err := plan.space.Validate(request.Vector); err != nil {
+			return nil, newInvalidError("vector: %v", err)
+		}
+		return request.Vector, nil
+	}
+	if err := validateKey(request.Key); err != nil {
+		return nil, newInvalidError("key: %v", err)
+	}
+	// This read advances the served position, so the search sees the row in this version or a later one.
+	rowsByKey, _, err := s.fetchRows(ctx, plan, []string{request.Key})
+	if err != nil {
+		return nil, err
+	}
+	row, exists := rowsByKey[request.Key]
+	if !exists {
+		return nil, newError(codes.NotFound, "key %q does not exist in collection %q", request.Key, plan.schema.Name)
+	}
+	return row.Vector, nil
+}
+
+// mergeHits returns the topK best hits. The responses cover disjoint shards, so no key repeats.
+func mergeHits(responses []*querypb.SearchResponse, topK int) ([]*veclogv1.Hit, error) {
+	var candidates []*querypb.Hit
+	for _, response := range responses {
+		candidates = append(candidates, response.Hits...)
+	}
+	slices.SortFunc(candidates, func(left, right *querypb.Hit) int {
+		if order := cmp.Compare(left.Distance, right.Distance); order != 0 {
+			return order
+		}
+		return cmp.Compare(left.Key, right.Key)
+	})
+	hits := make([]*veclogv1.Hit, min(topK, len(candidates)))
+	for index, candidate := range candidates[:len(hits)] {
+		object, err := decodeAttributes(candidate.Key, candidate.Attributes)
+		if err != nil {
+			return nil, err
+		}
+		hits[index] = &veclogv1.Hit{Key: candidate.Key, Distance: candidate.Distance, Attributes: object}
+	}
+	return hits, nil
+}
+
+func decodeAttributes(key string, data []byte) (*structpb.Struct, error) {
+	object, err := attributes.Decode(data)
+	if err != nil {
+		return nil, newError(codes.Internal, "row with key %q: %v", key, err)
+	}
+	return object, nil
+}

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// routeTable orders the query replicas of each shard by preference. It is a pure function of the placement, so
+// all gateways send a shard to the same replica, and each node scans a stable subset of the shards that it holds.
+type routeTable struct {
+	placement *metapb.Placement
+	// replicas is indexed by shard. An unplaced shard has no replicas.
+	replicas [][]string
+}
+
+// buildRouteTable prefers, for each shard in turn, the replica that is preferred for the fewest shards so far.
+func buildRouteTable(placement *metapb.Placement, shardCount uint32) *routeTable {
+	table := &routeTable{placement: placement, replicas: make([][]string, shardCount)}
+	preferredCounts := map[string]int{}
+	for shardIndex, shardPlacement := range placement.GetShards() {
+		replicas := slices.Clone(shardPlacement.GetQueryNodes())
+		slices.SortFunc(replicas, func(left, right string) int {
+			return cmp.Or(cmp.Compare(preferredCounts[left], preferredCounts[right]), cmp.Compare(left, right))
+		})
+		if len(replicas) > 0 {
+			preferredCounts[replicas[0]]++
+		}
+		table.replicas[shardIndex] = replicas
+	}
+	return table
+}
+
+// getRoutes returns the route table of the current placement of target.
+func (s *service) getRoutes(target *collection) *routeTable {
+	placement := s.catalog.Snapshot().Placements[target.schema.Id]
+	table := target.routes.Load()
+	if table == nil || table.placement != placement {
+		table = buildRouteTable(placement, target.schema.ShardCount)
+		target.routes.Store(table)
+	}
+	return table
+}

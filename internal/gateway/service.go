@@ -1,0 +1,197 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+const (
+	// maxMessageSize is the limit on a request and on a response.
+	maxMessageSize = 64 << 20
+	// requestOverheadBytes approximates the goroutine stack and stream state of one request.
+	requestOverheadBytes = 8 << 10
+
+	defaultTimeout = 10 * time.Second
+	// longTimeout is the default for calls that wait for placement or for object storage.
+	longTimeout = 60 * time.Second
+	// maxWriteTimeout keeps every attempt of a write well inside the log's retry window.
+	maxWriteTimeout = 60 * time.Second
+	maxTimeout      = time.Hour
+	// maxDeadlineMargin is how long before its client's deadline a call ends, so that the error details still arrive.
+	maxDeadlineMargin = 50 * time.Millisecond
+)
+
+type catalog interface {
+	Snapshot() *metastore.Snapshot
+	Sync(ctx context.Context) (*metastore.Snapshot, error)
+}
+
+type metadataStore interface {
+	CreateCollection(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error)
+	DropCollection(ctx context.Context, name string) error
+	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
+}
+
+type logClient interface {
+	Append(ctx context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult
+	ReadHeads(ctx context.Context, schema *metapb.Collection, request logclient.HeadsRequest) error
+	GetLeader(schema *metapb.Collection, shardIndex uint32) string
+}
+
+// dependencies is everything that the service uses of the rest of the cluster.
+type dependencies struct {
+	catalog catalog
+	store   metadataStore
+	log     logClient
+	connect func(nodeName string) (grpc.ClientConnInterface, error)
+	logger  *slog.Logger
+}
+
+// service implements the public API, independently of the transport.
+type service struct {
+	veclogv1.UnimplementedVeclogServer
+	dependencies
+	collections *collectionCache
+	producer    *producer
+	requestIDs  *requestIDCache
+	limiters    limiters
+	metrics     metrics
+	methods     map[string]*methodPolicy
+}
+
+// methodPolicy holds the admission and timeout settings of one API method.
+type methodPolicy struct {
+	limiter                    *byteLimiter
+	defaultTimeout, maxTimeout time.Duration
+	duration                   prometheus.Observer
+}
+
+func newService(dependencies dependencies, factory promauto.Factory, maxInFlightBytes int64) *service {
+	limiters := newLimiters(maxInFlightBytes)
+	s := &service{
+		dependencies: dependencies,
+		collections:  &collectionCache{catalog: dependencies.catalog},
+		producer:     newProducer(),
+		requestIDs:   newRequestIDCache(),
+		limiters:     limiters,
+		metrics:      newMetrics(factory, limiters),
+		methods:      map[string]*methodPolicy{},
+	}
+	addMethods := func(limiter *byteLimiter, defaultTimeout, maxTimeout time.Duration, names ...string) {
+		for _, name := range names {
+			s.methods[name] = &methodPolicy{limiter, defaultTimeout, maxTimeout, s.metrics.requestDuration.WithLabelValues(name)}
+		}
+	}
+	addMethods(limiters.insert, defaultTimeout, maxWriteTimeout, "Insert")
+	addMethods(limiters.delete, defaultTimeout, maxWriteTimeout, "Delete")
+	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count", "ListShards", "ListCollections", "DescribeCollection", "DropCollection")
+	addMethods(limiters.read, longTimeout, maxTimeout, "CreateCollection", "Flush")
+	return s
+}
+
+func (p *methodPolicy) getTimeout(ctx context.Context, now time.Time) time.Duration {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return p.defaultTimeout
+	}
+	timeout := deadline.Sub(now)
+	return min(timeout-min(timeout/20, maxDeadlineMargin), p.maxTimeout)
+}
+
+type sizedMessage interface{ SizeVT() int }
+
+// getRequestBytes returns the bytes that serveCall reserves for request.
+func getRequestBytes(request sizedMessage) int { return requestOverheadBytes + request.SizeVT() }
+
+// serveCall runs handle with the admission, timeout, metrics and error conversion that all methods share.
+func serveCall[Request, Response sizedMessage](
+	ctx context.Context, s *service, method string, request Request, handle func(context.Context, Request) (Response, error),
+) (Response, error) {
+	fail := func(err error) (none Response, _ error) {
+		converted := convertError(err)
+		s.metrics.requestErrors.WithLabelValues(method, converted.code.String()).Inc()
+		s.metrics.refusedRows.Add(float64(len(converted.refusedRows)))
+		s.metrics.unknownRows.Add(float64(len(converted.unknownRows)))
+		return none, converted
+	}
+	policy, startTime := s.methods[method], time.Now()
+	requestBytes := getRequestBytes(request)
+	if err := policy.limiter.acquire(requestBytes, 0); err != nil {
+		return fail(refuseAllRows(err, countWrittenRows(request)))
+	}
+	defer policy.limiter.release(requestBytes)
+	ctx, cancel := context.WithDeadline(ctx, startTime.Add(policy.getTimeout(ctx, startTime)))
+	defer cancel()
+
+	response, err := handle(ctx, request)
+	policy.duration.Observe(time.Since(startTime).Seconds())
+	if err == nil {
+		err = checkResponseSize(response.SizeVT())
+	}
+	if err != nil {
+		return fail(err)
+	}
+	return response, nil
+}
+
+func checkResponseSize(size int) error {
+	if size > maxMessageSize {
+		return newInvalidError("response of %d bytes exceeds the limit of %d (64 MiB); request fewer keys or a lower top_k", size, maxMessageSize)
+	}
+	return nil
+}
+
+func (s *service) CreateCollection(ctx context.Context, request *veclogv1.CreateCollectionRequest) (*veclogv1.Collection, error) {
+	return serveCall(ctx, s, "CreateCollection", request, s.createCollection)
+}
+
+func (s *service) ListCollections(ctx context.Context, request *veclogv1.ListCollectionsRequest) (*veclogv1.ListCollectionsResponse, error) {
+	return serveCall(ctx, s, "ListCollections", request, s.listCollections)
+}
+
+func (s *service) DescribeCollection(ctx context.Context, request *veclogv1.DescribeCollectionRequest) (*veclogv1.Collection, error) {
+	return serveCall(ctx, s, "DescribeCollection", request, s.describeCollection)
+}
+
+func (s *service) DropCollection(ctx context.Context, request *veclogv1.DropCollectionRequest) (*veclogv1.DropCollectionResponse, error) {
+	return serveCall(ctx, s, "DropCollection", request, s.dropCollection)
+}
+
+func (s *service) Insert(ctx context.Context, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
+	return serveCall(ctx, s, "Insert", request, s.insertRows)
+}
+
+func (s *service) Delete(ctx context.Context, request *veclogv1.DeleteRequest) (*veclogv1.WriteResponse, error) {
+	return serveCall(ctx, s, "Delete", request, s.deleteRows)
+}
+
+func (s *service) Search(ctx context.Context, request *veclogv1.SearchRequest) (*veclogv1.SearchResponse, error) {
+	return serveCall(ctx, s, "Search", request, s.searchRows)
+}
+
+func (s *service) Get(ctx context.Context, request *veclogv1.GetRequest) (*veclogv1.GetResponse, error) {
+	return serveCall(ctx, s, "Get", request, s.getRows)
+}
+
+func (s *service) Count(ctx context.Context, request *veclogv1.CountRequest) (*veclogv1.CountResponse, error) {
+	return serveCall(ctx, s, "Count", request, s.countRows)
+}
+
+func (s *service) Flush(ctx context.Context, request *veclogv1.FlushRequest) (*veclogv1.FlushResponse, error) {
+	return serveCall(ctx, s, "Flush", request, s.flushCollection)
+}
+
+func (s *service) ListShards(ctx context.Context, request *veclogv1.ListShardsRequest) (*veclogv1.ListShardsResponse, error) {
+	return serveCall(ctx, s, "ListShards", request, s.listShards)
+}

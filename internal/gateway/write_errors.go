@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// writeCodePrecedence decides the code of a request whose shards failed differently: the earliest one wins.
+var writeCodePrecedence = []codes.Code{codes.NotFound, codes.InvalidArgument, codes.FailedPrecondition, codes.ResourceExhausted, codes.Unavailable}
+
+func convertLogCode(code logpb.Code) codes.Code {
+	switch code {
+	case logpb.Code_CODE_DROPPED:
+		return codes.NotFound
+	case logpb.Code_CODE_PAYLOAD_MISMATCH:
+		return codes.InvalidArgument
+	case logpb.Code_CODE_EXPIRED:
+		return codes.FailedPrecondition
+	case logpb.Code_CODE_OVERLOADED:
+		return codes.ResourceExhausted
+	default:
+		return codes.Unavailable
+	}
+}
+
+// buildWriteError describes a request of which at least one write failed. results[i] belongs to writes[i].
+func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logclient.Write, results []logclient.AppendResult) *apiError {
+	failures := map[uint32]*logclient.AppendError{}
+	var reportedShard uint32
+	var retryDelay time.Duration
+	bestRank := len(writeCodePrecedence)
+	for index, result := range results {
+		if result.Err == nil {
+			continue
+		}
+		failures[writes[index].Shard] = result.Err
+		retryDelay = max(retryDelay, result.Err.RetryDelay)
+		if rank := slices.Index(writeCodePrecedence, convertLogCode(result.Err.Code)); rank < bestRank {
+			bestRank, reportedShard = rank, writes[index].Shard
+		}
+	}
+	code, cause := writeCodePrecedence[bestRank], fmt.Sprintf("shard %d: %s", reportedShard, failures[reportedShard].Message)
+	switch code {
+	case codes.NotFound:
+		return newCollectionNotFoundError(schema.Name)
+	case codes.InvalidArgument:
+		cause = fmt.Sprintf("request_id or producer.sequence: shard %d already has a request with this ID and other rows", reportedShard)
+	}
+	var refusedRows, unknownRows []uint32
+	for index := range rows {
+		switch failure := failures[shard.RouteKey(string(rows[index].Key), schema.ShardCount)]; {
+		case failure == nil:
+		case failure.MayCommit:
+			unknownRows = append(unknownRows, uint32(index))
+		default:
+			refusedRows = append(refusedRows, uint32(index))
+		}
+	}
+	result := newError(code, "%s (of %d rows, %d were refused and %d may still commit)", cause, len(rows), len(refusedRows), len(unknownRows))
+	result.refusedRows, result.unknownRows = refusedRows, unknownRows
+	if retryDelay > 0 {
+		result.retryDelay = retryDelay
+	}
+	return result
+}
+
+// refuseAllRows lists all rowCount rows as refused in a retryable error that occurred before any append.
+func refuseAllRows(err error, rowCount int) *apiError {
+	result := convertError(err)
+	if result.buildDetail().Retryable {
+		result.refusedRows = listIndexes(rowCount)
+	}
+	return result
+}
+
+// listIndexes returns 0 to count-1.
+func listIndexes(count int) []uint32 {
+	indexes := make([]uint32, count)
+	for index := range indexes {
+		indexes[index] = uint32(index)
+	}
+	return indexes
+}
+
+// countWrittenRows returns the number of rows that request would write.
+func countWrittenRows(request any) int {
+	switch typed := request.(type) {
+	case *veclogv1.InsertRequest:
+		return len(typed.Rows)
+	case *veclogv1.DeleteRequest:
+		return len(typed.Keys)
+	default:
+		return 0
+	}
+}
