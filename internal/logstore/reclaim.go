@@ -1,0 +1,158 @@
+package logstore
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	reclaimInterval = 200 * time.Millisecond
+	// copyBatchSize bounds the time for which one frame of copies delays appends.
+	copyBatchSize = 1 << 20
+)
+
+// shouldCopyForward decides whether to rewrite the oldest file's live records, which occupy
+// oldestLiveBytes, in order to release the file. journal/wal-space-reclamation.md explains the ratios.
+func shouldCopyForward(usage Usage, oldestLiveBytes int64) bool {
+	// The newest full file is exempt: most of its entries are about to be truncated.
+	olderBytes := (int64(usage.ActiveFile) - int64(usage.FirstFile) - 1) * usage.FileSize
+	switch {
+	case olderBytes <= 0:
+		return false
+	case oldestLiveBytes <= usage.FileSize/64:
+		return true
+	case usage.FreeBytes < usage.DiskBytes:
+		return olderBytes > usage.LiveBytes*3/2
+	}
+	return olderBytes > usage.LiveBytes*3
+}
+
+// runReclaimer reclaims space from the first write after Open until the store fails or closes.
+func (s *Store) runReclaimer(recoveredSyncCounter uint64) {
+	ticker := time.NewTicker(reclaimInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.Failed():
+			return
+		case <-ticker.C:
+		}
+		if s.GetIdentity().SyncCounter == recoveredSyncCounter {
+			continue
+		}
+		if err := s.reclaimSpace(); err != nil {
+			s.log.Fail(err)
+		}
+	}
+}
+
+// reclaimSpace releases files oldest first, so a record that removes or overwrites an entry
+// outlives that entry's record. One call never copies its own copies.
+func (s *Store) reclaimSpace() error {
+	for endFile := s.GetUsage().ActiveFile; ; {
+		usage := s.GetUsage()
+		oldestFile, oldestLiveBytes := s.findOldestLiveFile(usage.FirstFile, usage.ActiveFile)
+		var err error
+		switch {
+		case oldestFile > usage.FirstFile:
+			err = s.log.ReleaseFiles(oldestFile)
+		case shouldCopyForward(usage, oldestLiveBytes):
+			err = s.copyFileForward(oldestFile)
+		default:
+			return nil
+		}
+		if err != nil || oldestFile >= endFile {
+			return err
+		}
+	}
+}
+
+// findOldestLiveFile returns the first file that has live records, or else activeFile. It drops the
+// counters of the files before it, which can never gain a record.
+func (s *Store) findOldestLiveFile(firstFile, activeFile uint32) (file uint32, liveBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for file = firstFile; file < activeFile && s.liveBytesByFile[file] == 0; file++ {
+		delete(s.liveBytesByFile, file)
+	}
+	return file, s.liveBytesByFile[file]
+}
+
+// liveRecord is a snapshot or an entry that is being copied forward.
+type liveRecord struct {
+	group *Group
+	index uint64
+	slot  entrySlot
+	body  []byte
+}
+
+func (s *Store) copyFileForward(file uint32) error {
+	s.mutex.Lock()
+	groups := slices.Collect(maps.Values(s.groupsByKey))
+	s.mutex.Unlock()
+	var batch []liveRecord
+	var batchSize int
+	for _, group := range groups {
+		for _, record := range group.listRecordsInFile(file) {
+			body, isStale, err := group.readBody(record.index, record.slot)
+			if err != nil {
+				return err
+			}
+			if isStale {
+				continue
+			}
+			record.body = body
+			batch = append(batch, record)
+			if batchSize += getMaxSnapshotRecordsSize(body); batchSize >= copyBatchSize {
+				if err := s.writeCopies(batch, batchSize); err != nil {
+					return err
+				}
+				batch, batchSize = nil, 0
+			}
+		}
+	}
+	return s.writeCopies(batch, batchSize)
+}
+
+func (g *Group) listRecordsInFile(file uint32) []liveRecord {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	var records []liveRecord
+	if g.snapshot.body.File == file {
+		records = append(records, liveRecord{group: g, index: g.snapshotIndex, slot: g.snapshot})
+	}
+	for offset, slot := range g.entries.slots {
+		if slot.body.File == file {
+			records = append(records, liveRecord{group: g, index: g.entries.first + uint64(offset), slot: slot})
+		}
+	}
+	return records
+}
+
+// writeCopies uses an exclusive frame, so that no overwrite or truncation can come between the
+// check that a record is current and its copy.
+func (s *Store) writeCopies(records []liveRecord, maxSize int) error {
+	if len(records) == 0 {
+		return nil
+	}
+	return s.log.AppendExclusive(maxSize, func(buffer []byte) []byte {
+		for _, record := range records {
+			if record.group.isCurrent(record.index, record.slot) {
+				buffer = record.appendCopy(buffer)
+				s.copiedBytes.Add(int64(len(record.body)))
+			}
+		}
+		return buffer
+	})
+}
+
+func (r liveRecord) appendCopy(buffer []byte) []byte {
+	g := r.group
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	if r.index == g.snapshotIndex {
+		return appendSnapshotRecords(buffer, kindTruncate, g, r.index, r.slot.term, r.body, g.hardState)
+	}
+	return appendBody(appendRecordHeader(buffer, kindCopiedEntry, g.key, r.index, r.slot.term), nil, r.body)
+}

@@ -1,0 +1,124 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// FileSystem is all the disk access of a Log. Tests substitute one that loses unsynced writes.
+type FileSystem interface {
+	// CreateDirectory durably creates path and its parents if they are absent.
+	CreateDirectory(path string) error
+	ListDirectory(path string) (names []string, err error)
+	// SyncDirectory makes the creations, renames and removals in path durable.
+	SyncDirectory(path string) error
+	// OpenFile opens path for reading and writing, and creates it if it is absent.
+	OpenFile(path string) (File, error)
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+	// GetSpace describes the volume that holds path.
+	GetSpace(path string) (Space, error)
+}
+
+// File is an open file. Its methods may be called concurrently.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Allocate reserves disk space and extends the file with zeros to at least size bytes.
+	Allocate(size int64) error
+	// Sync makes the file's contents and size durable.
+	Sync() error
+	GetSize() (int64, error)
+}
+
+// Space is the size of a volume and the part of it that is available.
+type Space struct {
+	FreeBytes, CapacityBytes int64
+}
+
+// OSFileSystem is the operating system's file system.
+type OSFileSystem struct{}
+
+// CreateDirectory implements FileSystem.
+func (o OSFileSystem) CreateDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := o.CreateDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return o.SyncDirectory(parent)
+}
+
+// ListDirectory implements FileSystem.
+func (OSFileSystem) ListDirectory(path string) ([]string, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.Readdirnames(0)
+}
+
+// SyncDirectory implements FileSystem.
+func (OSFileSystem) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// OpenFile implements FileSystem.
+func (OSFileSystem) OpenFile(path string) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// Rename implements FileSystem.
+func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// Remove implements FileSystem.
+func (OSFileSystem) Remove(path string) error { return os.Remove(path) }
+
+// GetSpace implements FileSystem.
+func (OSFileSystem) GetSpace(path string) (Space, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	unit := uint64(status.Bsize)
+	return Space{FreeBytes: int64(status.Bavail * unit), CapacityBytes: int64(status.Blocks * unit)}, nil
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) GetSize() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// extend is Allocate for file systems that cannot reserve space.
+func (f osFile) extend(size int64) error {
+	currentSize, err := f.GetSize()
+	if err != nil || currentSize >= size {
+		return err
+	}
+	return f.Truncate(size)
+}

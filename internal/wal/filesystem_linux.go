@@ -1,0 +1,37 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f osFile) Allocate(size int64) error {
+	err := f.runSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.extend(size)
+	}
+	return err
+}
+
+// Sync uses fdatasync, which needs no journal commit for a changed modification time.
+func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
+
+// runSystemCall runs call on the file's descriptor, and repeats it after EINTR.
+func (f osFile) runSystemCall(name string, call func(descriptor int) error) error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	callErr := error(unix.EINTR)
+	for errors.Is(callErr, unix.EINTR) {
+		if err := connection.Control(func(descriptor uintptr) { callErr = call(int(descriptor)) }); err != nil {
+			return err
+		}
+	}
+	if callErr != nil {
+		return &fs.PathError{Op: name, Path: f.Name(), Err: callErr}
+	}
+	return nil
+}
