@@ -116,7 +116,7 @@ func (b *balancer) monitorEndpoint(ctx context.Context, e *endpoint) {
 		if e.isResponsive() && (e.activeCount.Load() == 0 || !isSilent()) {
 			continue
 		}
-		if e.sendProbe(ctx, b.probeTimeout) {
+		if e.sendProbe(ctx, b.probeTimeout) == nil {
 			e.unresponsive.Store(false)
 		} else if isSilent() {
 			e.unresponsive.Store(true)
@@ -139,15 +139,17 @@ func (b *balancer) abandonGateway(address string) {
 
 func (e *endpoint) isResponsive() bool { return !e.unresponsive.Load() }
 
-// sendProbe reports whether the gateway process replied within timeout. An error reply counts.
-func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) bool {
+// sendProbe returns nil if the gateway process replied within timeout, even with an error.
+func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	// The health messages lack the generated methods that the connection's codec requires.
 	codec := grpc.ForceCodecV2(encoding.GetCodecV2("proto"))
 	_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, codec)
-	code := status.Code(err)
-	return code != codes.Unavailable && code != codes.DeadlineExceeded
+	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
+		return fmt.Errorf("gateway %s does not respond: %s", e.address, status.Convert(err).Message())
+	}
+	return nil
 }
 
 // runAttempt calls send with a context that ends if the balancer abandons the gateway.

@@ -4,10 +4,13 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
+
+	"google.golang.org/grpc/codes"
 )
 
 const (
@@ -61,6 +64,26 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	return &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: newProducer()}, nil
+}
+
+// Ping returns nil as soon as one gateway responds. It does not retry, so it reports a wrong address
+// at once, whereas other calls keep trying until their deadline.
+func (c *Client) Ping(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	results := make(chan error, len(c.balancer.endpoints))
+	for _, e := range c.balancer.endpoints {
+		go func() { results <- e.sendProbe(ctx, c.timeout) }()
+	}
+	var errs []error
+	for range c.balancer.endpoints {
+		err := <-results
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, err)
+	}
+	return &Error{Code: codes.Unavailable, Message: errors.Join(errs...).Error(), Retryable: true}
 }
 
 // Close closes the connections. Calls in progress fail.

@@ -2,10 +2,11 @@ package client
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math"
-	"reflect"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/types/known/structpb"
 
@@ -80,11 +81,29 @@ func encodeAttributeValue(value any) (*structpb.Value, error) {
 	if list, isList := value.([]string); isList {
 		return structpb.NewValue(convertSlice(list, func(element string) any { return element }))
 	}
-	number := reflect.ValueOf(value)
-	if number.CanInt() && (number.Int() > maxExactInteger || number.Int() < -maxExactInteger) || number.CanUint() && number.Uint() > maxExactInteger {
-		return nil, fmt.Errorf("integer %d exceeds 2^53 and would be rounded; store it as a string", value)
+	if isOversizedInteger(value) {
+		return nil, fmt.Errorf("integer %v exceeds 2^53 and would be rounded; store it as a string", value)
 	}
 	return structpb.NewValue(value)
+}
+
+func isOversizedInteger(value any) bool {
+	switch value := value.(type) {
+	case int:
+		return isOversizedInteger(int64(value))
+	case int64:
+		return value > maxExactInteger || value < -maxExactInteger
+	case uint:
+		return isOversizedInteger(uint64(value))
+	case uint64:
+		return value > maxExactInteger
+	case json.Number:
+		// Int64 saturates on overflow.
+		integer, _ := value.Int64()
+		return !strings.ContainsAny(string(value), ".eE") && isOversizedInteger(integer)
+	default:
+		return false
+	}
 }
 
 func decodeRow(row *veclogv1.Row) Row {

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+func newCollectionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "collection", Short: "Create, list, describe and drop collections", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		newCreateCollectionCommand(),
+		bindClientAction(&cobra.Command{Use: "list", Short: "List the collections", Args: requireArguments}, listCollections),
+		bindClientAction(&cobra.Command{Use: "describe NAME", Short: "Print the schema of a collection", Args: requireArguments}, describeCollection),
+		bindClientAction(&cobra.Command{Use: "drop NAME", Short: "Delete a collection and all of its rows", Args: requireArguments}, dropCollection),
+	)
+	return command
+}
+
+func newCreateCollectionCommand() *cobra.Command {
+	var schema client.Collection
+	command := &cobra.Command{
+		Use: "create NAME", Short: "Create a collection", Args: requireArguments,
+		Example: "  veclog collection create photos --dimension 768 --metric cosine",
+	}
+	flags := command.Flags()
+	flags.IntVar(&schema.Dimension, "dimension", 0, "number of components of each vector, 1 to 4096 (required)")
+	flags.StringVar((*string)(&schema.Metric), "metric", "", "distance function: l2, cosine or dot (required)")
+	flags.IntVar(&schema.ShardCount, "shard-count", 0, "number of shards, 1 to 4096 (default 256)")
+	flags.DurationVar(&schema.SealInterval, "seal-interval", 0, "maximum age of a row before it is written to object storage (default 10s)")
+	flags.IntVar(&schema.LogGroupCount, "log-group-count", 0, "number of Raft groups that replicate the shard logs (default: chosen by the server)")
+	command.MarkFlagsOneRequired("dimension")
+	command.MarkFlagsOneRequired("metric")
+	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+		schema.Name = arguments[0]
+		collection, err := c.CreateCollection(ctx, schema)
+		if err != nil {
+			return err
+		}
+		return output.printResult(getCollectionFields(collection), buildCollectionTable(collection)...)
+	})
+}
+
+func listCollections(ctx context.Context, c *client.Client, output *printer, _ []string) error {
+	collections, err := c.ListCollections(ctx)
+	if err != nil {
+		return err
+	}
+	objects := []map[string]any{}
+	for _, collection := range collections {
+		objects = append(objects, getCollectionFields(collection))
+	}
+	return output.printResult(map[string]any{"collections": objects}, buildCollectionTable(collections...)...)
+}
+
+func describeCollection(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+	collection, err := c.DescribeCollection(ctx, arguments[0])
+	if err != nil {
+		return err
+	}
+	return output.printResult(getCollectionFields(collection), buildCollectionTable(collection)...)
+}
+
+func dropCollection(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+	if err := c.DropCollection(ctx, arguments[0]); err != nil {
+		return err
+	}
+	return output.printMessage(struct{}{}, "Dropped collection %s.", arguments[0])
+}
+
+// getCollectionFields returns the JSON form of a collection in the HTTP API.
+func getCollectionFields(collection client.Collection) map[string]any {
+	return map[string]any{
+		"name": collection.Name, "dimension": collection.Dimension, "metric": collection.Metric, "shard_count": collection.ShardCount,
+		"seal_interval": formatJSON(collection.SealInterval.Seconds()) + "s", "log_group_count": collection.LogGroupCount, "id": collection.ID,
+	}
+}
+
+func buildCollectionTable(collections ...client.Collection) [][]any {
+	table := [][]any{{"NAME", "DIMENSION", "METRIC", "SHARDS", "SEAL INTERVAL", "ID"}}
+	for _, collection := range collections {
+		table = append(table, []any{collection.Name, collection.Dimension, collection.Metric, collection.ShardCount, collection.SealInterval, collection.ID})
+	}
+	return table
+}
+
+func newShardsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "shards COLLECTION", Short: "Print the placement and progress of every shard", Args: requireArguments}
+	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+		shards, err := c.ListShards(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		table := [][]any{{"SHARD", "LOG LEADER", "FLUSH NODE", "QUERY NODES", "HEAD", "CHECKPOINT", "SEGMENTS"}}
+		for _, shard := range shards {
+			table = append(table, []any{
+				shard.Index, cmp.Or(shard.LogLeader, "-"), cmp.Or(shard.FlushNode, "-"), cmp.Or(strings.Join(shard.QueryNodes, ","), "-"),
+				shard.Head, shard.Checkpoint, shard.SegmentCount,
+			})
+		}
+		return output.printResult(map[string]any{"shards": shards}, table...)
+	})
+}

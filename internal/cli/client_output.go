@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+)
+
+// printer writes the result of a client command as a table or as JSON.
+type printer struct {
+	writer  io.Writer
+	useJSON bool
+}
+
+// printResult writes result as JSON, or else the rows of table with aligned columns.
+func (p *printer) printResult(result any, table ...[]any) error {
+	if p.useJSON {
+		return encodeJSON(p.writer, result)
+	}
+	writer := tabwriter.NewWriter(p.writer, 0, 0, 2, ' ', 0)
+	for _, row := range table {
+		cells := make([]string, len(row))
+		for index, value := range row {
+			cells[index] = formatCell(value)
+		}
+		if _, err := fmt.Fprintln(writer, strings.Join(cells, "\t")); err != nil {
+			return err
+		}
+	}
+	return writer.Flush()
+}
+
+// printMessage writes result as JSON, or else one formatted line.
+func (p *printer) printMessage(result any, format string, arguments ...any) error {
+	return p.printResult(result, []any{fmt.Sprintf(format, arguments...)})
+}
+
+// formatCell quotes text with control characters, which would break the table or drive the terminal.
+func formatCell(value any) string {
+	text := fmt.Sprint(value)
+	if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsGraphic(character) }) {
+		return strconv.QuoteToGraphic(text)
+	}
+	return text
+}
+
+// formatJSON returns the compact JSON of a vector or of attributes, and "-" for nil.
+func formatJSON(value any) string {
+	var builder strings.Builder
+	if err := encodeJSON(&builder, value); err != nil {
+		return fmt.Sprint(value)
+	}
+	if text := strings.TrimSpace(builder.String()); text != "null" {
+		return text
+	}
+	return "-"
+}
+
+func encodeJSON(writer io.Writer, value any) error {
+	encoder := json.NewEncoder(writer)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+// readFlags selects the writes that a read must include. The default is strong because each command
+// is a new process, without the position of the command before it.
+type readFlags struct {
+	consistency consistencyFlag
+	positions   []string
+}
+
+func registerReadFlags(flags *pflag.FlagSet) *readFlags {
+	f := &readFlags{consistency: "strong"}
+	flags.Var(&f.consistency, "consistency", "strong includes every acknowledged write; bounded may be up to 1 s stale")
+	flags.StringArrayVar(&f.positions, "position", nil, "position `token` whose writes the result must include; may be repeated")
+	return f
+}
+
+func (f *readFlags) getOptions() []client.ReadOption {
+	options := []client.ReadOption{client.WithPositions(f.positions...)}
+	if f.consistency == "strong" {
+		options = append(options, client.WithStrongConsistency())
+	}
+	return options
+}
+
+// consistencyFlag implements pflag.Value.
+type consistencyFlag string
+
+func (f *consistencyFlag) String() string { return string(*f) }
+func (f *consistencyFlag) Type() string   { return "level" }
+
+func (f *consistencyFlag) Set(value string) error {
+	if value != "strong" && value != "bounded" {
+		return fmt.Errorf("consistency is %q, expected strong or bounded", value)
+	}
+	*f = consistencyFlag(value)
+	return nil
+}
+
+func newSearchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "search COLLECTION", Short: "Find the nearest neighbors of a vector or of a stored row", Args: requireArguments,
+		Example: "  veclog search photos --vector 0.1,0.7,0.2 --top-k 5\n  veclog search photos --key photo-1 --max-distance 0.05",
+	}
+	var query client.Query
+	flags := command.Flags()
+	vectorText := flags.String("vector", "", vectorFlagUsage)
+	flags.StringVar(&query.Key, "key", "", "search with the vector of the row with this `key`")
+	flags.IntVar(&query.TopK, "top-k", 10, "maximum number of hits")
+	flags.StringVar(&query.Filter, "filter", "", "CEL `expression` over attributes that a hit must satisfy")
+	maxDistance := flags.Float32("max-distance", 0, "inclusive upper bound on the distance of a hit (default: none)")
+	read := registerReadFlags(flags)
+	command.MarkFlagsOneRequired("vector", "key")
+	command.MarkFlagsMutuallyExclusive("vector", "key")
+	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) (err error) {
+		if query.TopK < 1 {
+			return fmt.Errorf("--top-k is %d, expected at least 1", query.TopK)
+		}
+		if flags.Changed("vector") {
+			if query.Vector, err = parseVector(*vectorText); err != nil {
+				return err
+			}
+		}
+		if flags.Changed("max-distance") {
+			query.MaxDistance = maxDistance
+		}
+		result, err := c.Search(ctx, arguments[0], query, read.getOptions()...)
+		if err != nil {
+			return err
+		}
+		return printHits(output, result)
+	})
+}
+
+func printHits(output *printer, result client.SearchResult) error {
+	table := [][]any{{"KEY", "DISTANCE", "ATTRIBUTES"}}
+	for _, hit := range result.Hits {
+		table = append(table, []any{hit.Key, fmt.Sprintf("%.6g", hit.Distance), formatJSON(hit.Attributes)})
+	}
+	return output.printResult(result, table...)
+}
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get COLLECTION KEY...", Short: "Print the rows that exist among the given keys", Args: requireArguments}
+	read := registerReadFlags(command.Flags())
+	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+		result, err := c.Get(ctx, arguments[0], arguments[1:], read.getOptions()...)
+		if err != nil {
+			return err
+		}
+		table := [][]any{{"KEY", "ATTRIBUTES", "VECTOR"}}
+		for _, row := range result.Rows {
+			table = append(table, []any{row.Key, formatJSON(row.Attributes), formatJSON(row.Vector)})
+		}
+		return output.printResult(result, table...)
+	})
+}
+
+func newCountCommand() *cobra.Command {
+	command := &cobra.Command{Use: "count COLLECTION", Short: "Print the number of live keys", Args: requireArguments}
+	read := registerReadFlags(command.Flags())
+	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+		result, err := c.Count(ctx, arguments[0], read.getOptions()...)
+		if err != nil {
+			return err
+		}
+		return output.printMessage(result, "%d", result.RowCount)
+	})
+}

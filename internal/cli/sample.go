@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+// The sample stores RGB colors, so that a reader can judge the search results and type a query.
+var sampleCollection = client.Collection{Name: "colors", Dimension: 3, Metric: client.L2, ShardCount: 8}
+
+const sampleCommands = `
+Try these in another terminal:
+
+  curl -s %[1]s/insert -H 'Content-Type: application/json' -d '{"rows": [{"key": "teal", "vector": [0, 128, 128]}]}'
+  curl -s %[1]s/search -H 'Content-Type: application/json' -d '{"vector": [0, 120, 130], "top_k": 3, "consistency": "strong"}'
+  curl -s %[1]s/delete -H 'Content-Type: application/json' -d '{"keys": ["teal"]}'
+  curl -s %[1]s/shards
+
+`
+
+// runSample loads the sample collection, shows an insert found by a search, and prints commands to try.
+func runSample(ctx context.Context, writer io.Writer, grpcAddress, httpAddress string) error {
+	c, err := client.New(client.Config{Addresses: []string{grpcAddress}})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if _, err := c.CreateCollection(ctx, sampleCollection); err != nil {
+		return fmt.Errorf("create the sample collection: %w", err)
+	}
+	rows := generateWebSafeColors()
+	if _, err := c.Insert(ctx, sampleCollection.Name, rows); err != nil {
+		return fmt.Errorf("load the sample collection: %w", err)
+	}
+
+	row := client.Row{Key: "tomato", Vector: []float32{255, 99, 71}, Attributes: map[string]any{"palette": "css"}}
+	query := client.Query{Vector: []float32{250, 100, 70}, TopK: 3}
+	startTime := time.Now()
+	if _, err := c.Insert(ctx, sampleCollection.Name, []client.Row{row}); err != nil {
+		return fmt.Errorf("insert into the sample collection: %w", err)
+	}
+	insertDuration := time.Since(startTime)
+	result, err := c.Search(ctx, sampleCollection.Name, query)
+	if err != nil {
+		return fmt.Errorf("search the sample collection: %w", err)
+	}
+	searchDuration := time.Since(startTime) - insertDuration
+
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nLoaded %d RGB colors into the collection %q.\n", len(rows), sampleCollection.Name)
+	fmt.Fprintf(&text, "Inserted %q = %s, durable in %.1f ms.\n", row.Key, formatJSON(row.Vector), 1000*insertDuration.Seconds())
+	fmt.Fprintf(&text, "Searched for %s right after it, answered in %.1f ms:\n\n", formatJSON(query.Vector), 1000*searchDuration.Seconds())
+	if err := printHits(&printer{writer: &text}, result); err != nil {
+		return err
+	}
+	fmt.Fprintf(&text, sampleCommands, "http://"+httpAddress+"/v1/collections/"+sampleCollection.Name)
+	_, err = io.WriteString(writer, text.String())
+	return err
+}
+
+// generateWebSafeColors returns the 216 colors with six levels in each channel.
+func generateWebSafeColors() []client.Row {
+	const levelCount, levelStep = 6, 51
+	rows := make([]client.Row, levelCount*levelCount*levelCount)
+	for index := range rows {
+		red, green, blue := index/levelCount/levelCount*levelStep, index/levelCount%levelCount*levelStep, index%levelCount*levelStep
+		rows[index] = client.Row{
+			Key:        fmt.Sprintf("#%02x%02x%02x", red, green, blue),
+			Vector:     []float32{float32(red), float32(green), float32(blue)},
+			Attributes: map[string]any{"palette": "web-safe"},
+		}
+	}
+	return rows
+}
