@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+// pausableListener accepts connections that send nothing while pause is locked, like those of a stopped process.
+type pausableListener struct {
+	net.Listener
+	pause sync.RWMutex
+}
+
+func (l *pausableListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return pausableConnection{connection, &l.pause}, err
+}
+
+type pausableConnection struct {
+	net.Conn
+	pause *sync.RWMutex
+}
+
+func (c pausableConnection) Write(data []byte) (int, error) {
+	c.pause.RLock()
+	defer c.pause.RUnlock()
+	return c.Conn.Write(data)
+}
+
+func TestCallsLeavePausedGatewayAndReturn(t *testing.T) {
+	newHandler := func(gatewayIndex uint64) requestHandler {
+		return func(context.Context, any) (any, error) { return &veclogv1.CountResponse{RowCount: gatewayIndex}, nil }
+	}
+	listener := &pausableListener{Listener: listenOnLoopback(t)}
+	c := newTestClient(t, Config{Addresses: []string{serveGateway(t, listener, newHandler(0)), serveGateway(t, listenOnLoopback(t), newHandler(1))}})
+	isFirstGatewayUsed := func() bool {
+		result, err := c.Count(t.Context(), "photos")
+		return err == nil && result.RowCount == 0
+	}
+	require.Eventually(t, isFirstGatewayUsed, time.Minute, time.Millisecond)
+	func() {
+		listener.pause.Lock()
+		defer listener.pause.Unlock()
+		for range 10 {
+			result, err := c.Count(t.Context(), "photos")
+			require.NoError(t, err)
+			require.EqualValues(t, 1, result.RowCount)
+		}
+	}()
+	require.Eventually(t, isFirstGatewayUsed, time.Minute, time.Millisecond)
+}
+
+func TestSlowCallStaysOnResponsiveGateway(t *testing.T) {
+	const probeTimeout = 2 * time.Second
+	handle := func(ctx context.Context, _ any) (any, error) {
+		sleep(ctx, probeTimeout+10*monitorInterval)
+		return &veclogv1.CountResponse{}, nil
+	}
+	addresses := []string{serveGateway(t, listenOnLoopback(t), handle), serveGateway(t, listenOnLoopback(t), handle)}
+	_, err := newTestClient(t, Config{Addresses: addresses, ProbeTimeout: probeTimeout}).Count(t.Context(), "photos", WithoutRetries())
+	require.NoError(t, err)
+}
+
+func TestResponsiveEndpointsShareCallsEqually(t *testing.T) {
+	b := &balancer{endpoints: []*endpoint{{address: "a"}, {address: "b"}, {address: "c"}}}
+	b.endpoints[1].unresponsive.Store(true)
+	callCounts := map[string]int{}
+	for range 100 {
+		callCounts[b.pickEndpoint("").address]++
+	}
+	require.Equal(t, map[string]int{"a": 50, "c": 50}, callCounts)
+}
+
+func TestAPIKeyIsSentOnlyOverLoopbackOrTLS(t *testing.T) {
+	address := serveGateway(t, listenOnLoopback(t), func(ctx context.Context, _ any) (any, error) {
+		return &veclogv1.Collection{Name: metadata.ValueFromIncomingContext(ctx, "authorization")[0]}, nil
+	})
+	collection, err := newTestClient(t, Config{Addresses: []string{address}, APIKey: "secret"}).DescribeCollection(t.Context(), "photos")
+	require.NoError(t, err)
+	require.Equal(t, "Bearer secret", collection.Name)
+
+	// New does not resolve or connect.
+	_, err = New(Config{Addresses: []string{"gateway.invalid:7401"}, APIKey: "secret"})
+	require.ErrorContains(t, err, "requires TLS")
+}

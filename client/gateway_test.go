@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/token"
+)
+
+// requestHandler answers every unary call to a fake gateway.
+type requestHandler func(ctx context.Context, request any) (response any, err error)
+
+func listenOnLoopback(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func serveGateway(t *testing.T, listener net.Listener, handle requestHandler) (address string) {
+	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+		return handle(ctx, request)
+	}))
+	veclogv1.RegisterVeclogServer(server, veclogv1.UnimplementedVeclogServer{})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+func newTestClient(t *testing.T, config Config) *Client {
+	c, err := New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func connectToFakeGateway(t *testing.T, handle requestHandler) *Client {
+	return newTestClient(t, Config{Addresses: []string{serveGateway(t, listenOnLoopback(t), handle)}})
+}
+
+func newRetryableError(code codes.Code, retryDelay time.Duration, detail *veclogv1.ErrorDetail) error {
+	detail.Retryable = true
+	errorStatus, err := status.New(code, "injected").WithDetails(detail, &errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)})
+	if err != nil {
+		panic(err)
+	}
+	return errorStatus.Err()
+}
+
+func encodeToken(collectionID uint64, positions ...uint64) string {
+	return token.FromPositions(collectionID, positions).Encode()
+}
+
+func requireClientError(t *testing.T, err error) *Error {
+	t.Helper()
+	var failure *Error
+	require.ErrorAs(t, err, &failure)
+	return failure
+}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/token"
+)
+
+// connectToTokenGateway returns a client of a gateway whose collection has ID 2, and a function that
+// returns the tokens of a successful count. A delete returns its first key as its position.
+func connectToTokenGateway(t *testing.T, countPosition string) (addPosition func(string), getSentPositions func(...ReadOption) ([]string, error)) {
+	var sentPositions atomic.Value
+	sentPositions.Store([]string(nil))
+	c := connectToFakeGateway(t, func(_ context.Context, request any) (any, error) {
+		switch request := request.(type) {
+		case *veclogv1.DeleteRequest:
+			return &veclogv1.WriteResponse{Position: request.Keys[0]}, nil
+		case *veclogv1.CountRequest:
+			for _, position := range request.Positions {
+				if decoded, err := token.Decode(position); err != nil || decoded.CollectionID != 2 {
+					return nil, status.Error(codes.InvalidArgument, "token of another collection")
+				}
+			}
+			sentPositions.Store(request.Positions)
+			return &veclogv1.CountResponse{Position: countPosition}, nil
+		default:
+			return &veclogv1.Collection{Id: shard.FormatCollectionID(2)}, nil
+		}
+	})
+	addPosition = func(position string) {
+		_, err := c.Delete(t.Context(), "photos", []string{position})
+		require.NoError(t, err)
+	}
+	return addPosition, func(options ...ReadOption) ([]string, error) {
+		_, err := c.Count(t.Context(), "photos", options...)
+		return sentPositions.Load().([]string), err
+	}
+}
+
+func TestReadCarriesMergedPositionsOfWritesAndReads(t *testing.T) {
+	addPosition, getSentPositions := connectToTokenGateway(t, encodeToken(2, 1, 1, 1, 8))
+	addPosition(encodeToken(2, 5, 0, 3))
+	addPosition(encodeToken(2, 4, 0, 6))
+	for _, step := range []struct {
+		options  []ReadOption
+		expected []string
+	}{
+		{nil, []string{encodeToken(2, 5, 0, 6)}},
+		{nil, []string{encodeToken(2, 5, 1, 6, 8)}},
+		{[]ReadOption{WithoutSessionPositions()}, nil},
+		{[]ReadOption{WithoutSessionPositions(), WithPositions(encodeToken(2, 9))}, []string{encodeToken(2, 9)}},
+	} {
+		positions, err := getSentPositions(step.options...)
+		require.NoError(t, err)
+		require.Equal(t, step.expected, positions)
+	}
+}
+
+func TestPositionsOfDroppedCollectionAreDiscarded(t *testing.T) {
+	addPosition, getSentPositions := connectToTokenGateway(t, "")
+	// The reply from the dropped collection 1 arrives after the one from its successor.
+	addPosition(encodeToken(2, 3))
+	addPosition(encodeToken(1, 900))
+	positions, err := getSentPositions()
+	require.NoError(t, err)
+	require.Equal(t, []string{encodeToken(2, 3)}, positions)
+
+	_, err = getSentPositions(WithPositions(encodeToken(1, 900)))
+	require.ErrorIs(t, err, ErrInvalidArgument)
+}
