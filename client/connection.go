@@ -6,11 +6,12 @@ import (
 	"net"
 	"time"
 
-	vtcodec "github.com/planetscale/vtprotobuf/codec/grpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
 )
 
 // flowControlWindowSize lets large requests and responses proceed without waiting for window updates.
@@ -28,7 +29,7 @@ func dialGateway(address string, config Config) (*grpc.ClientConn, error) {
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithDefaultCallOptions(grpc.ForceCodec(vtcodec.Codec{}), grpc.MaxCallSendMsgSize(MaxMessageSize), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallSendMsgSize(MaxMessageSize), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(flowControlWindowSize),
 		grpc.WithStaticConnWindowSize(flowControlWindowSize),
 		grpc.WithDisableServiceConfig(),
