@@ -15,6 +15,7 @@ type CallOption interface {
 type writeOptions struct {
 	retriesDisabled bool
 	requestID       string
+	observeFailure  func(*Error)
 }
 
 type readOptions struct {
@@ -44,6 +45,12 @@ func WithoutRetries() CallOption { return withoutRetries{} }
 // so that a later call, from any process, can safely resend the same rows for 5 minutes.
 func WithRequestID(requestID string) WriteOption {
 	return writeOptionFunc(func(options *writeOptions) { options.requestID = requestID })
+}
+
+// WithFailureObserver calls observe with the error of each failed attempt, including those that a
+// retry hides. observe must not change or keep the error.
+func WithFailureObserver(observe func(*Error)) WriteOption {
+	return writeOptionFunc(func(options *writeOptions) { options.observeFailure = observe })
 }
 
 // WithPositions makes the read include the writes of the given position tokens, such as another process's.

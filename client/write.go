@@ -96,6 +96,9 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 			return err
 		},
 		handleFailure: func(failure *Error) bool {
+			if options.observeFailure != nil {
+				options.observeFailure(failure)
+			}
 			if gateway.Addr != nil {
 				outcome.addFailure(failure)
 			}
