@@ -1,0 +1,63 @@
+package record
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func drawWrites(t *rapid.T, dimension int) []Write {
+	rowGenerator := rapid.Custom(func(t *rapid.T) Row {
+		row := Row{Key: rapid.SliceOfN(rapid.Byte(), 1, 512).Draw(t, "key"), Deleted: rapid.Bool().Draw(t, "deleted"), Attributes: []byte{}}
+		if !row.Deleted {
+			row.Attributes = rapid.SliceOf(rapid.Byte()).Draw(t, "attributes")
+			row.Vector = rapid.SliceOfN(rapid.Byte(), 4*dimension, 4*dimension).Draw(t, "vector")
+		}
+		return row
+	})
+	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Write {
+		return Write{rapid.Make[WriteHeader]().Draw(t, "header"), rapid.SliceOfN(rowGenerator, 1, 5).Draw(t, "rows")}
+	}), 1, 5).Draw(t, "writes")
+}
+
+func TestRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		dimension := rapid.IntRange(1, 9).Draw(t, "dimension")
+		writes := drawWrites(t, dimension)
+		encoded := Build(dimension, writes)
+		require.Equal(t, dimension, encoded.Dimension())
+		require.Equal(t, writes, encoded.decodeWrites())
+
+		index := rapid.IntRange(0, len(writes)-1).Draw(t, "index")
+		selected := encoded.SelectWrites([]int{index})
+		require.Equal(t, writes[index:index+1], selected.decodeWrites())
+		require.Len(t, selected.Bytes(), writes[index].EncodedSize())
+	})
+}
+
+func TestDecodeRejectsWrongSize(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		data := Append(nil, 3, drawWrites(t, 3))
+		_, err := Decode(data[:rapid.IntRange(0, len(data)-1).Draw(t, "size")])
+		require.ErrorIs(t, err, ErrMalformed)
+		_, err = Decode(append(data, 0))
+		require.ErrorIs(t, err, ErrMalformed)
+	})
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(Append(nil, 1, []Write{{Rows: []Row{
+		{Key: []byte("a"), Attributes: []byte{1}, Vector: make([]byte, 4)},
+		{Key: []byte("b"), Deleted: true},
+	}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := Decode(data)
+		if err != nil {
+			require.ErrorIs(t, err, ErrMalformed)
+			return
+		}
+		require.True(t, bytes.Equal(data, Append(nil, decoded.Dimension(), decoded.decodeWrites())))
+	})
+}

@@ -1,0 +1,116 @@
+package vector
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+type testRows struct {
+	keys   [][]byte
+	hidden []bool
+}
+
+func (r *testRows) IsVisible(row int) bool { return !r.hidden[row] }
+func (r *testRows) GetKey(row int) []byte  { return r.keys[row] }
+
+// computeOracleDistance is the definition of a distance: a plain float32 loop.
+func computeOracleDistance(metric Metric, query, row []float32) float32 {
+	var squaredDistance, dot, querySquaredNorm, rowSquaredNorm float32
+	for index := range query {
+		squaredDistance += float32((query[index] - row[index]) * (query[index] - row[index]))
+		dot += float32(query[index] * row[index])
+		querySquaredNorm += float32(query[index] * query[index])
+		rowSquaredNorm += float32(row[index] * row[index])
+	}
+	switch metric {
+	case L2:
+		return squaredDistance
+	case Cosine:
+		return 1 - dot/(float32(math.Sqrt(float64(querySquaredNorm)))*float32(math.Sqrt(float64(rowSquaredNorm))))
+	default:
+		return -dot
+	}
+}
+
+func searchOracle(space Space, query Query, sources []Source) []Hit {
+	hits := []Hit{}
+	for index, source := range sources {
+		for row := source.Start; row < source.End; row++ {
+			distance := computeOracleDistance(space.Metric, query.Vector, source.Block.storage[row*space.Dimension:][:space.Dimension])
+			if source.Rows.IsVisible(row) && (query.Accept == nil || query.Accept(index, row)) && (query.MaxDistance == nil || distance <= *query.MaxDistance) {
+				hits = append(hits, Hit{index, row, distance})
+			}
+		}
+	}
+	slices.SortFunc(hits, func(left, right Hit) int {
+		return cmp.Or(cmp.Compare(left.Distance, right.Distance),
+			bytes.Compare(sources[left.Source].Rows.GetKey(left.Row), sources[right.Source].Rows.GetKey(right.Row)))
+	})
+	return hits[:min(len(hits), query.TopK)]
+}
+
+// A distribution fills vector. center is constant within a data set.
+type distribution func(random *rand.Rand, center, vector []float32)
+
+func fillGaussian(random *rand.Rand, vector []float32, scale float64) {
+	for index := range vector {
+		vector[index] = float32(random.NormFloat64() * scale)
+	}
+}
+
+func newPerturbation(scale float64) distribution {
+	return func(random *rand.Rand, center, vector []float32) {
+		fillGaussian(random, vector, scale)
+		for index := range vector {
+			vector[index] += center[index]
+		}
+	}
+}
+
+var distributions = map[string]distribution{
+	"gaussian": func(random *rand.Rand, _, vector []float32) { fillGaussian(random, vector, 1) },
+	"huge": func(random *rand.Rand, _, vector []float32) {
+		fillGaussian(random, vector, 5e18/math.Sqrt(float64(len(vector))))
+	},
+	"small": func(random *rand.Rand, _, vector []float32) {
+		fillGaussian(random, vector, 2e-15/math.Sqrt(float64(len(vector))))
+	},
+	"underflow": func(random *rand.Rand, _, vector []float32) { fillGaussian(random, vector, 1e-22) },
+	"subnormal": func(random *rand.Rand, _, vector []float32) { fillGaussian(random, vector, 1e-42) },
+	"mixed_scales": func(random *rand.Rand, _, vector []float32) {
+		fillGaussian(random, vector, math.Pow(10, -45+61*random.Float64()))
+	},
+	"dominant_component": func(random *rand.Rand, _, vector []float32) {
+		fillGaussian(random, vector, 1)
+		vector[0] += 1000
+	},
+	"ties": func(random *rand.Rand, _, vector []float32) {
+		for index := range vector {
+			vector[index] = float32(random.IntN(3) - 1)
+		}
+	},
+	"constant": func(random *rand.Rand, _, vector []float32) {
+		value := float32(random.NormFloat64())
+		for index := range vector {
+			vector[index] = value
+		}
+	},
+	"clustered":        newPerturbation(0.05),
+	"near_duplicates":  newPerturbation(1e-6),
+	"exact_duplicates": newPerturbation(0),
+}
+
+// generateVectors returns count valid row-major vectors.
+func generateVectors(random *rand.Rand, space Space, fill distribution, center []float32, count int) []float32 {
+	vectors := make([]float32, count*space.Dimension)
+	for vector := range slices.Chunk(vectors, space.Dimension) {
+		if fill(random, center, vector); space.Validate(vector) != nil {
+			clear(vector)
+			vector[random.IntN(len(vector))] = 1
+		}
+	}
+	return vectors
+}

@@ -1,0 +1,90 @@
+package vector
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count int) []float32) []Source {
+	hiddenShare := rapid.SampledFrom([]float64{0, 0.1, 0.99}).Draw(t, "hiddenShare")
+	sources := make([]Source, rapid.IntRange(0, 5).Draw(t, "sourceCount"))
+	for index := range sources {
+		capacity := random.IntN(min(3000, 200_000/space.Dimension))
+		rows := &testRows{keys: make([][]byte, capacity), hidden: make([]bool, capacity)}
+		for row := range capacity {
+			rows.keys[row], rows.hidden[row] = fmt.Appendf(nil, "%x", random.Uint64()), random.Float64() < hiddenShare
+		}
+		block, end := NewBlock(space, generate(capacity)), capacity
+		if random.IntN(2) == 0 {
+			end = random.IntN(capacity + 1)
+		}
+		block.Extend(random.IntN(end + 1))
+		block.Extend(end)
+		sources[index] = Source{Block: block, Start: random.IntN(end/4 + 1), End: end, Rows: rows}
+	}
+	return sources
+}
+
+func drawQueries(t *rapid.T, space Space, generate func(count int) []float32, sources []Source) []Query {
+	queries := make([]Query, rapid.IntRange(1, 19).Draw(t, "queryCount"))
+	for index := range queries {
+		query := Query{Vector: generate(1), TopK: rapid.SampledFrom([]int{1, 10, 100, 16384}).Draw(t, "topK")}
+		if modulus := rapid.SampledFrom([]int{1, 1, 2, 50}).Draw(t, "filterModulus"); modulus > 1 {
+			query.Accept = func(source, row int) bool { return (source+row)%modulus == 0 }
+		}
+		if rapid.Bool().Draw(t, "hasMaxDistance") {
+			if hits := searchOracle(space, query, sources); len(hits) > 0 {
+				query.MaxDistance = &hits[len(hits)/2].Distance
+			}
+		}
+		queries[index] = query
+	}
+	return queries
+}
+
+func TestSearchMatchesOracle(t *testing.T) {
+	scanner := NewScanner()
+	rapid.Check(t, func(t *rapid.T) {
+		space := Space{
+			Dimension: rapid.OneOf(rapid.IntRange(1, 130), rapid.IntRange(1, 4096), rapid.SampledFrom([]int{64, 768, 4096})).Draw(t, "dimension"),
+			Metric:    rapid.SampledFrom([]Metric{L2, Cosine, Dot}).Draw(t, "metric"),
+		}
+		fill := distributions[rapid.SampledFrom(slices.Sorted(maps.Keys(distributions))).Draw(t, "distribution")]
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		center := make([]float32, space.Dimension)
+		fillGaussian(random, center, 1)
+		generate := func(count int) []float32 { return generateVectors(random, space, fill, center, count) }
+		sources := drawSources(t, random, space, generate)
+		queries := drawQueries(t, space, generate, sources)
+
+		results, err := scanner.Search(context.Background(), space, queries, sources)
+		require.NoError(t, err)
+		for index, query := range queries {
+			require.Equal(t, searchOracle(space, query, sources), append([]Hit{}, results[index]...))
+		}
+		for _, source := range sources {
+			source.Block.Release()
+		}
+	})
+}
+
+func TestValidateNamesTheCause(t *testing.T) {
+	for expected, vector := range map[string][]float32{
+		"dimension is 1, expected 2": {1},
+		"component 1 is NaN":         {1, float32(math.NaN())},
+		"component 0 is -Inf":        {float32(math.Inf(-1)), 1},
+		"overflows float32":          {1e19, 1e19},
+		"requires a nonzero vector":  {0, 0},
+	} {
+		require.ErrorContains(t, Space{2, Cosine}.Validate(vector), expected)
+	}
+	require.NoError(t, Space{2, L2}.Validate([]float32{0, 0}))
+}
