@@ -63,6 +63,14 @@ func (s *checkedStore) ReadAt(ctx context.Context, key string, buffer []byte, of
 	return s.runOperation(ctx, FaultGet, key, validateKey, func() error { return s.backend.ReadAt(ctx, key, buffer, offset) })
 }
 
+func (s *checkedStore) GetSize(ctx context.Context, key string) (size int64, err error) {
+	err = s.runOperation(ctx, FaultGet, key, validateKey, func() error {
+		size, err = s.backend.GetSize(ctx, key)
+		return err
+	})
+	return size, err
+}
+
 func (s *checkedStore) List(ctx context.Context, prefix string) (keys []string, err error) {
 	err = s.runOperation(ctx, FaultList, prefix, validateOptionalPrefix, func() error {
 		keys, err = s.backend.List(ctx, prefix)

@@ -148,6 +148,15 @@ func (s *directoryStore) ReadAt(_ context.Context, key string, buffer []byte, of
 	return err
 }
 
+func (s *directoryStore) GetSize(_ context.Context, key string) (int64, error) {
+	file, err := s.openFile(key)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Seek(0, io.SeekEnd)
+}
+
 func (s *directoryStore) List(_ context.Context, prefix string) ([]string, error) {
 	s.removeAbandonedFiles()
 	entries, err := s.fileSystem.ReadDirectory(s.getPath(prefix))

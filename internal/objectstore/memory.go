@@ -60,6 +60,14 @@ func (s *memoryStore) ReadAt(_ context.Context, key string, buffer []byte, offse
 	return err
 }
 
+func (s *memoryStore) GetSize(_ context.Context, key string) (int64, error) {
+	reader, err := s.openObject(key)
+	if err != nil {
+		return 0, err
+	}
+	return reader.Size(), nil
+}
+
 func (s *memoryStore) List(_ context.Context, prefix string) ([]string, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -30,6 +30,8 @@ type Store interface {
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
 	// ReadAt fills buffer with the object's bytes at offset. It fails if the object ends earlier.
 	ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error
+	// GetSize returns the size of an object in bytes.
+	GetSize(ctx context.Context, key string) (int64, error)
 	// List returns, sorted, the keys of the durable objects directly under prefix, and the prefixes
 	// one level below it.
 	List(ctx context.Context, prefix string) ([]string, error)

@@ -157,6 +157,9 @@ func TestDecodeDetectsEveryBitFlipAndTruncation(t *testing.T) {
 		// A StreamReader skips the Arrow metadata, so a flip there leaves its rows intact.
 		if actual, err := streamRows(data); err == nil {
 			require.Equal(t, expected, actual, "bit %d", bit)
+			reader, err := openStream(data, new(int))
+			require.NoError(t, err)
+			require.ErrorIs(t, reader.VerifyFile(), ErrCorrupt, "bit %d", bit)
 		}
 		data[bit/8] ^= 1 << (bit % 8)
 	}

@@ -33,6 +33,24 @@ func (r *StreamReader) readRange(offset, size int64) ([]byte, error) {
 	return r.buffer[:size], r.read(r.buffer[:size], offset)
 }
 
+// VerifyFile makes the checks of Decode, which also cover the Arrow metadata that the Visit methods skip.
+func (r *StreamReader) VerifyFile() error {
+	digest := xxhash.New()
+	for _, span := range [][2]int64{{0, r.checksumOffset}, {r.checksumOffset + checksumSize, r.Size}} {
+		for offset := span[0]; offset < span[1]; offset += targetBodySize {
+			data, err := r.readRange(offset, min(targetBodySize, span[1]-offset))
+			if err != nil {
+				return err
+			}
+			_, _ = digest.Write(data)
+		}
+	}
+	if err := compareChecksum("file", digest.Sum64(), r.Checksum); err != nil {
+		return err
+	}
+	return r.VisitBatches(func(*Batch) error { return nil })
+}
+
 // VisitKeys calls visit for each batch, without reading vectors or attributes.
 // The columns are valid only during the call.
 func (r *StreamReader) VisitKeys(visit func(*KeyColumns) error) error {

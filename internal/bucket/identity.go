@@ -1,0 +1,81 @@
+package bucket
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+)
+
+const identityKey = "cluster.json"
+
+// Identity pairs a bucket with one cluster.
+type Identity struct {
+	documentHeader
+	ClusterID string `json:"cluster_id"`
+	BucketID  string `json:"bucket_id"`
+}
+
+// Registry is the cluster's record of its bucket.
+type Registry interface {
+	// GetBucketID returns "" if no bucket is registered.
+	GetBucketID(ctx context.Context) (string, error)
+	// RegisterBucketID stores bucketID unless a bucket is registered, and returns the stored ID.
+	RegisterBucketID(ctx context.Context, bucketID string) (string, error)
+}
+
+// ReadIdentity returns objectstore.ErrNotFound for a bucket that no cluster has claimed.
+func ReadIdentity(ctx context.Context, store objectstore.Store) (identity Identity, err error) {
+	err = readDocument(ctx, store, identityKey, &identity)
+	return identity, err
+}
+
+// Claim pairs an unused bucket with a cluster that has none, or confirms an existing pairing.
+// Both directions matter: a flush node that wrote to a second bucket would commit segments that no
+// other node can read, and the log would then discard their rows.
+func Claim(ctx context.Context, store objectstore.Store, clusterID string, registry Registry) error {
+	identity, err := readOrCreateIdentity(ctx, store, clusterID, registry)
+	if err != nil {
+		return err
+	}
+	if identity.ClusterID != clusterID {
+		return fmt.Errorf("%w: it belongs to cluster %s, and this is cluster %s; use an empty object store, and `veclog restore` to load this one",
+			ErrUnusable, identity.ClusterID, clusterID)
+	}
+	registeredID, err := registry.RegisterBucketID(ctx, identity.BucketID)
+	if err == nil && registeredID != identity.BucketID {
+		err = fmt.Errorf("%w: it has bucket ID %s, but the cluster uses %s; all nodes must share one object store",
+			ErrUnusable, identity.BucketID, registeredID)
+	}
+	return err
+}
+
+func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterID string, registry Registry) (Identity, error) {
+	// The identity is written before the registration and the collections, so it is read after them.
+	registeredID, err := registry.GetBucketID(ctx)
+	if err != nil {
+		return Identity{}, err
+	}
+	collections, err := store.List(ctx, manifest.CollectionsPrefix)
+	if err != nil {
+		return Identity{}, err
+	}
+	if registeredID == "" && len(collections) == 0 {
+		if err := createDocument(ctx, store, identityKey, Identity{documentHeader{formatVersion}, clusterID, rand.Text()}); err != nil {
+			return Identity{}, err
+		}
+	}
+	identity, err := ReadIdentity(ctx, store)
+	switch {
+	case !errors.Is(err, objectstore.ErrNotFound):
+		return identity, err
+	case len(collections) > 0:
+		return Identity{}, fmt.Errorf("%w: it holds %d collections but no %s", ErrUnusable, len(collections), identityKey)
+	default:
+		return Identity{}, fmt.Errorf("%w: it is empty, but the cluster uses the one with bucket ID %s; all nodes must share one object store",
+			ErrUnusable, registeredID)
+	}
+}

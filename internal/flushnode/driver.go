@@ -1,0 +1,153 @@
+package flushnode
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+)
+
+// epochDriver connects the machine of one epoch to the clock, the log and the goroutines that execute its actions.
+type epochDriver struct {
+	worker  *shardWorker
+	cancel  context.CancelCauseFunc
+	actions sync.WaitGroup
+	// subscription is nil until adoption has finished. Only run's goroutine uses it.
+	subscription *logclient.Subscription
+
+	// worker.mutex guards the fields below.
+	machine *shardowner.Machine
+	// chargedSize is this epoch's part of the memory budget's usage.
+	chargedSize int64
+	paused      bool
+}
+
+func newEpochDriver(worker *shardWorker, machine *shardowner.Machine) *epochDriver {
+	worker.mutex.Lock()
+	defer worker.mutex.Unlock()
+	worker.machine = machine
+	machine.RequestSeal(worker.requestedPosition)
+	return &epochDriver{worker: worker, machine: machine}
+}
+
+// run returns the reason why the epoch ended.
+func (d *epochDriver) run(ctx context.Context) error {
+	ctx, d.cancel = context.WithCancelCause(ctx)
+	defer d.releaseResources()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-d.worker.pollNeeded:
+		case <-timer.C:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if deadline := d.pollMachine(ctx); deadline.IsZero() {
+			timer.Stop()
+		} else {
+			timer.Reset(time.Until(deadline))
+		}
+		d.updateSubscription()
+	}
+}
+
+func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {
+	d.worker.mutex.Lock()
+	defer d.worker.mutex.Unlock()
+	for _, action := range d.machine.Poll(time.Now()) {
+		d.actions.Go(func() { d.runAction(ctx, action) })
+	}
+	d.worker.publishFlushedPositionLocked()
+	if d.machine.IsFenced() {
+		d.cancel(metastore.ErrFenced)
+	}
+	return d.machine.GetDeadline()
+}
+
+func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) {
+	w := d.worker
+	err := w.node.executeAction(ctx, action)
+	if err != nil {
+		w.node.reportFailure(ctx, string(action.Kind), w.id.String(), err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	d.machine.Complete(time.Now(), action, err)
+	d.updateBudgetLocked()
+	notifyChannel(w.pollNeeded)
+}
+
+func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action) error {
+	if action.Kind != shardowner.Commit {
+		if err := n.uploadPermits.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer n.uploadPermits.Release(1)
+	}
+	return runAttempt(ctx, action.FailureCount, func(ctx context.Context) error { return action.Execute(ctx, &n.environment) })
+}
+
+func (d *epochDriver) updateSubscription() {
+	w := d.worker
+	w.mutex.Lock()
+	position, ready := d.machine.GetReadPosition()
+	resume := d.paused && !d.machine.IsFull() && w.node.budget.admitResume(d.chargedSize, w.pollNeeded)
+	d.paused = d.paused && !resume
+	w.mutex.Unlock()
+	if resume {
+		d.subscription.Resume()
+	} else if ready && d.subscription == nil {
+		d.subscription = w.node.log.Subscribe(w.collection.schema, w.id.Index, position, d)
+	}
+}
+
+// Consume implements logclient.Consumer.
+func (d *epochDriver) Consume(firstPosition uint64, r record.Record) bool {
+	w := d.worker
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.machine != d.machine {
+		return false
+	}
+	if d.machine.IsFull() || !w.node.budget.admitRecord(d.chargedSize) {
+		d.paused = true
+		d.machine.SealBuffer()
+		w.node.metrics.readPauses.Inc()
+		notifyChannel(w.pollNeeded)
+		return false
+	}
+	if d.machine.Append(time.Now(), firstPosition, r) {
+		notifyChannel(w.pollNeeded)
+	}
+	d.updateBudgetLocked()
+	return true
+}
+
+// Fail implements logclient.Consumer. A truncated log means that another owner has advanced the
+// checkpoint, so every failure ends the epoch.
+func (d *epochDriver) Fail(err error) { d.cancel(err) }
+
+func (d *epochDriver) updateBudgetLocked() {
+	if size, _ := d.machine.GetMemoryUsage(); size != d.chargedSize {
+		d.worker.node.budget.addUsage(size - d.chargedSize)
+		d.chargedSize = size
+	}
+}
+
+func (d *epochDriver) releaseResources() {
+	if d.subscription != nil {
+		d.subscription.Close()
+	}
+	d.actions.Wait()
+	w := d.worker
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.machine = nil
+	w.node.budget.removeWaiter(w.pollNeeded)
+	w.node.budget.addUsage(-d.chargedSize)
+}

@@ -1,0 +1,133 @@
+// Package flushnode implements the flush role: it reads the logs of the shards that the coordinator
+// assigns to it and seals them into object storage. Package shardowner makes each shard's decisions;
+// this package provides the goroutines, the clock and the limits that shards share.
+package flushnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const initialAttemptTimeout = 10 * time.Second
+
+type flushNode struct {
+	config        Config
+	runtime       *node.Runtime
+	log           *logclient.Client
+	environment   shardowner.Environment
+	budget        *memoryBudget
+	uploadPermits *semaphore.Weighted
+	metrics       metrics
+	// failureLog limits the log volume when an outage fails every shard at once.
+	failureLog *rate.Limiter
+	goroutines sync.WaitGroup
+
+	// mutex guards workers. It is never held together with a worker's mutex.
+	mutex   sync.Mutex
+	workers map[shard.ID]*shardWorker
+}
+
+// Run serves the flush role until ctx ends.
+func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	config.applyMemoryLimit(runtime.MemoryLimit)
+	store, err := objectstore.Open(config.ObjectStore, runtime.Faults)
+	if err != nil {
+		return err
+	}
+	if err := runtime.ConnectMeta(ctx); err != nil {
+		return err
+	}
+	n := &flushNode{
+		config: config, runtime: runtime, log: logclient.New(runtime),
+		environment:   shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults},
+		budget:        newMemoryBudget(int64(config.BufferLimit)),
+		uploadPermits: semaphore.NewWeighted(int64(config.UploadConcurrency)),
+		failureLog:    rate.NewLimiter(1, 10),
+		workers:       map[shard.ID]*shardWorker{},
+	}
+	defer n.log.Close()
+	n.registerMetrics()
+	if err := n.claimBucket(ctx); err != nil {
+		return fmt.Errorf("--object-store %s: %w", config.ObjectStore, err)
+	}
+	flushpb.RegisterFlushServer(runtime.Server, &flushService{node: n})
+	if err := runtime.Serve(); err != nil {
+		return err
+	}
+	n.goroutines.Go(func() { n.relieveMemoryPressure(ctx) })
+	n.followPlacement(ctx)
+	n.goroutines.Wait()
+	return nil
+}
+
+func (n *flushNode) claimBucket(ctx context.Context) error {
+	return n.retryOperation(ctx, "claim_bucket", "", func(ctx context.Context) error {
+		return bucket.Claim(ctx, n.environment.Store, n.runtime.Catalog.Snapshot().ClusterID, n.runtime.Meta)
+	})
+}
+
+// retryOperation repeats operation until it succeeds, the bucket is unusable or ctx ends.
+func (n *flushNode) retryOperation(ctx context.Context, name, subject string, operation func(context.Context) error) error {
+	for failureCount := 0; ; failureCount++ {
+		err := runAttempt(ctx, failureCount, operation)
+		if err == nil || errors.Is(err, bucket.ErrUnusable) {
+			return err
+		}
+		n.reportFailure(ctx, name, subject, err)
+		if err := waitForDelay(ctx, shardowner.GetRetryDelay(failureCount+1)); err != nil {
+			return err
+		}
+	}
+}
+
+// runAttempt doubles the timeout with each failure, so that a hung request is replaced soon and a
+// slow one still completes.
+func runAttempt(ctx context.Context, failureCount int, operation func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, initialAttemptTimeout<<min(failureCount, 6))
+	defer cancel()
+	return operation(ctx)
+}
+
+func (n *flushNode) reportFailure(ctx context.Context, operation, subject string, err error) {
+	if ctx.Err() != nil {
+		return
+	}
+	n.metrics.failures.WithLabelValues(operation).Inc()
+	if n.failureLog.Allow() {
+		n.runtime.Logger.Warn("operation failed", "operation", operation, "subject", subject, "error", err)
+	}
+}
+
+func waitForDelay(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// notifyChannel leaves one signal in a channel of capacity 1.
+func notifyChannel(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,107 @@
+package flushnode
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// followPlacement runs one worker for each shard that is assigned to this node, until ctx ends.
+func (n *flushNode) followPlacement(ctx context.Context) {
+	collections := map[uint64]*ownedCollection{}
+	for {
+		snapshot := n.runtime.Catalog.Snapshot()
+		n.reconcileCollections(ctx, snapshot, collections)
+		n.reconcileWorkers(ctx, snapshot, collections)
+		select {
+		case <-snapshot.Changed():
+		case <-ctx.Done():
+			for _, collection := range collections {
+				collection.writers.Wait()
+			}
+			return
+		}
+	}
+}
+
+// ownedCollection is the state that the workers of one collection share.
+type ownedCollection struct {
+	schema *metapb.Collection
+	// schemaStored is closed once the bucket holds the schema. No segment is written before.
+	schemaStored      chan struct{}
+	cancelSchemaWrite context.CancelFunc
+	// writers counts the goroutines that may create objects of the collection.
+	writers sync.WaitGroup
+}
+
+func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastore.Snapshot, collections map[uint64]*ownedCollection) {
+	for id, schema := range snapshot.Collections {
+		if collections[id] == nil {
+			collections[id] = n.openCollection(ctx, schema, snapshot.Revision)
+		}
+	}
+	for id, collection := range collections {
+		if snapshot.Collections[id] == nil {
+			collection.cancelSchemaWrite()
+			delete(collections, id)
+			n.goroutines.Go(collection.writers.Wait)
+		}
+	}
+}
+
+func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collection, revision int64) *ownedCollection {
+	ctx, cancel := context.WithCancel(ctx)
+	collection := &ownedCollection{schema: schema, schemaStored: make(chan struct{}), cancelSchemaWrite: cancel}
+	collection.writers.Go(func() {
+		err := n.retryOperation(ctx, "write_schema", schema.Name, func(ctx context.Context) error {
+			return bucket.WriteSchema(ctx, n.environment.Store, schema, revision)
+		})
+		if err == nil {
+			close(collection.schemaStored)
+		}
+	})
+	return collection
+}
+
+func (n *flushNode) reconcileWorkers(ctx context.Context, snapshot *metastore.Snapshot, collections map[uint64]*ownedCollection) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for id, worker := range n.workers {
+		if !n.isAssigned(snapshot, id) {
+			// A successor need not wait for this worker to end, because it takes a new epoch.
+			worker.cancel()
+			delete(n.workers, id)
+		}
+	}
+	for collectionID, collection := range collections {
+		for index := range collection.schema.ShardCount {
+			if id := (shard.ID{Collection: collectionID, Index: index}); n.isAssigned(snapshot, id) && n.workers[id] == nil {
+				n.workers[id] = n.startWorker(ctx, collection, id)
+			}
+		}
+	}
+	n.budget.setShardCount(len(n.workers))
+}
+
+func (n *flushNode) isAssigned(snapshot *metastore.Snapshot, id shard.ID) bool {
+	shards := snapshot.Placements[id.Collection].GetShards()
+	return int(id.Index) < len(shards) && shards[id.Index].FlushNode == n.runtime.Name
+}
+
+func (n *flushNode) findWorker(id shard.ID) *shardWorker {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.workers[id]
+}
+
+func (n *flushNode) listWorkers() []*shardWorker {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Collect(maps.Values(n.workers))
+}

@@ -1,0 +1,91 @@
+package shardowner
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// The fault injection points of a seal. The subject is the shard ID.
+const (
+	FaultBeforeUpload = "flush.before_upload"
+	FaultBeforeCommit = "flush.before_commit"
+	FaultAfterCommit  = "flush.after_commit"
+)
+
+// Kind classifies an action.
+type Kind string
+
+// The kinds of actions.
+const (
+	Adopt  Kind = "adopt"
+	Upload Kind = "upload"
+	Commit Kind = "commit"
+)
+
+// A slot runs one action at a time. Different slots run concurrently.
+const (
+	sealSlot = iota
+	commitSlot
+	slotCount
+)
+
+func (k Kind) getSlot() int {
+	if k == Commit {
+		return commitSlot
+	}
+	return sealSlot
+}
+
+// Committer has the contract of metastore.Store.CommitManifest.
+type Committer interface {
+	CommitManifest(ctx context.Context, id shard.ID, next manifest.Manifest) error
+}
+
+// Environment is what actions operate on. All shards of a node share one.
+type Environment struct {
+	Store     objectstore.Store
+	Committer Committer
+	// Faults may be nil.
+	Faults   *faults.Injector
+	Counters Counters
+}
+
+// Counters accumulate the work of executed actions.
+type Counters struct {
+	// UploadedRows counts the rows of every attempt that sent a whole seal to the store.
+	UploadedRows, UploadedBytes atomic.Int64
+	AdoptedRows, Seals          atomic.Int64
+	CorruptObjects              atomic.Int64
+}
+
+// Action is one I/O operation that a Machine requests.
+type Action struct {
+	Kind Kind
+	// FailureCount is the number of earlier attempts that failed.
+	FailureCount int
+
+	shard     shard.ID
+	dimension int
+	operation operation
+	running   bool
+	retryTime time.Time
+}
+
+type operation interface {
+	// execute performs the I/O and stores the result in the operation. It never accesses the machine.
+	execute(ctx context.Context, environment *Environment, objects bucket.Shard) error
+	// applyResult updates the machine after execute has succeeded.
+	applyResult(m *Machine, now time.Time)
+}
+
+// Execute performs the action on the calling goroutine. It may run concurrently with the machine's methods.
+func (a *Action) Execute(ctx context.Context, environment *Environment) error {
+	return a.operation.execute(ctx, environment, bucket.Shard{Store: environment.Store, ID: a.shard, Dimension: a.dimension})
+}

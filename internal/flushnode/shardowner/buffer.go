@@ -1,0 +1,57 @@
+package shardowner
+
+import (
+	"encoding/binary"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/segment"
+)
+
+const (
+	maxChunkSize     = 256 << 10
+	recordLengthSize = 4
+)
+
+// writeBuffer holds the records of the log range (start, end], each after its length.
+type writeBuffer struct {
+	start, end uint64
+	chunks     [][]byte
+	// size is the total capacity of chunks.
+	size int64
+}
+
+func (b *writeBuffer) isEmpty() bool { return b.start == b.end }
+
+func (b *writeBuffer) appendRecord(r record.Record) {
+	requiredSize := recordLengthSize + len(r.Bytes())
+	last := len(b.chunks) - 1
+	if last < 0 || cap(b.chunks[last])-len(b.chunks[last]) < requiredSize {
+		// Chunks grow with the buffer, so that a nearly idle shard holds little memory.
+		capacity := max(requiredSize, int(min(b.size/2, maxChunkSize)))
+		b.chunks, last = append(b.chunks, make([]byte, 0, capacity)), last+1
+		b.size += int64(capacity)
+	}
+	b.chunks[last] = append(binary.LittleEndian.AppendUint32(b.chunks[last], uint32(len(r.Bytes()))), r.Bytes()...)
+	b.end += uint64(r.RowCount())
+}
+
+func (b *writeBuffer) writeRows(writer *segment.Writer) error {
+	position := b.start
+	for _, chunk := range b.chunks {
+		for len(chunk) > 0 {
+			end := recordLengthSize + int(binary.LittleEndian.Uint32(chunk))
+			decoded, err := record.Decode(chunk[recordLengthSize:end])
+			if err != nil {
+				return err
+			}
+			for _, row := range decoded.Rows() {
+				position++
+				if err := writer.Append(position, row); err != nil {
+					return err
+				}
+			}
+			chunk = chunk[end:]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+// Package shardowner decides everything that a flush node does for one shard during one owner epoch.
+//
+// A Machine has no goroutine, clock or I/O. Its driver reports events, takes actions from Poll,
+// executes them concurrently in any order, and reports each outcome to Complete:
+//
+//	machine := New(config, manifestFromFence, now)
+//	for !machine.IsFenced() {
+//		for _, action := range machine.Poll(now) {
+//			// Eventually: machine.Complete(now, action, action.Execute(ctx, environment))
+//		}
+//		// Once GetReadPosition reports ready: subscribe, and pass each record to Append.
+//		// Wait for an event or for GetDeadline.
+//	}
+package shardowner
+
+import (
+	"errors"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// Config holds the constant parameters of a Machine.
+type Config struct {
+	Shard        shard.ID
+	ShardCount   uint32
+	Dimension    int
+	SealInterval time.Duration
+	// SealSize is the buffer size in bytes at which the shard seals without waiting for SealInterval.
+	SealSize int64
+}
+
+// Machine is not safe for concurrent use.
+type Machine struct {
+	config Config
+	// manifest is the last version known to be committed.
+	manifest manifest.Manifest
+	fenced   bool
+	// lastSequence numbers the object names that include the epoch.
+	lastSequence uint64
+	sealing      sealingState
+	// slots holds the running or retrying action of each slot, or nil.
+	slots    [slotCount]*Action
+	deadline time.Time
+}
+
+// New returns the machine of the epoch that fenced the shard and then read current.
+func New(config Config, current manifest.Manifest, now time.Time) *Machine {
+	m := &Machine{config: config, manifest: current, sealing: newSealingState(config, now)}
+	m.startAction(Adopt, &adoption{checkpoint: current.Checkpoint})
+	return m
+}
+
+// GetManifest returns the last manifest known to be committed.
+func (m *Machine) GetManifest() manifest.Manifest { return m.manifest }
+
+// IsFenced reports whether the epoch has ended. The machine then issues no further action.
+func (m *Machine) IsFenced() bool { return m.fenced }
+
+// Poll returns the actions that are due. The driver calls it after each event and at GetDeadline.
+func (m *Machine) Poll(now time.Time) []*Action {
+	m.deadline = time.Time{}
+	if m.fenced {
+		return nil
+	}
+	m.planSeal(now)
+	m.planCommit()
+	var due []*Action
+	for _, action := range m.slots {
+		if action != nil && !action.running && m.isDue(now, action.retryTime) {
+			action.running = true
+			due = append(due, action)
+		}
+	}
+	return due
+}
+
+// GetDeadline returns when Poll must be called again if no event occurs, or the zero time for never.
+// It is valid directly after Poll.
+func (m *Machine) GetDeadline() time.Time { return m.deadline }
+
+// Complete reports the outcome of an action from Poll. The driver may report an error for an action
+// that took effect, or that it did not execute.
+func (m *Machine) Complete(now time.Time, action *Action, err error) {
+	action.running = false
+	switch {
+	case m.fenced:
+	case err == nil:
+		m.slots[action.Kind.getSlot()] = nil
+		action.operation.applyResult(m, now)
+	case errors.Is(err, metastore.ErrFenced):
+		m.fenced = true
+	default:
+		// The same operation is repeated, so a commit with an unknown outcome is never replaced by another.
+		action.FailureCount++
+		action.retryTime = now.Add(GetRetryDelay(action.FailureCount))
+	}
+}
+
+// isDue reports whether dueTime has come. If not, it lowers the deadline to dueTime.
+func (m *Machine) isDue(now, dueTime time.Time) bool {
+	if !now.Before(dueTime) {
+		return true
+	}
+	if m.deadline.IsZero() || dueTime.Before(m.deadline) {
+		m.deadline = dueTime
+	}
+	return false
+}
+
+func (m *Machine) startAction(kind Kind, operation operation) {
+	m.slots[kind.getSlot()] = &Action{Kind: kind, shard: m.config.Shard, dimension: m.config.Dimension, operation: operation}
+}
+
+// allocateSegmentID returns an ID that no other object has had or will have.
+func (m *Machine) allocateSegmentID(start, end uint64) manifest.SegmentID {
+	m.lastSequence++
+	return manifest.SegmentID{Start: start, End: end, Epoch: m.manifest.Epoch, Sequence: m.lastSequence}
+}
+
+// GetRetryDelay returns the exponential backoff, from 20 ms to 1.28 s, after failureCount consecutive failures.
+func GetRetryDelay(failureCount int) time.Duration {
+	return 10 * time.Millisecond << min(failureCount, 7)
+}

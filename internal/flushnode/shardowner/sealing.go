@@ -1,0 +1,101 @@
+package shardowner
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+)
+
+// sealingState tracks the rows past the checkpoint. They move from buffer to an upload, then to
+// uncommitted, then into the manifest. At most one seal is between the buffer and the manifest, so
+// every seal in the bucket starts at a past or present checkpoint.
+type sealingState struct {
+	// reading is set once adoption has determined where buffer starts.
+	reading       bool
+	buffer        writeBuffer
+	uploadingSize int64
+	uncommitted   *manifest.Segment
+
+	// sealTime is when a nonempty buffer seals on age. It moves in steps of the seal interval.
+	sealTime time.Time
+	// nextRequest is the requested position that triggers the next seal, if it is past buffer.start.
+	// It lags highestRequest so that a series of rising requests cannot postpone the first.
+	nextRequest, highestRequest uint64
+}
+
+// newSealingState spreads the seals of a collection's shards evenly over the interval.
+func newSealingState(config Config, now time.Time) sealingState {
+	offset := config.SealInterval / time.Duration(config.ShardCount) * time.Duration(config.Shard.Index+1)
+	return sealingState{sealTime: now.Add(offset)}
+}
+
+// GetReadPosition returns the position after which Append expects the next record. It is not ready
+// until adoption has finished.
+func (m *Machine) GetReadPosition() (position uint64, ready bool) {
+	return m.sealing.buffer.end, m.sealing.reading
+}
+
+// GetFlushedPosition returns the position through which a flush call may report success.
+func (m *Machine) GetFlushedPosition() uint64 { return m.manifest.Checkpoint }
+
+// GetMemoryUsage returns the bytes of all buffered records, and of those that no upload has taken yet.
+func (m *Machine) GetMemoryUsage() (total, unsealed int64) {
+	return m.sealing.buffer.size + m.sealing.uploadingSize, m.sealing.buffer.size
+}
+
+// IsFull reports whether the driver must withhold records until Poll has started the next upload.
+func (m *Machine) IsFull() bool { return m.sealing.buffer.size >= m.config.SealSize }
+
+// Append copies the next record of the log, and reports whether Poll needs to be called.
+// It panics unless the record follows GetReadPosition.
+func (m *Machine) Append(now time.Time, firstPosition uint64, r record.Record) (needsPoll bool) {
+	s := &m.sealing
+	if !s.reading || firstPosition != s.buffer.end+1 {
+		panic(fmt.Sprintf("shard %s: record starts at position %d, expected %d (reading: %t)",
+			m.config.Shard, firstPosition, s.buffer.end+1, s.reading))
+	}
+	wasEmpty := s.buffer.isEmpty()
+	if wasEmpty && !now.Before(s.sealTime) {
+		s.sealTime = now.Add(m.config.SealInterval - now.Sub(s.sealTime)%m.config.SealInterval)
+	}
+	s.buffer.appendRecord(r)
+	return m.canSeal() && (wasEmpty || m.IsFull() || s.isRequestBuffered())
+}
+
+// RequestSeal makes the machine seal as soon as it has received position.
+func (m *Machine) RequestSeal(position uint64) {
+	s := &m.sealing
+	s.highestRequest = max(s.highestRequest, position)
+	if position > s.buffer.start && (s.nextRequest <= s.buffer.start || position < s.nextRequest) {
+		s.nextRequest = position
+	}
+}
+
+// SealBuffer makes the machine seal the records that it has received.
+func (m *Machine) SealBuffer() { m.RequestSeal(m.sealing.buffer.end) }
+
+func (s *sealingState) isRequestBuffered() bool {
+	return s.buffer.start < s.nextRequest && s.nextRequest <= s.buffer.end
+}
+
+func (s *sealingState) startBuffer(position uint64) {
+	s.reading, s.buffer = true, writeBuffer{start: position, end: position}
+	if s.nextRequest <= position {
+		s.nextRequest = s.highestRequest
+	}
+}
+
+func (m *Machine) canSeal() bool {
+	return m.slots[sealSlot] == nil && m.sealing.uncommitted == nil && !m.sealing.buffer.isEmpty()
+}
+
+func (m *Machine) planSeal(now time.Time) {
+	s := &m.sealing
+	if m.canSeal() && (m.IsFull() || s.isRequestBuffered() || m.isDue(now, s.sealTime)) {
+		m.startAction(Upload, &upload{id: manifest.SegmentID{Start: s.buffer.start, End: s.buffer.end}, buffer: s.buffer})
+		s.uploadingSize = s.buffer.size
+		s.startBuffer(s.buffer.end)
+	}
+}

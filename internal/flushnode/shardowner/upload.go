@@ -1,0 +1,51 @@
+package shardowner
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/segment"
+)
+
+// upload stores a frozen write buffer as a segment.
+type upload struct {
+	id     manifest.SegmentID
+	buffer writeBuffer
+
+	result manifest.Segment
+	// conflictIsCorrupt is set, instead of result, if a corrupt object has the name.
+	conflictIsCorrupt bool
+}
+
+func (u *upload) execute(ctx context.Context, environment *Environment, objects bucket.Shard) (err error) {
+	if err := environment.Faults.Inject(ctx, FaultBeforeUpload, objects.ID.String()); err != nil {
+		return err
+	}
+	u.result, err = objects.CreateSegment(ctx, u.id, u.buffer.writeRows)
+	environment.Counters.UploadedRows.Add(u.result.RowCount)
+	environment.Counters.UploadedBytes.Add(u.result.Size)
+	if errors.Is(err, objectstore.ErrExists) {
+		// The stored object has the same rows, but another program version may have encoded them differently.
+		u.result, err = objects.VerifySeal(ctx, u.id)
+	}
+	if u.conflictIsCorrupt = errors.Is(err, segment.ErrCorrupt); u.conflictIsCorrupt {
+		environment.Counters.CorruptObjects.Add(1)
+		return nil
+	}
+	return err
+}
+
+func (u *upload) applyResult(m *Machine, _ time.Time) {
+	if u.conflictIsCorrupt {
+		// Deleting the object is unsafe: this owner may be deposed, and its delayed delete could
+		// remove an intact replacement that its successor has committed.
+		m.startAction(Upload, &upload{id: m.allocateSegmentID(u.id.Start, u.id.End), buffer: u.buffer})
+		return
+	}
+	result := u.result // A pointer into u would retain the buffer.
+	m.sealing.uncommitted, m.sealing.uploadingSize = &result, 0
+}

@@ -1,0 +1,139 @@
+package flushnode
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// refenceDelay separates the epochs of one worker.
+const refenceDelay = 100 * time.Millisecond
+
+// shardWorker owns one shard for as long as the placement assigns it to this node. That can span
+// several epochs, because a node with an outdated placement may fence the shard in between.
+type shardWorker struct {
+	node       *flushNode
+	collection *ownedCollection
+	id         shard.ID
+	cancel     context.CancelFunc
+	canceled   <-chan struct{}
+	// pollNeeded wakes the current epoch's loop.
+	pollNeeded chan struct{}
+
+	// mutex guards the fields below and every call of machine.
+	mutex sync.Mutex
+	// machine is nil between epochs.
+	machine           *shardowner.Machine
+	requestedPosition uint64
+	flushedPosition   uint64
+	// flushAdvanced is closed and replaced when flushedPosition increases.
+	flushAdvanced chan struct{}
+}
+
+func (n *flushNode) startWorker(ctx context.Context, collection *ownedCollection, id shard.ID) *shardWorker {
+	ctx, cancel := context.WithCancel(ctx)
+	w := &shardWorker{
+		node: n, collection: collection, id: id, cancel: cancel, canceled: ctx.Done(),
+		pollNeeded: make(chan struct{}, 1), flushAdvanced: make(chan struct{}),
+	}
+	collection.writers.Go(func() { w.runEpochs(ctx) })
+	return w
+}
+
+func (w *shardWorker) runEpochs(ctx context.Context) {
+	select {
+	case <-w.collection.schemaStored:
+	case <-ctx.Done():
+		return
+	}
+	for {
+		err := w.runEpoch(ctx)
+		if waitForDelay(ctx, refenceDelay) != nil {
+			return
+		}
+		w.node.reportFailure(ctx, "own_shard", w.id.String(), err)
+	}
+}
+
+// runEpoch fences the shard and serves it. It returns the reason why the epoch ended.
+func (w *shardWorker) runEpoch(ctx context.Context) error {
+	runtime := w.node.runtime
+	// Safety does not depend on this check. It keeps a node with an outdated placement from fencing the real owner.
+	snapshot, err := runtime.Catalog.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	if !w.node.isAssigned(snapshot, w.id) {
+		return errors.New("the shard is not assigned to this node")
+	}
+	current, err := runtime.Meta.FenceShard(ctx, w.id, runtime.Name)
+	if err != nil {
+		return err
+	}
+	return newEpochDriver(w, shardowner.New(w.buildMachineConfig(), current, time.Now())).run(ctx)
+}
+
+func (w *shardWorker) buildMachineConfig() shardowner.Config {
+	schema := w.collection.schema
+	return shardowner.Config{
+		Shard: w.id, ShardCount: schema.ShardCount, Dimension: int(schema.Dimension),
+		SealInterval: time.Duration(schema.SealIntervalNs), SealSize: int64(w.node.config.SealSize),
+	}
+}
+
+// inspectMachine calls inspect under the mutex, unless the worker is between epochs.
+func (w *shardWorker) inspectMachine(inspect func(*shardowner.Machine)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.machine != nil {
+		inspect(w.machine)
+	}
+}
+
+// requestSeal makes this epoch and any later one seal as soon as it has received position.
+func (w *shardWorker) requestSeal(position uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.requestedPosition = max(w.requestedPosition, position)
+	if w.machine != nil {
+		w.machine.RequestSeal(position)
+		notifyChannel(w.pollNeeded)
+	}
+}
+
+// sealBuffer requests a seal of the records received so far, and returns their last position.
+func (w *shardWorker) sealBuffer() (position uint64) {
+	w.inspectMachine(func(machine *shardowner.Machine) { position, _ = machine.GetReadPosition() })
+	w.requestSeal(position)
+	return position
+}
+
+func (w *shardWorker) publishFlushedPositionLocked() {
+	if position := w.machine.GetFlushedPosition(); position > w.flushedPosition {
+		close(w.flushAdvanced)
+		w.flushedPosition, w.flushAdvanced = position, make(chan struct{})
+	}
+}
+
+// waitUntilFlushed returns false if ctx ends, or the shard is reassigned, before position is flushed.
+func (w *shardWorker) waitUntilFlushed(ctx context.Context, position uint64) bool {
+	for {
+		w.mutex.Lock()
+		flushedPosition, flushAdvanced := w.flushedPosition, w.flushAdvanced
+		w.mutex.Unlock()
+		if flushedPosition >= position {
+			return true
+		}
+		select {
+		case <-flushAdvanced:
+		case <-w.canceled:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
