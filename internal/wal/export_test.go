@@ -1,0 +1,5 @@
+package wal
+
+const SpareFileCount = spareFileCount
+
+var FormatFileName = formatFileName
