@@ -1,0 +1,152 @@
+package lognode
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+)
+
+// maxUnansweredWrites ends the stream of a client that sends writes without reading their results.
+const maxUnansweredWrites = 8 << 20
+
+// failure is the reason why a write has no position. Values are immutable.
+type failure struct {
+	code       logpb.Code
+	message    string
+	retryDelay time.Duration
+}
+
+var (
+	failureNotLeader      = &failure{code: logpb.Code_CODE_NOT_LEADER, message: "the log node does not lead the shard"}
+	failureUnknownOutcome = &failure{code: logpb.Code_CODE_UNKNOWN_OUTCOME, message: "the log leader changed after the proposal"}
+	failureDropped        = &failure{code: logpb.Code_CODE_DROPPED, message: "the collection was dropped"}
+	failureMismatch       = &failure{code: logpb.Code_CODE_PAYLOAD_MISMATCH, message: "the request ID was already used with different rows"}
+	failureExpired        = &failure{
+		code:    logpb.Code_CODE_EXPIRED,
+		message: fmt.Sprintf("the sequence is below the producer's lowest_pending_sequence, or the first attempt is older than %s", retrytable.MaxRetryAge),
+	}
+)
+
+// appendStream collects the results of one Append call. Workers add results; the call's goroutine sends them.
+type appendStream struct {
+	wakeup signal
+
+	mutex    sync.Mutex
+	response *logpb.AppendResponse
+	// unansweredCount is the number of received writes whose result has not been taken for sending.
+	unansweredCount int
+}
+
+// Append implements logpb.LogServer.
+func (s *logServer) Append(call logpb.Log_AppendServer) error {
+	stream := &appendStream{wakeup: newSignal(), response: &logpb.AppendResponse{}}
+	tasks := newDispatcher(s.node.workers, func(task *appendTask) { task.group.appendRecord(task) })
+	handle := func(request *logpb.AppendRequest) error {
+		return s.dispatchAppend(call.Context(), request, stream, tasks)
+	}
+	return serveStream(s.node, call.Recv, handle, stream.wakeup, func() error {
+		if response := stream.takeResponse(); response != nil {
+			return call.Send(response)
+		}
+		return nil
+	})
+}
+
+func (s *logServer) dispatchAppend(ctx context.Context, request *logpb.AppendRequest, stream *appendStream, tasks *dispatcher[appendTask]) error {
+	if len(request.Shards) != len(request.Records) {
+		return status.Errorf(codes.InvalidArgument, "request has %d shards and %d records", len(request.Shards), len(request.Records))
+	}
+	c := s.node.getCollection(request.CollectionId)
+	writeID := request.FirstWriteId
+	for index, shardIndex := range request.Shards {
+		decoded, err := record.Decode(request.Records[index])
+		if err != nil {
+			return status.Errorf(codes.InvalidArgument, "record %d: %v", index, err)
+		}
+		g := c.getGroupOfShard(shardIndex)
+		switch {
+		case g == nil:
+			stream.failWrites(writeID, decoded.WriteCount(), s.node.explainMissingGroup(request.CollectionId))
+		case decoded.Dimension() != int(c.schema.Dimension):
+			return status.Errorf(codes.InvalidArgument, "record %d has dimension %d, expected %d", index, decoded.Dimension(), c.schema.Dimension)
+		default:
+			task := appendTask{group: g, stream: stream, firstWriteID: writeID, shardIndex: shardIndex, record: decoded}
+			tasks.add(g.worker, task, len(decoded.Bytes()))
+		}
+		writeID += uint64(decoded.WriteCount())
+	}
+	if count := stream.addUnanswered(int(writeID - request.FirstWriteId)); count > maxUnansweredWrites {
+		return status.Errorf(codes.ResourceExhausted, "stream has %d unanswered writes; the limit is %d", count, maxUnansweredWrites)
+	}
+	return tasks.flush(ctx)
+}
+
+func (s *appendStream) addUnanswered(count int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unansweredCount += count
+	return s.unansweredCount
+}
+
+// takeResponse returns the collected results, or nil if there are none.
+func (s *appendStream) takeResponse() *logpb.AppendResponse {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response := s.response
+	count := len(response.WriteIds)
+	if count == 0 && len(response.Failures) == 0 {
+		return nil
+	}
+	s.response = &logpb.AppendResponse{WriteIds: make([]uint64, 0, count), Positions: make([]uint64, 0, count)}
+	s.unansweredCount -= count
+	for _, failed := range response.Failures {
+		s.unansweredCount -= len(failed.WriteIds)
+	}
+	return response
+}
+
+// failWrites fails count writes with consecutive IDs.
+func (s *appendStream) failWrites(firstWriteID uint64, count int, reason *failure) {
+	s.mutex.Lock()
+	failures := s.response.Failures
+	if len(failures) == 0 || failures[len(failures)-1].Message != reason.message {
+		failures = append(failures, &logpb.AppendFailure{
+			Code: reason.code, Message: reason.message, RetryDelayMs: uint32(reason.retryDelay.Milliseconds()),
+		})
+		s.response.Failures = failures
+	}
+	last := failures[len(failures)-1]
+	for offset := range uint64(count) {
+		last.WriteIds = append(last.WriteIds, firstWriteID+offset)
+	}
+	s.mutex.Unlock()
+	s.wakeup.notify()
+}
+
+func failWaiters(waiters []waiter, reason *failure) {
+	for _, failed := range waiters {
+		failed.stream.failWrites(failed.writeID, 1, reason)
+	}
+}
+
+// acknowledgeWaiters locks a stream once for each run of its waiters.
+func acknowledgeWaiters(waiters []waiter) {
+	for len(waiters) > 0 {
+		stream := waiters[0].stream
+		stream.mutex.Lock()
+		for ; len(waiters) > 0 && waiters[0].stream == stream; waiters = waiters[1:] {
+			stream.response.WriteIds = append(stream.response.WriteIds, waiters[0].writeID)
+			stream.response.Positions = append(stream.response.Positions, waiters[0].position)
+		}
+		stream.mutex.Unlock()
+		stream.wakeup.notify()
+	}
+}

@@ -1,0 +1,77 @@
+package lognode
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/wal"
+)
+
+// retryEntryMemoryBytes is an upper estimate of the heap that one retry table entry takes.
+const retryEntryMemoryBytes = 80
+
+// Config holds the settings of a log node. RegisterFlags describes them.
+type Config struct {
+	WorkerCount     int
+	FailureTimeout  time.Duration
+	MaxBacklog      node.ByteSize
+	MaxShardBacklog node.ByteSize
+	MaxQueued       node.ByteSize
+	MaxRetryEntries int64
+	RetentionSize   node.ByteSize
+	RetentionTime   time.Duration
+	CacheSize       node.ByteSize
+	FileSize        node.ByteSize
+	// FileSystem holds the WAL. Nil selects the operating system's.
+	FileSystem wal.FileSystem
+}
+
+// DefaultConfig returns the default settings.
+func DefaultConfig() Config {
+	return Config{
+		WorkerCount:     min(max(runtime.GOMAXPROCS(0)/2, 1), 4),
+		FailureTimeout:  500 * time.Millisecond,
+		MaxBacklog:      16 << 30,
+		MaxShardBacklog: 8 << 30,
+		RetentionSize:   1 << 30,
+		RetentionTime:   10 * time.Second,
+	}
+}
+
+// RegisterFlags binds the settings to flags.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&c.WorkerCount, "workers", c.WorkerCount, "number of event loops that drive the Raft groups")
+	flags.DurationVar(&c.FailureTimeout, "failure-timeout", c.FailureTimeout, "time without a probe response after which a log peer counts as failed")
+	flags.Var(&c.MaxBacklog, "max-backlog", "unflushed bytes on this node at which writes are refused")
+	flags.Var(&c.MaxShardBacklog, "max-shard-backlog", "unflushed bytes of one shard at which its writes are refused")
+	flags.Var(&c.MaxQueued, "max-queued", "uncommitted bytes at which writes are refused (0: derived from the memory limit)")
+	flags.Int64Var(&c.MaxRetryEntries, "max-retry-entries", c.MaxRetryEntries, "retry table entries at which writes are refused (0: derived from the memory limit)")
+	flags.Var(&c.RetentionSize, "retention-size", "maximum bytes of flushed log kept for lagging readers")
+	flags.DurationVar(&c.RetentionTime, "retention-time", c.RetentionTime, "maximum time for which flushed log is kept for lagging readers")
+	flags.Var(&c.CacheSize, "wal-cache-size", "bytes of recent log kept in memory (0: derived from the memory limit)")
+	flags.Var(&c.FileSize, "wal-file-size", "size of one WAL file (0: the WAL's default)")
+}
+
+// resolve validates the settings and derives the unset ones from memoryLimit.
+func (c *Config) resolve(memoryLimit node.ByteSize) error {
+	if c.WorkerCount < 1 {
+		return fmt.Errorf("workers is %d, expected at least 1", c.WorkerCount)
+	}
+	if c.FailureTimeout < tickInterval {
+		return fmt.Errorf("failure-timeout is %s, expected at least %s", c.FailureTimeout, tickInterval)
+	}
+	if c.MaxQueued == 0 {
+		c.MaxQueued = min(memoryLimit/16, 128<<20)
+	}
+	if c.CacheSize == 0 {
+		c.CacheSize = min(memoryLimit/8, 256<<20)
+	}
+	if c.MaxRetryEntries == 0 {
+		c.MaxRetryEntries = min(int64(memoryLimit)/4/retryEntryMemoryBytes, 16<<20)
+	}
+	return nil
+}

@@ -1,0 +1,302 @@
+package lognode
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
+	"github.com/gunnarsen-visual/veclog/internal/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const (
+	maxAppendMessageBytes = 512 << 10
+	maxInflightMessages   = 256
+	// A collection's groups share collectionInflightBytes of unacknowledged entries per follower.
+	collectionInflightBytes = 128 << 20
+	maxGroupInflightBytes   = 16 << 20
+	maxApplyBytes           = 4 << 20
+)
+
+// group is this node's replica of one Raft group. Apart from the immutable and atomic fields, it belongs
+// to its worker's goroutine.
+type group struct {
+	node       *logNode
+	worker     *worker
+	collection *collection
+	id         logstore.GroupID
+	replicaID  uint64
+	storage    *logstore.Group
+	// shards[i] is the shard with index id.Index + i*LogGroupCount.
+	shards []*shardLog
+
+	// term is stored before any message of that term is sent.
+	term atomic.Uint64
+	// leadership is set while this replica leads and has applied an entry of its own term.
+	leadership atomic.Pointer[leadership]
+
+	raft     *raft.RawNode
+	role     raft.StateType
+	leaderID uint64
+	// membership is as of appliedIndex. Values are immutable.
+	membership *peerpb.Membership
+	// routes locates other replicas, including senders that membership does not list yet.
+	routes       map[uint64]*peer
+	appliedIndex uint64
+	// appliedBytes counts the record bytes applied since the replica was opened.
+	appliedBytes int64
+	clock        logClock
+	// marks is never empty. marks[0] is at the index through which the log is truncated.
+	marks     []mark
+	proposals proposalQueue
+	election  electionState
+	// pendingWriteCount is the number of storage appends whose responses are outstanding.
+	pendingWriteCount int
+	// retryEntryCount is this group's contribution to nodeUsage.retryEntryCount.
+	retryEntryCount int64
+	dirty           bool
+	// closeCode is the answer to every request once the replica is closed.
+	closeCode logpb.Code
+}
+
+// shardLog is the state of one shard within its group.
+type shardLog struct {
+	id shard.ID
+	// committedHead is the last position known to be committed. A leader advances it before any other
+	// node can learn of the commit.
+	committedHead atomic.Uint64
+	// head is the last applied position.
+	head       uint64
+	checkpoint uint64
+	// appliedBytes counts the record bytes applied since the replica was opened.
+	appliedBytes int64
+	// backlogBytes estimates the record bytes in (checkpoint, head].
+	backlogBytes int64
+	// retries also holds a leader's unapplied writes, so its last position is the last one assigned.
+	retries       *retrytable.Table
+	subscriptions []*subscription
+}
+
+// logClock derives the log time from the last applied timestamp and the local monotonic clock. Log time
+// never runs faster than real time, whatever the wall clocks of the nodes say.
+type logClock struct {
+	logTime    time.Duration
+	observedAt time.Time
+}
+
+func (g *group) getLogTime() time.Duration {
+	return g.clock.logTime + g.worker.now.Sub(g.clock.observedAt)
+}
+
+// openGroup starts the replica that storage holds.
+func (w *worker) openGroup(c *collection, storage *logstore.Group) (*group, error) {
+	g := &group{node: w.node, worker: w, collection: c, id: storage.ID(), replicaID: storage.ReplicaID(), storage: storage}
+	for index := g.id.Index; index < c.schema.ShardCount; index += c.schema.LogGroupCount {
+		g.shards = append(g.shards, &shardLog{id: shard.ID{Collection: g.id.Collection, Index: index}})
+	}
+	snapshot, err := storage.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	if err := g.restoreSnapshot(snapshot); err != nil {
+		return nil, err
+	}
+	inflightBytes := uint64(collectionInflightBytes / c.schema.LogGroupCount)
+	g.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        g.replicaID,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		Storage:                   storage,
+		Applied:                   g.appliedIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendMessageBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          min(max(inflightBytes, maxAppendMessageBytes), maxGroupInflightBytes),
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(w.node.logger, g.id),
+	})
+	if err != nil {
+		return nil, err
+	}
+	g.term.Store(g.raft.BasicStatus().GetTerm())
+	w.groups[g.id] = g
+	c.groups[g.id.Index].Store(g)
+	g.scheduleFirstCampaign()
+	g.markDirty()
+	return g, nil
+}
+
+// close stops the replica and answers its outstanding requests. It leaves the storage to the caller.
+func (g *group) close(code logpb.Code) {
+	g.closeCode = code
+	g.endLeadership()
+	for _, s := range g.shards {
+		g.reattachSubscriptions(s)
+		g.node.usage.backlogBytes.Add(-s.backlogBytes)
+	}
+	g.node.usage.retryEntryCount.Add(-g.retryEntryCount)
+	g.collection.groups[g.id.Index].Store(nil)
+	delete(g.worker.groups, g.id)
+}
+
+func (g *group) isClosed() bool { return g.closeCode != logpb.Code_CODE_UNSPECIFIED }
+
+// abort stops the node after an error that leaves the replica's state undefined.
+func (g *group) abort(err error) {
+	g.close(logpb.Code_CODE_NOT_LEADER)
+	g.node.abort(fmt.Errorf("group %s: %w", formatGroupID(g.id), err))
+}
+
+func formatGroupID(id logstore.GroupID) string {
+	return fmt.Sprintf("%s/%d", shard.FormatCollectionID(id.Collection), id.Index)
+}
+
+// getShardSlot returns the index in g.shards of the shard with the given index in the collection.
+func (g *group) getShardSlot(shardIndex uint32) int {
+	return int(shardIndex / g.collection.schema.LogGroupCount)
+}
+
+func (g *group) getShard(shardIndex uint32) *shardLog { return g.shards[g.getShardSlot(shardIndex)] }
+
+// markDirty schedules processReady for the end of the worker's round.
+func (g *group) markDirty() {
+	if !g.dirty {
+		g.dirty = true
+		g.worker.dirtyGroups = append(g.worker.dirtyGroups, g)
+	}
+}
+
+// stepMessage ignores Step's errors, which only report a message from a replica that is not a member.
+func (g *group) stepMessage(message *raftpb.Message) {
+	_ = g.raft.Step(message)
+	g.markDirty()
+}
+
+func (g *group) receiveMessage(sender *peer, message *raftpb.Message) {
+	if g.isClosed() {
+		return
+	}
+	if g.routes[message.GetFrom()] == nil {
+		g.routes[message.GetFrom()] = sender
+	}
+	if message.GetType() == raftpb.MsgPreVote && !g.admitPreVote(message) {
+		return
+	}
+	g.stepMessage(message)
+}
+
+func (g *group) handleStorageResponses(messages []*raftpb.Message) {
+	if g.isClosed() {
+		return
+	}
+	g.pendingWriteCount--
+	for _, message := range messages {
+		if message.GetTo() == g.replicaID {
+			g.stepMessage(message)
+		} else {
+			g.sendMessage(message)
+		}
+	}
+}
+
+// processReady proposes the queued records and passes Raft's output to the worker. A long replay yields
+// after maxApplyBytes, so that it does not delay the worker's other groups.
+func (g *group) processReady() {
+	for limit := g.appliedBytes + maxApplyBytes/2; !g.isClosed(); {
+		g.proposeBatches()
+		if !g.raft.HasReady() {
+			return
+		}
+		if g.appliedBytes > limit {
+			g.worker.post(g.markDirty)
+			return
+		}
+		ready := g.raft.Ready()
+		g.observeState(ready.SoftState, ready.HardState)
+		for _, message := range ready.Messages {
+			if err := g.routeMessage(message); err != nil {
+				g.abort(err)
+				return
+			}
+		}
+	}
+}
+
+// observeState publishes a change of role, term or commit index. Either argument is nil if unchanged.
+func (g *group) observeState(softState *raft.SoftState, hardState *raftpb.HardState) {
+	if softState != nil {
+		g.role, g.leaderID = softState.RaftState, softState.Lead
+		if g.role != raft.StateLeader {
+			g.endLeadership()
+		}
+	}
+	if hardState == nil {
+		return
+	}
+	if term := hardState.GetTerm(); term != g.term.Load() {
+		g.term.Store(term)
+		g.awaitElectionResult()
+	}
+	g.publishCommittedHeads(hardState.GetCommit())
+}
+
+func (g *group) routeMessage(message *raftpb.Message) error {
+	switch message.GetTo() {
+	case raft.LocalAppendThread:
+		return g.queueStorageUpdate(message)
+	case raft.LocalApplyThread:
+		for _, entry := range message.Entries {
+			if err := g.applyEntry(entry); err != nil {
+				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+			}
+		}
+		for _, response := range message.Responses {
+			g.stepMessage(response)
+		}
+	default:
+		g.sendMessage(message)
+	}
+	return nil
+}
+
+func (g *group) queueStorageUpdate(message *raftpb.Message) error {
+	// A snapshot holds only committed state, so it can take effect before it is durable.
+	if message.Snapshot != nil {
+		if err := g.restoreSnapshot(message.Snapshot); err != nil {
+			return err
+		}
+		g.node.metrics.snapshots.Inc()
+	}
+	w := g.worker
+	w.updates = append(w.updates, logstore.NewUpdate(g.storage, message))
+	if len(message.Responses) > 0 {
+		g.pendingWriteCount++
+		w.responses = append(w.responses, storageResponses{group: g, messages: message.Responses})
+	}
+	return nil
+}
+
+func (g *group) sendMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgPreVote:
+		g.election.lastEntry = entryID{term: message.GetLogTerm(), index: message.GetIndex()}
+	case raftpb.MsgSnap:
+		// The next append follows the snapshot on the same stream, and is rejected if the snapshot was lost.
+		g.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+	}
+	if destination := g.routes[message.GetTo()]; destination.isAvailable() {
+		g.worker.outgoing[destination] = append(g.worker.outgoing[destination], groupMessage{groupID: g.id, message: message})
+	} else {
+		g.raft.ReportUnreachable(message.GetTo())
+	}
+}

@@ -1,0 +1,38 @@
+package lognode
+
+import "github.com/prometheus/client_golang/prometheus"
+
+type metrics struct {
+	elections       prometheus.Counter
+	peerFailures    prometheus.Counter
+	snapshots       prometheus.Counter
+	proposedEntries prometheus.Counter
+	committedWrites prometheus.Counter
+	duplicateWrites prometheus.Counter
+	refusedRows     prometheus.Counter
+	ledGroups       prometheus.Gauge
+}
+
+func registerMetrics(n *logNode) metrics {
+	factory := n.runtime.Metrics
+	registerCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	registerGauge := func(name, help string, read func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	registerGauge("veclog_log_backlog_bytes", "Record bytes past the checkpoints, over all replicas.", n.usage.backlogBytes.Load)
+	registerGauge("veclog_log_queued_bytes", "Record bytes that are admitted and not yet applied.", n.usage.queuedBytes.Load)
+	registerGauge("veclog_log_retry_entries", "Entries of all retry tables.", n.usage.retryEntryCount.Load)
+	registerGauge("veclog_log_disk_bytes", "Size of the WAL files.", func() int64 { return n.store.GetUsage().DiskBytes })
+	return metrics{
+		elections:       registerCounter("veclog_log_elections_total", "Elections that this node has won."),
+		peerFailures:    registerCounter("veclog_log_peer_failures_total", "Times that the failure detector marked a peer unavailable."),
+		snapshots:       registerCounter("veclog_log_snapshots_received_total", "Raft snapshots received from leaders."),
+		proposedEntries: registerCounter("veclog_log_proposed_entries_total", "Raft entries with records that this node has proposed."),
+		committedWrites: registerCounter("veclog_log_committed_writes_total", "New writes that this node has acknowledged."),
+		duplicateWrites: registerCounter("veclog_log_duplicate_writes_total", "Retries answered with their original position."),
+		refusedRows:     registerCounter("veclog_log_refused_rows_total", "Rows refused by admission control."),
+		ledGroups:       factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_led_groups", Help: "Raft groups that this node leads."}),
+	}
+}

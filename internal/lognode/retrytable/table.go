@@ -1,0 +1,113 @@
+// Package retrytable records the positions of one shard's recent writes, so that a retry returns the
+// original position instead of writing again. Its entries hold no pointers, so the garbage collector
+// does not scan them.
+package retrytable
+
+import (
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
+)
+
+const (
+	// Window is the minimum time for which an entry is kept, unless its producer releases it.
+	Window = 5 * time.Minute
+	// MaxRetryAge is the retry age from which an unknown write is refused, because its entry may have
+	// expired. The difference from Window allows for the time in transit.
+	MaxRetryAge = 4 * time.Minute
+)
+
+// Outcome classifies an attempt.
+type Outcome int
+
+const (
+	// Absent means that the write is not in the log and may be appended.
+	Absent Outcome = iota
+	// Duplicate means that the write already has a position.
+	Duplicate
+	// Mismatch means that the write's ID was used with another payload.
+	Mismatch
+	// Expired means that the table can no longer tell whether the write is in the log.
+	Expired
+)
+
+// result is the stored value of one write.
+type result struct {
+	payloadHash uint64
+	// position is that of the write's last row.
+	position uint64
+}
+
+// Table is the retry table of one shard. The zero value is empty. Times are log times: durations since
+// the group's creation. A Table is not safe for concurrent use.
+type Table struct {
+	// lastPosition is the position of the last inserted write.
+	lastPosition uint64
+	requests     requestTable
+	producers    producerTable
+}
+
+// Lookup classifies an attempt, and returns the original position for a Duplicate.
+func (t *Table) Lookup(header *record.WriteHeader) (Outcome, uint64) {
+	var stored result
+	var outcome Outcome
+	if header.Sequence == 0 {
+		stored, outcome = t.requests.lookup(header.Producer)
+	} else {
+		stored, outcome = t.producers.lookup(header)
+	}
+	switch {
+	case outcome == Duplicate && stored.payloadHash != header.PayloadHash:
+		return Mismatch, 0
+	case outcome == Absent && int64(header.RetryAgeMillis) >= MaxRetryAge.Milliseconds():
+		return Expired, 0
+	}
+	return outcome, stored.position
+}
+
+// Insert records a write whose last row has the given position. It ignores a position that the table
+// already covers, so a leader can insert at proposal time and a replica can replay entries that are
+// older than its table.
+func (t *Table) Insert(header *record.WriteHeader, position uint64, now time.Duration) {
+	if position <= t.lastPosition {
+		return
+	}
+	t.lastPosition = position
+	stored := result{payloadHash: header.PayloadHash, position: position}
+	if header.Sequence == 0 {
+		t.requests.insert(header.Producer, stored, now)
+	} else {
+		t.producers.insert(header, stored, now)
+	}
+}
+
+// GetLastPosition returns the position through which the table covers the shard's log.
+func (t *Table) GetLastPosition() uint64 { return t.lastPosition }
+
+// RollBack removes a write that was inserted but is not applied. The caller must roll back every write
+// after appliedPosition before it uses the table again.
+func (t *Table) RollBack(header *record.WriteHeader, appliedPosition uint64) {
+	t.lastPosition = appliedPosition
+	if header.Sequence == 0 {
+		t.requests.remove(header.Producer)
+	} else {
+		t.producers.remove(header)
+	}
+}
+
+// UnblocksProducer reports whether the write is the oldest pending one of a known producer. A full
+// table must admit such a write, because the producer releases no entry until it completes.
+func (t *Table) UnblocksProducer(header *record.WriteHeader) bool {
+	return header.Sequence != 0 && header.Sequence == header.LowestPendingSequence && t.producers.contains(header.Producer)
+}
+
+// Expire removes entries that are older than Window.
+func (t *Table) Expire(now time.Duration) {
+	t.requests.expire(now - Window)
+	t.producers.expire(now - Window)
+}
+
+// Len returns the number of stored writes and producers.
+func (t *Table) Len() int {
+	return t.requests.countEntries() + t.producers.entryCount + len(t.producers.states)
+}

@@ -1,0 +1,211 @@
+package lognode
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+)
+
+const (
+	// maxUnsentBytes is the size of a stream's queue at which its live subscriptions start to lag.
+	maxUnsentBytes            = 8 << 20
+	maxSubscriptionsPerStream = 1 << 20
+)
+
+// subscribeStream is the state of one Subscribe call.
+type subscribeStream struct {
+	wakeup signal
+
+	mutex sync.Mutex
+	// subscriptions is nil once the call has ended.
+	subscriptions map[uint64]*subscription
+	// lagging holds the subscriptions that the call's goroutine owns, in the order of service.
+	lagging     []*subscription
+	response    *logpb.SubscribeResponse
+	unsentBytes int
+}
+
+// Subscribe implements logpb.LogServer.
+func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
+	stream := &subscribeStream{wakeup: newSignal(), subscriptions: map[uint64]*subscription{}, response: &logpb.SubscribeResponse{}}
+	defer stream.close()
+	starts := newDispatcher(s.node.workers, func(sub **subscription) { (*sub).group.attachSubscription(*sub) })
+	handle := func(request *logpb.SubscribeRequest) error {
+		return s.updateSubscriptions(call.Context(), request, stream, starts)
+	}
+	return serveStream(s.node, call.Recv, handle, stream.wakeup, func() error {
+		if err := stream.advanceLagging(); err != nil {
+			return status.Errorf(codes.Internal, "read log: %v", err)
+		}
+		if response := stream.takeResponse(); response != nil {
+			return call.Send(response)
+		}
+		return nil
+	})
+}
+
+func (s *logServer) updateSubscriptions(ctx context.Context, request *logpb.SubscribeRequest, stream *subscribeStream, starts *dispatcher[*subscription]) error {
+	for _, start := range request.Starts {
+		g := s.node.getCollection(start.CollectionId).getGroupOfShard(start.Shard)
+		if g == nil {
+			stream.endSubscription(start.SubscriptionId, s.node.explainMissingGroup(start.CollectionId).code)
+			continue
+		}
+		sub := &subscription{id: start.SubscriptionId, stream: stream, group: g, shard: g.getShard(start.Shard), cursor: start.AfterPosition}
+		if err := stream.register(sub); err != nil {
+			return err
+		}
+		starts.add(g.worker, sub, 0)
+	}
+	for _, id := range request.CanceledSubscriptionIds {
+		stream.cancelSubscription(id)
+	}
+	return starts.flush(ctx)
+}
+
+func (s *subscribeStream) register(sub *subscription) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.subscriptions == nil:
+		return context.Canceled
+	case s.subscriptions[sub.id] != nil:
+		return status.Errorf(codes.InvalidArgument, "subscription_id %d is in use", sub.id)
+	case len(s.subscriptions) >= maxSubscriptionsPerStream:
+		return status.Errorf(codes.ResourceExhausted, "stream has reached the limit of %d subscriptions", maxSubscriptionsPerStream)
+	}
+	s.subscriptions[sub.id] = sub
+	return nil
+}
+
+func (s *subscribeStream) cancelSubscription(id uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if sub := s.subscriptions[id]; sub != nil {
+		delete(s.subscriptions, id)
+		sub.cancel()
+	}
+}
+
+func (s *subscribeStream) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, sub := range s.subscriptions {
+		sub.cancel()
+	}
+	s.subscriptions = nil
+}
+
+func (s *subscribeStream) endSubscription(id uint64, code logpb.Code) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.subscriptions, id)
+	s.response.Ends = append(s.response.Ends, &logpb.SubscriptionEnd{SubscriptionId: id, Code: code})
+	s.wakeup.notify()
+}
+
+func (s *subscribeStream) hasCapacity() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.unsentBytes < maxUnsentBytes
+}
+
+// offerRecord is addRecord unless the queue is full.
+func (s *subscribeStream) offerRecord(sub *subscription, r *positionedRecord) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unsentBytes >= maxUnsentBytes {
+		return false
+	}
+	s.addRecordLocked(sub, r)
+	return true
+}
+
+// addRecord queues a record and advances the cursor of sub, which the caller owns.
+func (s *subscribeStream) addRecord(sub *subscription, r *positionedRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addRecordLocked(sub, r)
+}
+
+func (s *subscribeStream) addRecordLocked(sub *subscription, r *positionedRecord) {
+	if s.unsentBytes == 0 {
+		s.wakeup.notify()
+	}
+	s.response.SubscriptionIds = append(s.response.SubscriptionIds, sub.id)
+	s.response.FirstPositions = append(s.response.FirstPositions, r.firstPosition)
+	s.response.Records = append(s.response.Records, r.Bytes())
+	s.unsentBytes += len(r.Bytes())
+	sub.cursor = r.getLastPosition()
+}
+
+// takeResponse returns the queued records and ends, or nil if there are none.
+func (s *subscribeStream) takeResponse() *logpb.SubscribeResponse {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	response := s.response
+	count := len(response.Records)
+	if count == 0 && len(response.Ends) == 0 {
+		return nil
+	}
+	s.unsentBytes = 0
+	s.response = &logpb.SubscribeResponse{
+		SubscriptionIds: make([]uint64, 0, count), FirstPositions: make([]uint64, 0, count), Records: make([][]byte, 0, count),
+	}
+	return response
+}
+
+// addLagging passes the ownership of sub to the call's goroutine.
+func (s *subscribeStream) addLagging(sub *subscription) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lagging = append(s.lagging, sub)
+	s.wakeup.notify()
+}
+
+// takeLagging removes the first lagging subscription and all others of its group.
+func (s *subscribeStream) takeLagging() (taken []*subscription) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lagging = slices.DeleteFunc(s.lagging, func(sub *subscription) bool {
+		if len(taken) > 0 && sub.group != taken[0].group {
+			return false
+		}
+		if !sub.canceled.Load() {
+			taken = append(taken, sub)
+		}
+		return true
+	})
+	if len(s.lagging) > 0 {
+		s.wakeup.notify()
+	}
+	return taken
+}
+
+// advanceLagging makes one storage read, and returns the subscriptions that have caught up, or whose
+// entries were truncated, to their worker.
+func (s *subscribeStream) advanceLagging() error {
+	subscriptions := s.takeLagging()
+	if len(subscriptions) == 0 {
+		return nil
+	}
+	err := readBacklog(subscriptions)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) {
+		return err
+	}
+	for _, sub := range subscriptions {
+		if err != nil || sub.nextIndex > sub.endIndex {
+			sub.group.worker.post(func() { sub.group.attachSubscription(sub) })
+		} else {
+			s.addLagging(sub)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+package lognode
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/logstore"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// ticksPerSlowTick sets the period of maintenance and of an undisturbed group's Raft clock.
+	ticksPerSlowTick = 5
+	// maxSubmittedBytes limits the network input that waits for one worker.
+	maxSubmittedBytes = 32 << 20
+	// taskOverheadBytes is charged per queued item in addition to its payload.
+	taskOverheadBytes = 256
+)
+
+// signal wakes one goroutine. Notifications coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// worker is the event loop of a set of groups. Each round runs the queued tasks, then collects the output
+// of every affected group into one storage append and one send per peer.
+type worker struct {
+	node  *logNode
+	index int
+
+	mutex          sync.Mutex
+	tasks          []func()
+	wakeup         signal
+	submittedBytes *semaphore.Weighted
+
+	// The remaining fields belong to the worker's goroutine.
+	groups map[logstore.GroupID]*group
+	// now is the time at which the round began.
+	now         time.Time
+	tickCount   uint64
+	dirtyGroups []*group
+	updates     []logstore.Update
+	responses   []storageResponses
+	outgoing    map[*peer][]groupMessage
+	// These buffers are reused between calls.
+	entryBuffer    []byte
+	decodedRecords []positionedRecord
+	writeIndexes   []int
+}
+
+// storageResponses holds the messages that Raft releases once an append is durable.
+type storageResponses struct {
+	group    *group
+	messages []*raftpb.Message
+}
+
+func newWorker(node *logNode, index int) *worker {
+	return &worker{
+		node:           node,
+		index:          index,
+		wakeup:         newSignal(),
+		submittedBytes: semaphore.NewWeighted(maxSubmittedBytes),
+		groups:         map[logstore.GroupID]*group{},
+		outgoing:       map[*peer][]groupMessage{},
+	}
+}
+
+// post queues a task without blocking. The caller must bound the number of its outstanding tasks.
+func (w *worker) post(task func()) {
+	w.mutex.Lock()
+	w.tasks = append(w.tasks, task)
+	w.mutex.Unlock()
+	w.wakeup.notify()
+}
+
+// submit queues a task that holds size bytes of network input. It blocks while the queue is full.
+func (w *worker) submit(ctx context.Context, size int, task func()) error {
+	weight := int64(min(size, maxSubmittedBytes))
+	if err := w.submittedBytes.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	w.post(func() {
+		task()
+		w.submittedBytes.Release(weight)
+	})
+	return nil
+}
+
+func (w *worker) run(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var tasks []func()
+	for {
+		tickDue := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.wakeup:
+		case <-ticker.C:
+			tickDue = true
+		}
+		w.mutex.Lock()
+		tasks, w.tasks = w.tasks, tasks[:0]
+		w.mutex.Unlock()
+		w.now = time.Now()
+		for _, task := range tasks {
+			task()
+		}
+		clear(tasks)
+		if tickDue {
+			w.tickGroups()
+		}
+		w.finishRound()
+	}
+}
+
+func (w *worker) tickGroups() {
+	w.tickCount++
+	slow := w.tickCount%ticksPerSlowTick == 0
+	for _, g := range w.groups {
+		g.tick(slow)
+		if slow {
+			g.runMaintenance()
+		}
+	}
+}
+
+func (w *worker) finishRound() {
+	for _, g := range w.dirtyGroups {
+		g.processReady()
+		g.dirty = false
+	}
+	w.dirtyGroups = resetSlice(w.dirtyGroups)
+	for destination, messages := range w.outgoing {
+		if len(messages) > 0 {
+			destination.enqueueMessages(messages)
+			w.outgoing[destination] = resetSlice(messages)
+		}
+	}
+	w.flushUpdates()
+}
+
+func (w *worker) flushUpdates() {
+	if len(w.updates) == 0 {
+		return
+	}
+	var done func(error)
+	if responses := w.responses; len(responses) > 0 {
+		w.responses = make([]storageResponses, 0, len(responses))
+		done = func(err error) {
+			// A storage error stops the node, which must acknowledge nothing in the meantime.
+			if err == nil {
+				w.post(func() { deliverStorageResponses(responses) })
+			}
+		}
+	}
+	w.node.store.Append(w.updates, done)
+	w.updates = resetSlice(w.updates)
+}
+
+func deliverStorageResponses(responses []storageResponses) {
+	for _, response := range responses {
+		response.group.handleStorageResponses(response.messages)
+	}
+}
+
+// resetSlice empties items for reuse and releases what its elements refer to.
+func resetSlice[T any](items []T) []T {
+	clear(items)
+	return items[:0]
+}
+
+// dispatcher partitions the items of one network message by worker.
+type dispatcher[T any] struct {
+	workers []*worker
+	handle  func(*T)
+	items   [][]T
+	sizes   []int
+}
+
+func newDispatcher[T any](workers []*worker, handle func(*T)) *dispatcher[T] {
+	return &dispatcher[T]{workers: workers, handle: handle, items: make([][]T, len(workers)), sizes: make([]int, len(workers))}
+}
+
+func (d *dispatcher[T]) add(w *worker, item T, size int) {
+	d.items[w.index] = append(d.items[w.index], item)
+	d.sizes[w.index] += size + taskOverheadBytes
+}
+
+// flush submits one task to each worker that has items.
+func (d *dispatcher[T]) flush(ctx context.Context) error {
+	for workerIndex, items := range d.items {
+		if len(items) == 0 {
+			continue
+		}
+		err := d.workers[workerIndex].submit(ctx, d.sizes[workerIndex], func() {
+			for index := range items {
+				d.handle(&items[index])
+			}
+		})
+		if err != nil {
+			return err
+		}
+		d.items[workerIndex], d.sizes[workerIndex] = make([]T, 0, len(items)), 0
+	}
+	return nil
+}
