@@ -7,14 +7,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/url"
 	"strings"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 )
 
 const (
@@ -24,6 +30,7 @@ const (
 
 	heartbeatIntervalMs = 100
 	electionTimeoutMs   = 1000
+	transferTimeout     = 300 * time.Millisecond
 )
 
 // Config describes a member. Addresses are host:port.
@@ -45,19 +52,61 @@ type Config struct {
 
 // Member is a running etcd member.
 type Member struct {
-	*embed.Etcd
+	Server *etcdserver.EtcdServer
+	// ClientAddress is the address of the client listener.
+	ClientAddress string
+
+	etcd         *embed.Etcd
+	clientServer *grpc.Server
 }
 
 // Start starts a member without waiting for a quorum.
+//
+// The client listener is ours, not embed's, which answers nothing until there is a quorum and waits
+// seconds for open watches at shutdown.
 func Start(config Config) (*Member, error) {
+	listener, err := net.Listen("tcp", config.ClientListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("etcd client address: %w", err)
+	}
 	etcd, err := embed.StartEtcd(config.buildEmbedConfig())
 	if err != nil {
+		listener.Close()
 		return nil, fmt.Errorf("start etcd in %s: %w", config.Directory, err)
 	}
-	return &Member{etcd}, nil
+	clientServer := v3rpc.Server(etcd.Server, nil, nil, config.GetServerOptions()...)
+	if config.RegisterServices != nil {
+		config.RegisterServices(clientServer)
+	}
+	go func() { _ = clientServer.Serve(listener) }()
+	return &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), etcd: etcd, clientServer: clientServer}, nil
 }
 
-// WaitUntilReady returns once the member has reached a quorum and serves clients.
+// Close transfers etcd leadership, if the member has it, and stops the member.
+func (m *Member) Close() {
+	// The transfer would wait 7 s for a transferee that is shutting down too.
+	transferred := make(chan error, 1)
+	go func() { transferred <- m.Server.TryTransferLeadershipOnShutdown() }()
+	select {
+	case <-transferred:
+	case <-time.After(transferTimeout):
+	}
+	m.clientServer.Stop()
+	m.Server.HardStop()
+	m.etcd.Close()
+}
+
+// HasData reports whether directory holds the log of a member.
+func HasData(directory string) bool {
+	return wal.Exist(datadir.ToWALDir(directory))
+}
+
+// GetServerOptions returns the options of any gRPC server on the client address.
+func (c Config) GetServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true})}
+}
+
+// WaitUntilReady returns once the member has reached a quorum.
 func (m *Member) WaitUntilReady(ctx context.Context) error {
 	select {
 	case <-m.Server.ReadyNotify():
@@ -82,7 +131,7 @@ func (c Config) buildEmbedConfig() *embed.Config {
 	config := embed.NewConfig()
 	config.Name = c.Name
 	config.Dir = c.Directory
-	config.ListenClientUrls = c.buildURLs(c.ClientListenAddress)
+	config.ListenClientUrls = nil
 	config.AdvertiseClientUrls = c.buildURLs(c.ClientAddress)
 	config.ListenPeerUrls = c.buildURLs(c.PeerListenAddress)
 	config.AdvertisePeerUrls = c.buildURLs(c.PeerAddress)

@@ -35,7 +35,7 @@ func Start(t testing.TB) *Server {
 	t.Cleanup(member.Close)
 	require.NoError(t, member.WaitUntilReady(t.Context()))
 
-	server := &Server{Endpoints: []string{member.Clients[0].Addr().String()}}
+	server := &Server{Endpoints: []string{member.ClientAddress}}
 	server.Store = server.OpenStore(t)
 	_, err = server.Store.InitializeCluster(t.Context())
 	require.NoError(t, err)
