@@ -1,0 +1,146 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/metamember"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+)
+
+const pollInterval = 20 * time.Millisecond
+
+// readinessClient ignores proxy settings and keeps no connection to a node that may be killed.
+var readinessClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// completeStart waits for the nodes that startAllNodes started and then writes cluster.json.
+func (c *Cluster) completeStart(ctx context.Context) error {
+	var names []string
+	for _, node := range c.Nodes() {
+		names = append(names, node.Name)
+	}
+	err := c.runUntilExit(ctx, names, func(ctx context.Context) error {
+		if err := c.bootstrapOnce(ctx); err != nil {
+			return err
+		}
+		if err := c.pollReadiness(ctx, names); err != nil {
+			return err
+		}
+		return c.waitUntilRegistered(ctx, names)
+	})
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := findExitedNode(c.listNodes()); err != nil {
+		return err
+	}
+	c.ready = true
+	return c.writeClusterFile()
+}
+
+func (c *Cluster) getMetaConfig() metastore.Config {
+	return metastore.Config{Endpoints: c.GetMetaEndpoints(), Logger: slog.New(slog.DiscardHandler)}
+}
+
+// bootstrapOnce never runs again for a directory: if all its meta nodes lose their data, a new cluster
+// must not appear under the other nodes.
+func (c *Cluster) bootstrapOnce(ctx context.Context) error {
+	if c.layout.Bootstrapped {
+		return nil
+	}
+	if _, err := metamember.Bootstrap(ctx, c.getMetaConfig()); err != nil {
+		return fmt.Errorf("bootstrap: %w", err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.layout.Bootstrapped = true
+	return c.writeLayout()
+}
+
+// waitUntilRegistered makes sure that the first collection is placed on all nodes.
+func (c *Cluster) waitUntilRegistered(ctx context.Context, names []string) error {
+	store, err := metastore.Open(ctx, c.getMetaConfig())
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	catalog, err := store.OpenCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = catalog.WaitUntil(ctx, func(snapshot *metastore.Snapshot) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return !snapshot.LiveNodes[name] })
+	})
+	return err
+}
+
+// WaitUntilReady waits until each named node passes /readyz. It fails if one of them is not running.
+func (c *Cluster) WaitUntilReady(ctx context.Context, names ...string) error {
+	return c.runUntilExit(ctx, names, func(ctx context.Context) error { return c.pollReadiness(ctx, names) })
+}
+
+// runUntilExit cancels task if one of the named nodes exits, and then returns that as the error.
+func (c *Cluster) runUntilExit(ctx context.Context, names []string, task func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error)
+	go func() { result <- task(ctx) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(pollInterval):
+		}
+		nodes := slices.DeleteFunc(c.Nodes(), func(node Node) bool { return !slices.Contains(names, node.Name) })
+		if err := findExitedNode(nodes); err != nil {
+			cancel()
+			<-result
+			return err
+		}
+	}
+}
+
+func (c *Cluster) pollReadiness(ctx context.Context, names []string) error {
+	for _, name := range names {
+		node, err := c.GetNode(name)
+		if err != nil {
+			return err
+		}
+		for !isReady(ctx, node) {
+			select {
+			case <-time.After(pollInterval):
+			case <-ctx.Done():
+				return fmt.Errorf("node %s is not ready: %w; %s ends with:\n%s", name, ctx.Err(), node.LogFile, readLogTail(node.LogFile))
+			}
+		}
+	}
+	return nil
+}
+
+func findExitedNode(nodes []Node) error {
+	for _, node := range nodes {
+		if !node.Running {
+			return fmt.Errorf("node %s exited; %s ends with:\n%s", node.Name, node.LogFile, readLogTail(node.LogFile))
+		}
+	}
+	return nil
+}
+
+func isReady(ctx context.Context, node Node) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.AdminAddress+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := readinessClient.Do(request)
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
