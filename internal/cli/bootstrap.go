@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gunnarsen-visual/veclog/internal/metamember"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+)
+
+func newBootstrapCommand() *cobra.Command {
+	var config metastore.Config
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "bootstrap",
+		Short: "Form a new cluster from running meta nodes",
+		Long: "Form a new cluster from running meta nodes. Run it once, with every meta node in --meta-endpoints.\n" +
+			"On an existing cluster it only prints the cluster ID.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			clusterID, err := metamember.Bootstrap(ctx, config)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Cluster %s is bootstrapped.\n", clusterID)
+			return nil
+		},
+	}
+	command.Flags().StringSliceVar(&config.Endpoints, "meta-endpoints", nil, "the --etcd-client-address of every meta node (required)")
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the meta nodes")
+	cobra.CheckErr(command.MarkFlagRequired("meta-endpoints"))
+	return command
+}

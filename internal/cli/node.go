@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/internal/coordinator"
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/gateway"
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/querynode"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node ROLE",
+		Short: "Run one node",
+		// An unknown role is reported instead of the flags that follow it.
+		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return fmt.Errorf("role is %q, expected meta, log, query, flush or gateway", strings.Join(arguments, " "))
+		},
+	}
+	command.AddCommand(
+		newRoleCommand(metapb.RoleMeta, "Store metadata in embedded etcd and place shards", coordinator.DefaultConfig(), coordinator.Run),
+		newRoleCommand(metapb.RoleGateway, "Serve the public gRPC and HTTP API", gateway.DefaultConfig(), gateway.Run),
+		newRoleCommand(metapb.RoleQuery, "Serve searches from growing and sealed segments", querynode.DefaultConfig(), querynode.Run),
+	)
+	return command
+}
+
+// roleConfig is a pointer to a role's Config.
+type roleConfig[Config any] interface {
+	*Config
+	RegisterFlags(*pflag.FlagSet)
+}
+
+func newRoleCommand[Config any, Pointer roleConfig[Config]](
+	role, summary string, config Config, runRole func(context.Context, *node.Runtime, Config) error,
+) *cobra.Command {
+	nodeConfig := node.Config{Role: role}
+	command := &cobra.Command{
+		Use:   role,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			devcluster.ExitWithSupervisor()
+			runtime, err := node.Open(nodeConfig)
+			if err != nil {
+				return err
+			}
+			defer runtime.Close()
+			return ignoreInterruption(command.Context(), runRole(command.Context(), runtime, config))
+		},
+	}
+	nodeConfig.RegisterFlags(command.Flags())
+	Pointer(&config).RegisterFlags(command.Flags())
+	return command
+}
+
+// ignoreInterruption drops the error of a server that was asked to stop while it was starting.
+func ignoreInterruption(ctx context.Context, err error) error {
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
