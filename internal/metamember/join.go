@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/etcdserver"
 )
@@ -14,6 +15,24 @@ import (
 // member list changed after it was read.
 const maxLearnerStartAttempts = 10
 
+const (
+	minChangeTimeout = 200 * time.Millisecond
+	maxChangeTimeout = 5 * time.Second
+)
+
+// withChangeTimeout bounds one membership change. Raft silently drops a change that overlaps another, so
+// the timeout starts short; it doubles on each expiry, in case the cause is a slow disk.
+func (m *Member) withChangeTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	m.changeTimeout = max(m.changeTimeout, minChangeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.changeTimeout)
+	return ctx, func() {
+		if ctx.Err() != nil {
+			m.changeTimeout = min(2*m.changeTimeout, maxChangeTimeout)
+		}
+		cancel()
+	}
+}
+
 // addLearner removes any earlier member with this node's name or peer address, whose log this node no
 // longer has, and adds a learner with a new member ID. It needs a quorum of the other members.
 func (m *Member) addLearner(ctx context.Context) (learnerID uint64, err error) {
@@ -21,7 +40,7 @@ func (m *Member) addLearner(ctx context.Context) (learnerID uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := m.withChangeTimeout(ctx)
 	defer cancel()
 	peerURL := m.config.Etcd.GetPeerURL()
 	for _, member := range members {
@@ -73,7 +92,7 @@ func (m *Member) promoteLearner(ctx context.Context) error {
 	if !m.Server.IsLearner() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := m.withChangeTimeout(ctx)
 	defer cancel()
 	_, err := m.Server.PromoteMember(ctx, uint64(m.Server.MemberID()))
 	return err

@@ -38,10 +38,11 @@ type Config struct {
 type Member struct {
 	*etcdserver.Member
 
-	config  Config
-	peers   peerSet
-	service *service
-	waitLog rate.Sometimes
+	config        Config
+	peers         peerSet
+	service       *service
+	waitLog       rate.Sometimes
+	changeTimeout time.Duration
 }
 
 // Start returns once this node is a voting member of an etcd cluster that has a quorum.
