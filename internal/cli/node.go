@@ -11,7 +11,9 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/coordinator"
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/flushnode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway"
+	"github.com/gunnarsen-visual/veclog/internal/lognode"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/querynode"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
@@ -29,6 +31,8 @@ func newNodeCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newRoleCommand(metapb.RoleMeta, "Store metadata in embedded etcd and place shards", coordinator.DefaultConfig(), coordinator.Run),
+		newRoleCommand(metapb.RoleFlush, "Seal log ranges into the object store", flushnode.DefaultConfig(), flushnode.Run),
+		newRoleCommand(metapb.RoleLog, "Replicate the shard logs", lognode.DefaultConfig(), lognode.Run),
 		newRoleCommand(metapb.RoleGateway, "Serve the public gRPC and HTTP API", gateway.DefaultConfig(), gateway.Run),
 		newRoleCommand(metapb.RoleQuery, "Serve searches from growing and sealed segments", querynode.DefaultConfig(), querynode.Run),
 	)
