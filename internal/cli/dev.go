@@ -16,6 +16,7 @@ const maxNodesPerRole = 256
 
 func newDevCommand() *cobra.Command {
 	var config devcluster.Config
+	var loadSample bool
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole cluster on this machine, one process per node",
@@ -24,7 +25,7 @@ func newDevCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx := command.Context()
-			return ignoreInterruption(ctx, runDevCluster(ctx, command.OutOrStdout(), config))
+			return ignoreInterruption(ctx, runDevCluster(ctx, command.OutOrStdout(), config, loadSample))
 		},
 	}
 	flags := command.Flags()
@@ -41,11 +42,12 @@ func newDevCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Zones, "zones", nil, "zones assigned in turn to the nodes of each role")
 	flags.BoolVar(&config.NoRestart, "no-restart", false, "leave a node down when it exits")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "accept fault rules on every node's admin address; for tests only")
+	flags.BoolVar(&loadSample, "sample", false, "load a sample collection and demonstrate an insert and a search")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	return command
 }
 
-func runDevCluster(ctx context.Context, output io.Writer, config devcluster.Config) error {
+func runDevCluster(ctx context.Context, output io.Writer, config devcluster.Config, loadSample bool) error {
 	cluster, err := devcluster.Start(ctx, config)
 	if err != nil {
 		return err
@@ -55,6 +57,11 @@ func runDevCluster(ctx context.Context, output io.Writer, config devcluster.Conf
 	grpcAddress, httpAddress := cluster.GetGRPCAddresses()[0], cluster.GetHTTPAddresses()[0]
 	fmt.Fprintf(output, "veclog is ready with %d nodes. Press Ctrl-C to stop.\n  HTTP  http://%s\n  gRPC  %s\n  Logs  %s\n",
 		len(nodes), httpAddress, grpcAddress, filepath.Dir(nodes[0].LogFile))
+	if loadSample {
+		if err := runSample(ctx, output, grpcAddress, httpAddress); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("sample: %w", err)
+		}
+	}
 	<-ctx.Done()
 	return nil
 }

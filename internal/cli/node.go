@@ -31,10 +31,10 @@ func newNodeCommand() *cobra.Command {
 	}
 	command.AddCommand(
 		newRoleCommand(metapb.RoleMeta, "Store metadata in embedded etcd and place shards", coordinator.DefaultConfig(), coordinator.Run),
-		newRoleCommand(metapb.RoleFlush, "Seal log ranges into the object store", flushnode.DefaultConfig(), flushnode.Run),
 		newRoleCommand(metapb.RoleLog, "Replicate the shard logs", lognode.DefaultConfig(), lognode.Run),
-		newRoleCommand(metapb.RoleGateway, "Serve the public gRPC and HTTP API", gateway.DefaultConfig(), gateway.Run),
 		newRoleCommand(metapb.RoleQuery, "Serve searches from growing and sealed segments", querynode.DefaultConfig(), querynode.Run),
+		newRoleCommand(metapb.RoleFlush, "Seal log ranges into the object store", flushnode.DefaultConfig(), flushnode.Run),
+		newRoleCommand(metapb.RoleGateway, "Serve the public gRPC and HTTP API", gateway.DefaultConfig(), gateway.Run),
 	)
 	return command
 }
