@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDevCommand(),
 		newNodeCommand(),
+		newBenchCommand(),
 		newBootstrapCommand(),
 	)
 	return root

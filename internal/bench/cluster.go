@@ -1,0 +1,185 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+)
+
+// minFreeDiskBytes is the free space below which a run on a temporary cluster ends.
+const minFreeDiskBytes = 1 << 30
+
+var roles = []string{"gateway", "log", "query", "flush", "meta"}
+
+// ClusterConfig selects an existing cluster or describes a temporary one. registerFlags describes the fields.
+type ClusterConfig struct {
+	Addresses, AdminAddresses []string
+
+	// Binary is the veclog executable of the nodes. The default is the running one.
+	Binary                                   string
+	ParentDirectory, ObjectStore, ServerCPUs string
+	KeepData                                 bool
+	NodeFlags                                []string
+	GatewayCount, LogNodeCount               int
+	QueryNodeCount, FlushNodeCount           int
+	MetaNodeCount                            int
+}
+
+func newClusterConfig() ClusterConfig {
+	return ClusterConfig{GatewayCount: 1, LogNodeCount: 3, QueryNodeCount: 2, FlushNodeCount: 2, MetaNodeCount: 3}
+}
+
+func (c *ClusterConfig) registerFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&c.Addresses, "address", nil, "gRPC addresses of an existing cluster's gateways (default: start a temporary cluster)")
+	flags.StringSliceVar(&c.AdminAddresses, "admin-address", nil, "ROLE=HOST:PORT of each node of an existing cluster, for CPU time, handoffs and profiles")
+	flags.StringVar(&c.Binary, "server-binary", "", "veclog executable of the temporary cluster (default: this one)")
+	flags.StringVar(&c.ParentDirectory, "temp-dir", "", "parent of the temporary cluster's directory (default: the system's)")
+	flags.BoolVar(&c.KeepData, "keep-data", false, "keep the temporary cluster's directory, which holds the node logs")
+	flags.StringVar(&c.ObjectStore, "object-store", "", "object store URL of the temporary cluster")
+	flags.StringVar(&c.ServerCPUs, "server-cpus", c.ServerCPUs, "CPU list such as 0-15 to which taskset confines the nodes")
+	flags.StringArrayVar(&c.NodeFlags, "node-flag", nil, "ROLE=--FLAG=VALUE passed to the nodes of a role, or of every role with all=; repeatable")
+	flags.IntVar(&c.GatewayCount, "gateways", c.GatewayCount, "gateways of the temporary cluster")
+	flags.IntVar(&c.LogNodeCount, "log-nodes", c.LogNodeCount, "log nodes of the temporary cluster")
+	flags.IntVar(&c.QueryNodeCount, "query-nodes", c.QueryNodeCount, "query nodes of the temporary cluster")
+	flags.IntVar(&c.FlushNodeCount, "flush-nodes", c.FlushNodeCount, "flush nodes of the temporary cluster")
+	flags.IntVar(&c.MetaNodeCount, "meta-nodes", c.MetaNodeCount, "meta nodes of the temporary cluster")
+}
+
+// selectFirstCPUs lists the first cpuCount CPUs that this process may use. It returns "" if there are no others.
+func selectFirstCPUs(cpuCount int) string {
+	allowed := readProcessStatus(os.Getpid()).CpusAllowedList
+	if len(allowed) <= cpuCount {
+		return ""
+	}
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(allowed[:cpuCount]), "[]"), " ", ",")
+}
+
+// readProcessStatus returns the zero value if /proc does not describe the process.
+func readProcessStatus(pid int) (status procfs.ProcStatus) {
+	if process, err := procfs.NewProc(pid); err == nil {
+		status, _ = process.NewStatus()
+	}
+	return status
+}
+
+// groupByRole parses the ROLE=VALUE entries of a flag.
+func groupByRole(flag string, entries []string) (map[string][]string, error) {
+	values := map[string][]string{}
+	for _, entry := range entries {
+		selector, value, _ := strings.Cut(entry, "=")
+		if value == "" || selector != "all" && !slices.Contains(roles, selector) {
+			return nil, fmt.Errorf("--%s is %q, expected ROLE=VALUE with a role among %v", flag, entry, roles)
+		}
+		for _, role := range roles {
+			if selector == role || selector == "all" {
+				values[role] = append(values[role], value)
+			}
+		}
+	}
+	return values, nil
+}
+
+// cluster is the system under test.
+type cluster struct {
+	addresses []string
+	// remoteNodes describes an existing cluster. The remaining fields are set only for a temporary one.
+	remoteNodes []devcluster.Node
+	local       *devcluster.Cluster
+	directory   string
+	keepData    bool
+}
+
+func openCluster(ctx context.Context, config ClusterConfig, progress io.Writer) (*cluster, error) {
+	if len(config.Addresses) == 0 {
+		return startTemporaryCluster(ctx, config, progress)
+	}
+	c := &cluster{addresses: config.Addresses}
+	adminAddresses, err := groupByRole("admin-address", config.AdminAddresses)
+	for role, addresses := range adminAddresses {
+		for index, address := range addresses {
+			c.remoteNodes = append(c.remoteNodes, devcluster.Node{Name: fmt.Sprintf("%s-%d", role, index), Role: role, AdminAddress: address})
+		}
+	}
+	return c, err
+}
+
+func startTemporaryCluster(ctx context.Context, config ClusterConfig, progress io.Writer) (*cluster, error) {
+	extraFlags, err := groupByRole("node-flag", config.NodeFlags)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(config.ParentDirectory, "veclog-bench-")
+	if err != nil {
+		return nil, err
+	}
+	localConfig := devcluster.Config{
+		Binary: config.Binary, DataDirectory: directory, ObjectStore: config.ObjectStore, ExtraFlags: extraFlags, NoRestart: true,
+		GatewayCount: config.GatewayCount, LogNodeCount: config.LogNodeCount, QueryNodeCount: config.QueryNodeCount,
+		FlushNodeCount: config.FlushNodeCount, MetaNodeCount: config.MetaNodeCount,
+	}
+	if config.ServerCPUs != "" {
+		localConfig.CommandPrefix = []string{"taskset", "-c", config.ServerCPUs}
+	}
+	fmt.Fprintf(progress, "starting a cluster in %s\n", directory)
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	local, err := devcluster.Start(ctx, localConfig)
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &cluster{addresses: local.GetGRPCAddresses(), local: local, directory: directory, keepData: config.KeepData}, nil
+}
+
+func (c *cluster) listNodes() []devcluster.Node {
+	if c.local == nil {
+		return c.remoteNodes
+	}
+	return c.local.Nodes()
+}
+
+// checkHealth returns an error if a node of a temporary cluster has crashed or its disk is nearly full.
+func (c *cluster) checkHealth() error {
+	if c.local == nil {
+		return nil
+	}
+	for _, node := range c.local.Nodes() {
+		if node.UnexpectedExitCount > 0 {
+			return fmt.Errorf("node %s exited unexpectedly", node.Name)
+		}
+	}
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(c.directory, &disk); err != nil {
+		return fmt.Errorf("statfs %s: %w", c.directory, err)
+	}
+	if freeBytes := disk.Bavail * uint64(disk.Bsize); freeBytes < minFreeDiskBytes {
+		return fmt.Errorf("only %d bytes are free in %s; use a shorter --duration or another --temp-dir", freeBytes, c.directory)
+	}
+	return nil
+}
+
+// close stops and deletes a temporary cluster.
+func (c *cluster) close(keepLogs bool, progress io.Writer) (err error) {
+	if c.local == nil {
+		return nil
+	}
+	c.local.Stop()
+	if c.keepData {
+		return nil
+	}
+	if keepLogs {
+		fmt.Fprintf(progress, "keeping the node logs in %s-logs\n", c.directory)
+		err = os.Rename(filepath.Dir(c.local.Nodes()[0].LogFile), c.directory+"-logs")
+	}
+	return errors.Join(err, os.RemoveAll(c.directory))
+}

@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+// Config holds every parameter of a workload. RegisterFlags describes the fields.
+type Config struct {
+	Seed                                 uint64
+	Dimension, ShardCount, LogGroupCount int
+	Metric                               string
+	SealInterval                         time.Duration
+
+	Duration                                             time.Duration
+	RowRate, SearchRate, ProbeRate                       float64
+	BatchSize, TopK                                      int
+	SingleRowFraction, OverwriteFraction, DeleteFraction float64
+	ZipfExponent                                         float64
+	KeyCount, PreloadRowCount                            uint64
+	ExactCheckInterval                                   time.Duration
+
+	ConnectionCount, MaxPendingRequests int
+	RequestTimeout                      time.Duration
+	RetryWrites                         bool
+
+	TrialCount   int
+	LatencyLimit time.Duration
+
+	Cluster ClusterConfig
+
+	TimeSeriesFile, ProfileDirectory string
+}
+
+func newPeakConfig() Config {
+	return Config{
+		Seed: 1, Dimension: 64, ShardCount: 256, Metric: "l2", SealInterval: 10 * time.Second,
+		Duration: time.Minute, RowRate: 40_000, SearchRate: 50, ProbeRate: 20, BatchSize: 100, TopK: 10,
+		SingleRowFraction: 0.5, OverwriteFraction: 0.1, DeleteFraction: 0.01, ZipfExponent: 1.1, ExactCheckInterval: time.Second,
+		ConnectionCount: 4, MaxPendingRequests: 16_384, RequestTimeout: 10 * time.Second, RetryWrites: true,
+		Cluster: newClusterConfig(),
+	}
+}
+
+// RegisterFlags registers one flag per parameter, with the current values as defaults.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the vectors, keys and schedule")
+	flags.IntVar(&c.Dimension, "dimension", c.Dimension, "vector dimension")
+	flags.IntVar(&c.ShardCount, "shard-count", c.ShardCount, "shards of the collection")
+	flags.IntVar(&c.LogGroupCount, "log-group-count", c.LogGroupCount, "Raft groups of the collection (0: server default)")
+	flags.StringVar(&c.Metric, "metric", c.Metric, "l2, cosine or dot")
+	flags.DurationVar(&c.SealInterval, "seal-interval", c.SealInterval, "seal interval of the collection")
+
+	flags.DurationVar(&c.Duration, "duration", c.Duration, "total duration of the load")
+	flags.Float64Var(&c.RowRate, "rows-per-s", c.RowRate, "rows written per second")
+	flags.Float64Var(&c.SearchRate, "searches-per-s", c.SearchRate, "searches per second, besides the probes")
+	flags.Float64Var(&c.ProbeRate, "probes-per-s", c.ProbeRate, "findability probes per second")
+	flags.IntVar(&c.BatchSize, "batch-size", c.BatchSize, "rows of a multi-row request")
+	flags.IntVar(&c.TopK, "top-k", c.TopK, "hits per search")
+	flags.Float64Var(&c.SingleRowFraction, "single-row-fraction", c.SingleRowFraction, "fraction of rows sent in single-row requests")
+	flags.Float64Var(&c.OverwriteFraction, "overwrite-fraction", c.OverwriteFraction, "fraction of rows that overwrite a Zipf-distributed key")
+	flags.Float64Var(&c.DeleteFraction, "delete-fraction", c.DeleteFraction, "fraction of rows that delete a uniformly chosen key")
+	flags.Float64Var(&c.ZipfExponent, "zipf-exponent", c.ZipfExponent, "skew of the overwritten keys")
+	flags.Uint64Var(&c.KeyCount, "key-count", c.KeyCount, "size of the key set, which is overwritten cyclically once full (0: unbounded)")
+	flags.Uint64Var(&c.PreloadRowCount, "preload-rows", c.PreloadRowCount, "rows inserted and flushed before the measurement")
+	flags.DurationVar(&c.ExactCheckInterval, "exact-check-interval", c.ExactCheckInterval, "interval between searches that are compared with every key")
+
+	flags.IntVar(&c.ConnectionCount, "connections", c.ConnectionCount, "connections per gateway")
+	flags.IntVar(&c.MaxPendingRequests, "max-pending-requests", c.MaxPendingRequests, "requests of one kind in flight; later ones queue, and their wait is measured")
+	flags.DurationVar(&c.RequestTimeout, "request-timeout", c.RequestTimeout, "timeout of a request or probe, including retries")
+	flags.BoolVar(&c.RetryWrites, "retry-writes", c.RetryWrites, "retry writes that are refused or time out")
+	if c.TrialCount > 0 {
+		flags.IntVar(&c.TrialCount, "trials", c.TrialCount, "trials that share --duration; a non-zero rate flag sets the rate of the first")
+		flags.DurationVar(&c.LatencyLimit, "latency-limit", c.LatencyLimit, "highest findable and search p99 of a sustained trial")
+	}
+
+	c.Cluster.registerFlags(flags)
+	flags.StringVar(&c.TimeSeriesFile, "time-series", c.TimeSeriesFile, "write one JSON object per second to this file")
+	flags.StringVar(&c.ProfileDirectory, "profile-dir", c.ProfileDirectory, "save a CPU profile of every node and of the generator in this directory")
+}
+
+func (c *Config) validate() error {
+	const maxRate = 1e9
+	return errors.Join(
+		checkRange("dimension", c.Dimension, 8, 4096),
+		checkRange("shard-count", c.ShardCount, 1, 4096),
+		checkRange("duration", c.Duration, 100*time.Millisecond, 1000*time.Hour),
+		checkRange("rows-per-s", c.RowRate, 0, maxRate),
+		checkRange("searches-per-s", c.SearchRate, 0, maxRate),
+		checkRange("probes-per-s", c.ProbeRate, 0, 10_000),
+		checkRange("batch-size", c.BatchSize, 1, 10_000),
+		checkRange("top-k", c.TopK, 1, 16_384),
+		checkRange("single-row-fraction", c.SingleRowFraction, 0, 1),
+		checkRange("delete-fraction", c.DeleteFraction, 0, 1),
+		checkRange("overwrite-fraction", c.OverwriteFraction, 0, 1-c.DeleteFraction),
+		checkRange("zipf-exponent", c.ZipfExponent, 1.001, 100),
+		checkRange("connections", c.ConnectionCount, 1, 60_000),
+		checkRange("max-pending-requests", c.MaxPendingRequests, 1, 1<<20),
+		checkRange("request-timeout", c.RequestTimeout, 100*time.Millisecond, 4*time.Minute),
+	)
+}
+
+func checkRange[T int | float64 | time.Duration](flag string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v, expected %v to %v", flag, value, minimum, maximum)
+}

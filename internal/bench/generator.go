@@ -1,0 +1,229 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/checker"
+	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+)
+
+const (
+	// maxPendingVectorBytes and maxPendingSearches further limit the requests in flight.
+	maxPendingVectorBytes = 256 << 20
+	maxPendingSearches    = 1024
+	// sendGracePeriod is how long after the end of the schedule a queued request may still be sent.
+	sendGracePeriod = 2 * time.Second
+	// probeRetryDelay separates the searches of one probe.
+	probeRetryDelay = time.Millisecond
+)
+
+// Counts holds the outcomes of a trial's requests.
+type Counts struct {
+	AcknowledgedRowCount int `json:"acknowledged_row_count"`
+	// RefusedRowCount counts the rows refused for overload in every attempt, even if a retry succeeded.
+	RefusedRowCount int `json:"refused_row_count"`
+	UnknownRowCount int `json:"unknown_row_count"`
+	// UnsentRowCount counts the rows that were still queued in the generator at the end.
+	UnsentRowCount   int `json:"unsent_row_count"`
+	FailedWriteCount int `json:"failed_write_count"`
+
+	CompletedSearchCount int `json:"completed_search_count"`
+	// FailedSearchCount includes the searches that were never sent.
+	FailedSearchCount int `json:"failed_search_count"`
+	ExactCheckCount   int `json:"exact_check_count"`
+	FindableMissCount int `json:"findable_miss_count"`
+}
+
+// generator sends the load of one trial. A request that fails or is never sent is recorded with a latency of
+// at least the request timeout, so that it cannot improve a percentile.
+type generator struct {
+	config       Config
+	session      *load.Session
+	keys         *keyChooser
+	writeOptions []client.WriteOption
+
+	ack, findable, search *latencyRecorder
+
+	mutex  sync.Mutex
+	counts Counts
+	// lastWriteAt and lastSearchAt are the times of the last responses.
+	lastWriteAt, lastSearchAt, lastExactCheckAt time.Time
+	firstError                                  error
+}
+
+func newGenerator(config Config, session *load.Session, keys *keyChooser) *generator {
+	g := &generator{
+		config: config, session: session, keys: keys,
+		ack: newLatencyRecorder(), findable: newLatencyRecorder(), search: newLatencyRecorder(),
+	}
+	g.writeOptions = []client.WriteOption{client.WithFailureObserver(g.observeFailedAttempt)}
+	if !config.RetryWrites {
+		g.writeOptions = append(g.writeOptions, client.WithoutRetries())
+	}
+	return g
+}
+
+func (g *generator) run(ctx context.Context, start time.Time) {
+	config := g.config
+	maxSearches := min(config.MaxPendingRequests, maxPendingSearches)
+	var group sync.WaitGroup
+	for index, s := range []stream{
+		g.newWriteStream(config.RowRate*config.SingleRowFraction, 1),
+		g.newWriteStream(config.RowRate*(1-config.SingleRowFraction), config.BatchSize),
+		{rate: config.SearchRate, maxPending: maxSearches, send: g.sendSearch, skip: g.recordFailedSearch},
+		{rate: config.ProbeRate, maxPending: maxSearches, send: g.sendProbe, skip: g.recordMiss},
+	} {
+		s.seed = config.Seed<<2 + uint64(index)
+		group.Go(func() { s.run(ctx, start, config.Duration, start.Add(config.Duration+sendGracePeriod)) })
+	}
+	group.Wait()
+}
+
+func (g *generator) newWriteStream(rowRate float64, rowCount int) stream {
+	return stream{
+		rate:       rowRate / float64(rowCount),
+		maxPending: min(g.config.MaxPendingRequests, 1+maxPendingVectorBytes/(4*g.config.Dimension*rowCount)),
+		send: func(ctx context.Context, scheduledAt time.Time, random *rand.Rand) {
+			g.sendWrite(ctx, scheduledAt, random, rowCount)
+		},
+		skip: func(scheduledAt time.Time) {
+			g.recordFailure(g.ack, scheduledAt)
+			g.updateCounts(nil, func(counts *Counts) { counts.UnsentRowCount += rowCount })
+		},
+	}
+}
+
+func (g *generator) sendWrite(ctx context.Context, scheduledAt time.Time, random *rand.Rand, rowCount int) {
+	send, chooseKeys := g.session.Insert, g.keys.chooseInsertKeys
+	if random.Float64() < g.config.DeleteFraction {
+		send, chooseKeys = g.session.Delete, g.keys.chooseDeleteKeys
+	}
+	result, err := send(ctx, chooseKeys(random, rowCount), g.writeOptions...)
+	now := time.Now()
+	if err == nil {
+		g.ack.recordLatency(now.Sub(scheduledAt))
+	} else {
+		g.recordFailure(g.ack, scheduledAt)
+	}
+	g.updateCounts(err, func(counts *Counts) {
+		counts.AcknowledgedRowCount += result.AcknowledgedRowCount
+		counts.UnknownRowCount += result.UnknownRowCount
+		if err != nil {
+			counts.FailedWriteCount++
+		}
+		g.lastWriteAt = now
+	})
+}
+
+func (g *generator) observeFailedAttempt(failure *client.Error) {
+	if failure.Code == codes.ResourceExhausted {
+		g.updateCounts(failure, func(counts *Counts) { counts.RefusedRowCount += len(failure.RefusedRows) })
+	}
+}
+
+func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, random *rand.Rand) {
+	query := g.session.NewQuery(random, g.config.TopK)
+	query.Exact = g.claimExactCheck(scheduledAt)
+	err := g.session.Search(ctx, query, load.Bounded, func([]checker.Hit) {
+		now := time.Now()
+		g.search.recordLatency(now.Sub(scheduledAt))
+		g.updateCounts(nil, func(counts *Counts) {
+			counts.CompletedSearchCount++
+			if query.Exact {
+				counts.ExactCheckCount++
+			}
+			g.lastSearchAt = now
+		})
+	})
+	if err != nil {
+		g.recordError(err)
+		g.recordFailedSearch(scheduledAt)
+	}
+}
+
+func (g *generator) claimExactCheck(scheduledAt time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if scheduledAt.Sub(g.lastExactCheckAt) < g.config.ExactCheckInterval {
+		return false
+	}
+	g.lastExactCheckAt = scheduledAt
+	return true
+}
+
+func (g *generator) recordFailedSearch(scheduledAt time.Time) {
+	g.recordFailure(g.search, scheduledAt)
+	g.updateCounts(nil, func(counts *Counts) { counts.FailedSearchCount++ })
+}
+
+func (g *generator) sendProbe(ctx context.Context, scheduledAt time.Time, _ *rand.Rand) {
+	ctx, cancel := context.WithDeadline(ctx, scheduledAt.Add(g.config.RequestTimeout))
+	defer cancel()
+	if err := g.runProbe(ctx, scheduledAt); err != nil {
+		g.recordError(err)
+		g.recordMiss(scheduledAt)
+	}
+}
+
+// runProbe inserts one row and repeats a search without a position until it returns that version of the row.
+func (g *generator) runProbe(ctx context.Context, scheduledAt time.Time) error {
+	query := checker.Query{Vector: make([]float32, g.config.Dimension), TargetKey: g.keys.chooseProbeKey(), TopK: g.config.TopK}
+	write := g.session.BeginWrite([]uint64{query.TargetKey}, false)
+	write.FillVector(query.Vector, 0)
+	if _, err := g.session.SendInsert(ctx, write); err != nil {
+		return err
+	}
+	selfDistance := g.session.ComputeDistance(query.Vector, query.Vector)
+	isProbeRow := func(hit checker.Hit) bool {
+		return hit.Key == write.Keys[0] && math.Abs(float64(hit.Distance)-selfDistance) <= g.session.GetTolerance()
+	}
+	for {
+		isFound := false
+		err := g.session.Search(ctx, query, load.Bounded, func(hits []checker.Hit) {
+			if isFound = slices.ContainsFunc(hits, isProbeRow); isFound {
+				g.findable.recordLatency(time.Since(scheduledAt))
+			}
+		})
+		if err != nil || isFound {
+			return err
+		}
+		if sleepUntil(ctx, time.Now().Add(probeRetryDelay)) != nil {
+			return errors.New("no search returned an acknowledged probe within the request timeout")
+		}
+	}
+}
+
+func (g *generator) recordMiss(scheduledAt time.Time) {
+	g.recordFailure(g.findable, scheduledAt)
+	g.updateCounts(nil, func(counts *Counts) { counts.FindableMissCount++ })
+}
+
+func (g *generator) recordFailure(recorder *latencyRecorder, scheduledAt time.Time) {
+	recorder.recordLatency(max(time.Since(scheduledAt), g.config.RequestTimeout))
+}
+
+func (g *generator) recordError(err error) { g.updateCounts(err, func(*Counts) {}) }
+
+func (g *generator) updateCounts(err error, update func(*Counts)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	update(&g.counts)
+	if g.firstError == nil {
+		g.firstError = err
+	}
+}
+
+func (g *generator) getCounts() Counts {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.counts
+}

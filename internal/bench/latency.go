@@ -1,0 +1,55 @@
+package bench
+
+import (
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+const maxRecordedLatency = time.Hour
+
+// Latency summarizes a distribution in milliseconds.
+type Latency struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	P999  float64 `json:"p999_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+func newHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 3)
+}
+
+func summarizeHistogram(histogram *hdrhistogram.Histogram) Latency {
+	getMilliseconds := func(percentile float64) float64 { return float64(histogram.ValueAtPercentile(percentile)) / 1000 }
+	return Latency{histogram.TotalCount(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9), getMilliseconds(100)}
+}
+
+// latencyRecorder accumulates latencies for the whole trial and for the current sampling interval.
+type latencyRecorder struct {
+	mutex           sync.Mutex
+	total, interval *hdrhistogram.Histogram
+}
+
+func newLatencyRecorder() *latencyRecorder {
+	return &latencyRecorder{total: newHistogram(), interval: newHistogram()}
+}
+
+func (r *latencyRecorder) recordLatency(latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// RecordValue fails only outside the histogram's range.
+	_ = r.interval.RecordValue(max(0, min(latency, maxRecordedLatency)).Microseconds())
+}
+
+// endInterval adds the current interval to total and summarizes it. Calls must not be concurrent.
+func (r *latencyRecorder) endInterval() Latency {
+	interval := newHistogram()
+	r.mutex.Lock()
+	interval, r.interval = r.interval, interval
+	r.mutex.Unlock()
+	r.total.Merge(interval)
+	return summarizeHistogram(interval)
+}

@@ -1,0 +1,189 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+)
+
+const (
+	cpuMetric       = "process_cpu_seconds_total"
+	startTimeMetric = "process_start_time_seconds"
+	handoffMetric   = "veclog_query_handoffs_total"
+	sealMetric      = "veclog_flush_seals_total"
+	electionMetric  = "veclog_log_elections_total"
+	// scrapeTimeout keeps a paused node from delaying the next sample.
+	scrapeTimeout = sampleInterval * 8 / 10
+)
+
+// NodeSample is the state of one node. A field that could not be read is omitted.
+type NodeSample struct {
+	Role           string `json:"role"`
+	AnonymousBytes uint64 `json:"anonymous_bytes,omitempty"`
+	EtcdBytes      int64  `json:"etcd_bytes,omitempty"`
+	// Metrics holds the veclog_ and process_ counters and gauges, each summed over its labels.
+	Metrics map[string]float64 `json:"metrics,omitempty"`
+}
+
+// RoleUsage is the resource use of one role. CPU time is summed over its nodes; memory is that of the largest.
+type RoleUsage struct {
+	CPUSeconds           float64 `json:"cpu_seconds"`
+	PeakAnonymousBytes   uint64  `json:"peak_anonymous_bytes,omitempty"`
+	AnonymousGrowthBytes uint64  `json:"anonymous_growth_bytes,omitempty"`
+}
+
+// nodeUsage accumulates the samples of one node across its restarts.
+type nodeUsage struct {
+	role                          string
+	lastMetrics, increases        map[string]float64
+	firstAnonymous, peakAnonymous uint64
+}
+
+func (u *nodeUsage) addSample(sample NodeSample) {
+	if u.firstAnonymous == 0 {
+		u.firstAnonymous = sample.AnonymousBytes
+	}
+	u.peakAnonymous = max(u.peakAnonymous, sample.AnonymousBytes)
+	if sample.Metrics == nil {
+		return
+	}
+	if u.lastMetrics != nil {
+		if sample.Metrics[startTimeMetric] != u.lastMetrics[startTimeMetric] {
+			clear(u.lastMetrics)
+		}
+		for name, value := range sample.Metrics {
+			u.increases[name] += value - u.lastMetrics[name]
+		}
+	}
+	u.lastMetrics = maps.Clone(sample.Metrics)
+}
+
+// monitor measures the nodes from its creation on. It is not safe for concurrent use.
+type monitor struct {
+	cluster *cluster
+	usages  map[string]*nodeUsage
+}
+
+func newMonitor(ctx context.Context, cluster *cluster) *monitor {
+	m := &monitor{cluster, map[string]*nodeUsage{}}
+	m.sampleNodes(ctx)
+	return m
+}
+
+func (m *monitor) sampleNodes(ctx context.Context) map[string]NodeSample {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	samples := map[string]NodeSample{}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, node := range m.cluster.listNodes() {
+		group.Go(func() {
+			sample := NodeSample{node.Role, readProcessStatus(node.PID).RssAnon, readEtcdBytes(node.DataDirectory), scrapeMetrics(ctx, node.AdminAddress)}
+			mutex.Lock()
+			defer mutex.Unlock()
+			samples[node.Name] = sample
+		})
+	}
+	group.Wait()
+	for name, sample := range samples {
+		if m.usages[name] == nil {
+			m.usages[name] = &nodeUsage{role: sample.Role, increases: map[string]float64{}}
+		}
+		m.usages[name].addSample(sample)
+	}
+	return samples
+}
+
+// getIncrease returns the increase of a counter, summed over all nodes.
+func (m *monitor) getIncrease(metric string) (sum float64) {
+	for _, usage := range m.usages {
+		sum += usage.increases[metric]
+	}
+	return sum
+}
+
+func (m *monitor) getRoleUsages() map[string]RoleUsage {
+	result := map[string]RoleUsage{}
+	for _, usage := range m.usages {
+		role := result[usage.role]
+		role.CPUSeconds += usage.increases[cpuMetric]
+		role.PeakAnonymousBytes = max(role.PeakAnonymousBytes, usage.peakAnonymous)
+		role.AnonymousGrowthBytes = max(role.AnonymousGrowthBytes, usage.peakAnonymous-usage.firstAnonymous)
+		result[usage.role] = role
+	}
+	return result
+}
+
+// scrapeMetrics returns nil if the node does not answer.
+func scrapeMetrics(ctx context.Context, adminAddress string) map[string]float64 {
+	body, err := fetchAdminPath(ctx, adminAddress, "/metrics")
+	if err != nil {
+		return nil
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
+	if err != nil {
+		return nil
+	}
+	values := map[string]float64{}
+	for name, family := range families {
+		if !strings.HasPrefix(name, "veclog_") && !strings.HasPrefix(name, "process_") {
+			continue
+		}
+		for _, metric := range family.Metric {
+			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			if (metric.Counter != nil || metric.Gauge != nil) && !math.IsNaN(value) && !math.IsInf(value, 0) {
+				values[name] += value
+			}
+		}
+	}
+	return values
+}
+
+func fetchAdminPath(ctx context.Context, adminAddress, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+adminAddress+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	// Compression would add to the CPU time being measured.
+	request.Header.Set("Accept-Encoding", "identity")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+// readEtcdBytes returns the size of the etcd database in a node's directory, or 0 if there is none.
+func readEtcdBytes(dataDirectory string) int64 {
+	info, err := os.Stat(filepath.Join(dataDirectory, "etcd", "member", "snap", "db"))
+	if dataDirectory == "" || err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+func getOwnCPUSeconds() float64 {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+		return 0
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}

@@ -1,0 +1,158 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/gunnarsen-visual/veclog/internal/checker"
+)
+
+// Report is the result of a workload. docs/benchmarks.md defines the fields.
+type Report struct {
+	Workload             string  `json:"workload"`
+	Dimension            int     `json:"dimension"`
+	DurationSeconds      float64 `json:"duration_s"`
+	OfferedRowsPerS      float64 `json:"offered_rows_per_s"`
+	AcknowledgedRowsPerS float64 `json:"acknowledged_rows_per_s"`
+	OfferedSearchesPerS  float64 `json:"offered_searches_per_s"`
+	SearchesPerS         float64 `json:"searches_per_s"`
+	Counts
+	AckLatency
+	FindableLatency
+	SearchLatency
+	FlushMs float64 `json:"flush_ms"`
+
+	// The server totals are nil if no node's admin address is known.
+	ServerCPUSeconds    *float64             `json:"server_cpu_seconds"`
+	HandoffCount        *int                 `json:"handoff_count"`
+	SealCount           *int                 `json:"seal_count"`
+	ElectionCount       *int                 `json:"election_count"`
+	Roles               map[string]RoleUsage `json:"roles"`
+	GeneratorCPUSeconds float64              `json:"generator_cpu_seconds"`
+
+	Trials []TrialSummary `json:"trials,omitempty"`
+
+	CheckedKeyCount   uint64   `json:"checked_key_count"`
+	ViolationCount    int      `json:"violation_count"`
+	Violations        []string `json:"violations,omitempty"`
+	FirstRequestError string   `json:"first_request_error,omitempty"`
+	// Error is set if the run is incomplete.
+	Error string `json:"error,omitempty"`
+
+	samples []Sample
+}
+
+// AckLatency is a Latency with flat JSON names.
+type AckLatency struct {
+	Count int64   `json:"ack_count"`
+	P50   float64 `json:"ack_p50_ms"`
+	P99   float64 `json:"ack_p99_ms"`
+	P999  float64 `json:"ack_p999_ms"`
+	Max   float64 `json:"ack_max_ms"`
+}
+
+// FindableLatency is a Latency with flat JSON names.
+type FindableLatency struct {
+	Count int64   `json:"findable_count"`
+	P50   float64 `json:"findable_p50_ms"`
+	P99   float64 `json:"findable_p99_ms"`
+	P999  float64 `json:"findable_p999_ms"`
+	Max   float64 `json:"findable_max_ms"`
+}
+
+// SearchLatency is a Latency with flat JSON names.
+type SearchLatency struct {
+	Count int64   `json:"search_count"`
+	P50   float64 `json:"search_p50_ms"`
+	P99   float64 `json:"search_p99_ms"`
+	P999  float64 `json:"search_p999_ms"`
+	Max   float64 `json:"search_max_ms"`
+}
+
+func (r *trial) buildReport() *Report {
+	g, config := r.generator, r.config
+	report := &Report{
+		Dimension: config.Dimension, DurationSeconds: r.samples[len(r.samples)-1].ElapsedSeconds,
+		OfferedRowsPerS: config.RowRate, OfferedSearchesPerS: config.SearchRate, Counts: g.counts,
+		AckLatency:      AckLatency(summarizeHistogram(g.ack.total)),
+		FindableLatency: FindableLatency(summarizeHistogram(g.findable.total)),
+		SearchLatency:   SearchLatency(summarizeHistogram(g.search.total)),
+		Roles:           r.monitor.getRoleUsages(), samples: r.samples,
+	}
+	scheduledSeconds := min(config.Duration.Seconds(), report.DurationSeconds)
+	report.AcknowledgedRowsPerS = float64(g.counts.AcknowledgedRowCount) / max(scheduledSeconds, g.lastWriteAt.Sub(r.start).Seconds())
+	report.SearchesPerS = float64(g.counts.CompletedSearchCount) / max(scheduledSeconds, g.lastSearchAt.Sub(r.start).Seconds())
+	if len(report.Roles) > 0 {
+		report.ServerCPUSeconds = new(r.monitor.getIncrease(cpuMetric))
+		report.HandoffCount = new(int(r.monitor.getIncrease(handoffMetric)))
+		report.SealCount = new(int(r.monitor.getIncrease(sealMetric)))
+		report.ElectionCount = new(int(r.monitor.getIncrease(electionMetric)))
+	}
+	if g.firstError != nil {
+		report.FirstRequestError = g.firstError.Error()
+	}
+	return report
+}
+
+func (r *Report) setViolations(model *checker.Checker) {
+	violations, totalCount := model.GetViolations()
+	r.ViolationCount = totalCount
+	for _, violation := range violations {
+		r.Violations = append(r.Violations, violation.String())
+	}
+}
+
+// WriteText writes the report as a table.
+func (r *Report) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "workload\t%s, %d dimensions, %.1f s\n", r.Workload, r.Dimension, r.DurationSeconds)
+	for _, trial := range r.Trials {
+		fmt.Fprintf(table, "trial\t%v\n", trial)
+	}
+	fmt.Fprintf(table, "rows/s\t%.0f acknowledged of %.0f offered; rows refused %d, unknown %d, unsent %d; writes failed %d\n",
+		r.AcknowledgedRowsPerS, r.OfferedRowsPerS, r.RefusedRowCount, r.UnknownRowCount, r.UnsentRowCount, r.FailedWriteCount)
+	fmt.Fprintf(table, "searches/s\t%.0f completed of %.0f offered; failed %d; probes missed %d\n",
+		r.SearchesPerS, r.OfferedSearchesPerS, r.FailedSearchCount, r.FindableMissCount)
+	writeLatency(table, "acknowledged", Latency(r.AckLatency))
+	writeLatency(table, "findable", Latency(r.FindableLatency))
+	writeLatency(table, "search", Latency(r.SearchLatency))
+	fmt.Fprintf(table, "final flush\t%.0f ms\n", r.FlushMs)
+	r.writeResourceUse(table)
+	if r.FirstRequestError != "" {
+		fmt.Fprintf(table, "first error\t%s\n", r.FirstRequestError)
+	}
+	fmt.Fprintf(table, "violations\t%d (%d exact searches, %d keys read back)\n", r.ViolationCount, r.ExactCheckCount, r.CheckedKeyCount)
+	for _, violation := range r.Violations {
+		fmt.Fprintf(table, "\t%s\n", violation)
+	}
+	return table.Flush()
+}
+
+func (r *Report) writeResourceUse(table io.Writer) {
+	if r.ServerCPUSeconds != nil {
+		fmt.Fprintf(table, "servers\t%.2f cores; %d seals, %d handoffs, %d elections\n",
+			*r.ServerCPUSeconds/r.DurationSeconds, *r.SealCount, *r.HandoffCount, *r.ElectionCount)
+	}
+	for _, role := range roles {
+		usage, ok := r.Roles[role]
+		if !ok {
+			continue
+		}
+		fmt.Fprintf(table, "  %s\t%.2f cores", role, usage.CPUSeconds/r.DurationSeconds)
+		if usage.PeakAnonymousBytes > 0 {
+			fmt.Fprintf(table, "; peak anonymous memory %s per node", humanize.IBytes(usage.PeakAnonymousBytes))
+		}
+		fmt.Fprintln(table)
+	}
+	fmt.Fprintf(table, "generator\t%.2f cores\n", r.GeneratorCPUSeconds/r.DurationSeconds)
+}
+
+func writeLatency(table io.Writer, name string, latency Latency) {
+	if latency.Count > 0 {
+		fmt.Fprintf(table, "%s\tp50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (%d samples)\n",
+			name, latency.P50, latency.P99, latency.P999, latency.Max, latency.Count)
+	}
+}

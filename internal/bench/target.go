@@ -1,0 +1,116 @@
+package bench
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/checker"
+	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+)
+
+// setupTimeout limits each call outside the measurement.
+const setupTimeout = 2 * time.Minute
+
+// target is a preloaded collection on a running cluster.
+type target struct {
+	cluster    *cluster
+	client     *client.Client
+	collection string
+	session    *load.Session
+	keys       *keyChooser
+	progress   io.Writer
+}
+
+// useTarget creates a target, passes it to use, and removes it.
+func useTarget(ctx context.Context, config Config, progress io.Writer, use func(*target) (*Report, error)) (report *Report, err error) {
+	t := &target{collection: "bench-" + rand.Text(), keys: newKeyChooser(config), progress: progress}
+	if t.cluster, err = openCluster(ctx, config.Cluster, progress); err != nil {
+		return nil, err
+	}
+	defer func() {
+		hasFailed := err != nil && ctx.Err() == nil || report != nil && report.ViolationCount > 0
+		err = errors.Join(err, t.cluster.close(hasFailed, progress))
+	}()
+	t.client, err = client.New(client.Config{Addresses: t.cluster.addresses, ConnectionsPerGateway: config.ConnectionCount, Timeout: config.RequestTimeout})
+	if err != nil {
+		return nil, err
+	}
+	defer t.client.Close()
+	if err := t.createCollection(ctx, config); err != nil {
+		return nil, fmt.Errorf("create collection: %w", err)
+	}
+	if t.cluster.local == nil {
+		defer func() { err = errors.Join(err, t.client.DropCollection(context.WithoutCancel(ctx), t.collection)) }()
+	}
+	t.session = load.NewSession(t.client, t.collection, checker.Config{
+		Seed: config.Seed, Dimension: config.Dimension, ShardCount: config.ShardCount, Metric: config.Metric, KeyPrefix: "image-",
+	})
+	t.session.SingleGateway = t.cluster.local != nil && config.Cluster.GatewayCount == 1
+	if err := t.preloadRows(ctx, config); err != nil {
+		return nil, fmt.Errorf("preload: %w", err)
+	}
+	return use(t)
+}
+
+func (t *target) createCollection(ctx context.Context, config Config) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	_, err := t.client.CreateCollection(ctx, client.Collection{
+		Name: t.collection, Dimension: config.Dimension, Metric: client.Metric(config.Metric),
+		ShardCount: config.ShardCount, LogGroupCount: config.LogGroupCount, SealInterval: config.SealInterval,
+	})
+	return err
+}
+
+func (t *target) preloadRows(ctx context.Context, config Config) error {
+	const componentsPerRequest, concurrency = 1 << 18, 8
+	if config.PreloadRowCount == 0 {
+		return nil
+	}
+	batchSize := uint64(min(client.MaxRowCount, componentsPerRequest/config.Dimension))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	var reportedAt time.Time
+	for sentCount := uint64(0); sentCount < config.PreloadRowCount && groupCtx.Err() == nil; sentCount += batchSize {
+		if time.Since(reportedAt) >= sampleInterval {
+			reportedAt = time.Now()
+			fmt.Fprintf(t.progress, "preloading: %d of %d rows\n", sentCount, config.PreloadRowCount)
+		}
+		keys := t.keys.appendSequentialKeys(nil, min(batchSize, config.PreloadRowCount-sentCount))
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(groupCtx, setupTimeout)
+			defer cancel()
+			_, err := t.session.Insert(ctx, keys)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return t.flushCollection(ctx)
+}
+
+func (t *target) flushCollection(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	_, err := t.client.Flush(ctx, t.collection)
+	return err
+}
+
+// readAllKeys waits until the query nodes have applied every write, and checks every key.
+func (t *target) readAllKeys(ctx context.Context) error {
+	fmt.Fprintf(t.progress, "checking %d keys\n", t.session.GetKeyCount())
+	countCtx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	if err := t.session.Count(countCtx, load.Strong); err != nil {
+		return err
+	}
+	return t.session.ReadAllKeys(ctx)
+}

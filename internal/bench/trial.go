@@ -1,0 +1,131 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const sampleInterval = time.Second
+
+// Sample describes one sampling interval. Counts and counters are cumulative; latencies cover the requests that
+// ended in the interval.
+type Sample struct {
+	ElapsedSeconds float64 `json:"elapsed_s"`
+	Counts
+	Ack      Latency               `json:"ack"`
+	Findable Latency               `json:"findable"`
+	Search   Latency               `json:"search"`
+	Nodes    map[string]NodeSample `json:"nodes,omitempty"`
+}
+
+// trial is one measurement at fixed rates.
+type trial struct {
+	*target
+	config    Config
+	generator *generator
+	monitor   *monitor
+	start     time.Time
+	// samples omits the node samples, which only timeSeries receives.
+	samples    []Sample
+	timeSeries *json.Encoder
+}
+
+// runTrial sends the load of config, flushes the collection and checks every key.
+func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
+	r := &trial{target: t, config: config, generator: newGenerator(config, t.session, t.keys), monitor: newMonitor(ctx, t.cluster)}
+	if config.TimeSeriesFile != "" {
+		file, err := os.Create(config.TimeSeriesFile)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		r.timeSeries = json.NewEncoder(file)
+	}
+	cpuSecondsBefore := getOwnCPUSeconds()
+	err := r.measureLoad(ctx)
+	report := r.buildReport()
+	report.GeneratorCPUSeconds = getOwnCPUSeconds() - cpuSecondsBefore
+	if err == nil {
+		err = t.runFinalChecks(ctx, report)
+	}
+	report.setViolations(t.session.Checker)
+	return report, err
+}
+
+func (t *target) runFinalChecks(ctx context.Context, report *Report) error {
+	flushStart := time.Now()
+	if err := t.flushCollection(ctx); err != nil {
+		return fmt.Errorf("final flush: %w", err)
+	}
+	report.FlushMs = float64(time.Since(flushStart).Microseconds()) / 1000
+	if err := t.readAllKeys(ctx); err != nil {
+		return fmt.Errorf("final check of every key: %w", err)
+	}
+	report.CheckedKeyCount = t.session.GetKeyCount()
+	return nil
+}
+
+func (r *trial) measureLoad(ctx context.Context) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	loadEnded := make(chan struct{})
+	r.start = time.Now()
+	group.Go(func() error {
+		defer close(loadEnded)
+		r.generator.run(groupCtx, r.start)
+		return ctx.Err()
+	})
+	group.Go(func() error {
+		for ticks := time.Tick(sampleInterval); ; {
+			select {
+			case <-loadEnded:
+				return nil
+			case <-ticks:
+			}
+			if err := errors.Join(r.takeSample(ctx), r.cluster.checkHealth()); err != nil {
+				return err
+			}
+			r.printProgress()
+		}
+	})
+	if r.config.ProfileDirectory != "" {
+		group.Go(func() error {
+			return saveProfiles(groupCtx, r.cluster.listNodes(), r.config.ProfileDirectory, r.config.Duration)
+		})
+	}
+	return errors.Join(group.Wait(), r.takeSample(context.WithoutCancel(ctx)))
+}
+
+func (r *trial) takeSample(ctx context.Context) error {
+	g := r.generator
+	sample := Sample{
+		ElapsedSeconds: time.Since(r.start).Seconds(), Counts: g.getCounts(),
+		Ack: g.ack.endInterval(), Findable: g.findable.endInterval(), Search: g.search.endInterval(),
+	}
+	r.samples = append(r.samples, sample)
+	sample.Nodes = r.monitor.sampleNodes(ctx)
+	if r.timeSeries == nil {
+		return nil
+	}
+	return r.timeSeries.Encode(sample)
+}
+
+func (r *trial) printProgress() {
+	current, previous := r.samples[len(r.samples)-1], Sample{}
+	if len(r.samples) > 1 {
+		previous = r.samples[len(r.samples)-2]
+	} else {
+		fmt.Fprintln(r.progress, " time    rows/s  ack p99  findable max  searches/s  search p99  handoffs  refused  failed  violations")
+	}
+	seconds := current.ElapsedSeconds - previous.ElapsedSeconds
+	_, violationCount := r.session.GetViolations()
+	fmt.Fprintf(r.progress, "%4.0fs %9.0f %6.1fms %11.1fms %11.0f %9.1fms %9.0f %8d %7d %11d\n",
+		current.ElapsedSeconds, float64(current.AcknowledgedRowCount-previous.AcknowledgedRowCount)/seconds, current.Ack.P99, current.Findable.Max,
+		float64(current.CompletedSearchCount-previous.CompletedSearchCount)/seconds, current.Search.P99, r.monitor.getIncrease(handoffMetric),
+		current.RefusedRowCount, current.FailedWriteCount+current.FailedSearchCount+current.FindableMissCount, violationCount)
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gunnarsen-visual/veclog/internal/bench"
+)
+
+// benchBallastBytes is allocated and never touched. It raises the garbage collector's heap target, so that the
+// load generator does not collect hundreds of times a second while its live heap is small.
+const benchBallastBytes = 256 << 20
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench WORKLOAD",
+		Short: "Measure a workload and check every answer",
+		Long: "Run a workload on a temporary cluster, or on the cluster at --address, and check every answer.\n" +
+			"The exit status is non-zero if an answer is wrong or the run is incomplete.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	asJSON := command.PersistentFlags().Bool("json", false, "print the report as one line of JSON")
+	for _, workload := range bench.ListWorkloads() {
+		subcommand := &cobra.Command{
+			Use: workload.Name, Short: workload.Summary, Args: cobra.NoArgs,
+			RunE: func(command *cobra.Command, _ []string) error {
+				defer runtime.KeepAlive(make([]byte, benchBallastBytes))
+				report, err := workload.Run(command.Context(), command.ErrOrStderr())
+				return errors.Join(err, printBenchReport(command.OutOrStdout(), report, *asJSON))
+			},
+		}
+		workload.Config.RegisterFlags(subcommand.Flags())
+		subcommand.Flags().SortFlags = false
+		command.AddCommand(subcommand)
+	}
+	return command
+}
+
+// printBenchReport prints report unless it is nil, and returns an error if it holds a violation.
+func printBenchReport(output io.Writer, report *bench.Report, asJSON bool) (err error) {
+	if report == nil {
+		return nil
+	}
+	if asJSON {
+		err = json.NewEncoder(output).Encode(report)
+	} else {
+		err = report.WriteText(output)
+	}
+	if report.ViolationCount > 0 {
+		return fmt.Errorf("%d violations; the first is %s", report.ViolationCount, report.Violations[0])
+	}
+	return err
+}

@@ -1,0 +1,47 @@
+# An online history checker
+
+## Problem
+
+Every benchmark must check its answers, at up to a million rows a second and for 30 minutes, on the machine that also
+runs the servers. Recording the history for a later check would store 256 bytes of vector per row, 15 GB a minute.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Record everything, then run a linearizability checker | Not built. The search is exponential in concurrent writes of one key, and bounded reads are not linearizable anyway | Rejected |
+| Allow one write per key at a time | Trivial ordering, but a Zipf-hot key would close the loop, and the races of interest would never happen | Rejected |
+| Store the version in an attribute | Direct identification, but it changes the measured workload and does not prove that the vector belongs to the version | Rejected |
+| Derive the vector from (seed, key, sequence), identify a hit by its distance, order writes by acknowledged position | 24 bytes per key and 64 per unsettled row | Chosen |
+
+`BenchmarkWrite` (recording, generating a 64-dimensional vector and settling; 10% Zipf overwrites) took 596 ns per row
+in one run on a shared, loaded machine: 0.6 core at a million rows a second.
+
+## Decisions
+
+- **Settling.** A version is folded into its key's fixed-size state once it is 1 s older than the oldest read in flight.
+  The first sketch kept no position in that state and folded a version only if it preceded all others of its key. That
+  scans the key's list on every settle, and the hottest key has an estimated 11,000 unsettled versions at a million rows
+  a second. Keeping the position costs 8 bytes a key and makes settling constant-time.
+- **Writes without a position.** An error reports acknowledged rows only through an opaque token, and an unknown write has
+  no position at all. Each version therefore has a lower bound (the shard's highest acknowledged position when it was sent)
+  and the last sequence sent when it was first known to be committed. Two versions are ordered only if one of these proves it.
+  Decoding the token would give exact answers, but the checker would then trust the server's own claim of what it applied.
+- **Exact top-k without a scan of vectors.** Regenerating 30 million vectors takes an estimated 10 s per check. The
+  cluster of a version is one hash, and a vector is within 30 degrees of its centre, so the triangle inequality
+  excludes whole clusters with no loss of exactness. The check then costs about one hash per key.
+- **Aimed queries.** A random query over millions of rows almost never has a stale or missing row in its top 10. Queries
+  are instead the vectors of replaced rows and of recent rows, where the faulty row would be the first hit.
+
+## Evidence that it can fail
+
+`simulation_test.go` runs the checker against a simulated store whose requests commit, time out and complete in random
+order. A correct store gives no violation. Each of six defects is reported: early drop, late drop, stale version, lost
+acknowledged row, inexact search and a replica 1.5 s behind.
+
+## Limits
+
+- Two versions of a key at nearly the same distance from a query are indistinguishable in that search. The final get
+  compares vectors bit for bit.
+- Monotonic reads are checked per key, not across the keys of a shard.
+- A write with an unknown outcome stays in memory for the rest of the run.
