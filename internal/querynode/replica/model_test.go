@@ -1,0 +1,209 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// model is a log with its manifests, and one replica that follows both.
+type model struct {
+	space     vector.Space
+	keyCount  int
+	log       replicatest.Log
+	allocator replicatest.Allocator
+	// manifests is indexed by version.
+	manifests        []manifest.Manifest
+	objects          map[manifest.SegmentID][]byte
+	droppedPositions map[uint64]bool
+
+	replica  *replica.Replica
+	segments map[manifest.SegmentID]*replica.Segment
+	oldViews []replica.View
+}
+
+func newModel(dimension, keyCount int, hashMask uint64) *model {
+	m := &model{
+		space:            vector.Space{Dimension: dimension, Metric: vector.L2},
+		keyCount:         keyCount,
+		log:              replicatest.Log{Dimension: dimension},
+		manifests:        []manifest.Manifest{{}},
+		objects:          make(map[manifest.SegmentID][]byte),
+		droppedPositions: make(map[uint64]bool),
+		segments:         make(map[manifest.SegmentID]*replica.Segment),
+	}
+	m.replica = replica.New(replica.Config{
+		Space: m.space, Allocator: &m.allocator, MinChunkSize: 512, MaxChunkSize: 4096,
+		HashKey: func(key []byte) uint64 { return xxhash.Sum64(key) | hashMask },
+	})
+	return m
+}
+
+func formatKey(index int) []byte { return fmt.Appendf(nil, "key-%d", index) }
+
+func (m *model) newInsert(keyIndex, value, attributeSize int) record.Row {
+	values := make([]float32, m.space.Dimension)
+	for index := range values {
+		values[index] = float32(value + index)
+	}
+	return record.Row{Key: formatKey(keyIndex), Vector: vector.AsBytes(values), Attributes: bytes.Repeat([]byte{byte(value)}, attributeSize)}
+}
+
+func (m *model) getLatestManifest() manifest.Manifest { return m.manifests[len(m.manifests)-1] }
+
+func (m *model) appendRecord(t *rapid.T) {
+	rows := make([]record.Row, rapid.IntRange(1, 40).Draw(t, "rowCount"))
+	for index := range rows {
+		keyIndex := rapid.IntRange(0, m.keyCount-1).Draw(t, "keyIndex")
+		if attributeSize := rapid.SampledFrom([]int{0, 0, 9, 700, -1}).Draw(t, "attributeSize"); attributeSize < 0 {
+			rows[index] = record.Row{Key: formatKey(keyIndex), Deleted: true}
+		} else {
+			rows[index] = m.newInsert(keyIndex, int(m.log.Head())+index, attributeSize)
+		}
+	}
+	m.log.Append(rows...)
+}
+
+func (m *model) applyRecords(t require.TestingT, count int) {
+	for ; count > 0 && m.replica.Applied() < m.log.Head(); count-- {
+		require.NoError(t, m.replica.Apply(m.replica.Applied()+1, m.log.GetRecordAfter(m.replica.Applied())))
+	}
+}
+
+func (m *model) storeSegment(t require.TestingT, id manifest.SegmentID) manifest.Segment {
+	entry, data, err := m.log.EncodeSegment(id, func(position uint64) bool { return !m.droppedPositions[position] })
+	require.NoError(t, err)
+	m.objects[id] = data
+	return entry
+}
+
+func (m *model) sealRecords(t require.TestingT, count int) {
+	latest := m.getLatestManifest()
+	id := manifest.SegmentID{Start: latest.Checkpoint, End: latest.Checkpoint}
+	for ; count > 0 && id.End < m.log.Head(); count-- {
+		id.End += uint64(m.log.GetRecordAfter(id.End).RowCount())
+	}
+	if id.End > id.Start {
+		m.manifests = append(m.manifests, latest.AppendSeal(m.storeSegment(t, id)))
+	}
+}
+
+// compactSegments merges Segments[first:limit]. It drops each insert that is superseded at the
+// checkpoint, and each tombstone that follows no stored row of its key.
+func (m *model) compactSegments(t require.TestingT, first, limit int) {
+	latest := m.getLatestManifest()
+	id := manifest.SegmentID{Start: latest.Segments[first].Start, End: latest.Segments[limit-1].End, Epoch: 1, Sequence: latest.Version}
+	livePositions, storedKeys := m.log.Replay(latest.Checkpoint), make(map[string]bool)
+	for position := uint64(1); position <= id.End; position++ {
+		row := m.log.GetRow(position)
+		isNeeded := livePositions[string(row.Key)] == position || row.Deleted && storedKeys[string(row.Key)]
+		if position > id.Start && !isNeeded {
+			m.droppedPositions[position] = true
+		} else if !m.droppedPositions[position] {
+			storedKeys[string(row.Key)] = true
+		}
+	}
+	m.manifests = append(m.manifests, latest.ReplaceSegments(first, limit, m.storeSegment(t, id)))
+}
+
+// loadSegments keeps only the segments of target loaded, as a query node does.
+func (m *model) loadSegments(t require.TestingT, target manifest.Manifest) (segments []*replica.Segment) {
+	for id, loaded := range m.segments {
+		if !target.Contains(id) {
+			loaded.Release()
+			delete(m.segments, id)
+		}
+	}
+	for _, entry := range target.Segments {
+		if m.segments[entry.SegmentID] == nil {
+			loaded, err := m.allocator.LoadSegment(m.space, m.log.ShardID, entry, m.objects[entry.SegmentID])
+			require.NoError(t, err)
+			m.segments[entry.SegmentID] = loaded
+		}
+		segments = append(segments, m.segments[entry.SegmentID])
+	}
+	return segments
+}
+
+func (m *model) installManifest(t require.TestingT, target manifest.Manifest) error {
+	return m.replica.Install(target, m.loadSegments(t, target))
+}
+
+func (m *model) offerManifest(t *rapid.T) {
+	target := m.manifests[max(0, len(m.manifests)-1-rapid.IntRange(0, 3).Draw(t, "versionLag"))]
+	installedVersion := m.replica.Manifest().Version
+	switch err := m.installManifest(t, target); {
+	case target.Version <= installedVersion:
+		require.ErrorIs(t, err, replica.ErrObsoleteManifest)
+	case target.Checkpoint > m.replica.Applied():
+		require.ErrorIs(t, err, replica.ErrCheckpointAhead)
+		if rapid.Bool().Draw(t, "isTruncated") {
+			m.replica.Rebuild(target, m.loadSegments(t, target))
+		}
+	default:
+		require.NoError(t, err)
+	}
+}
+
+func (m *model) checkReplica(t require.TestingT) {
+	view := m.replica.AcquireView()
+	defer view.Release()
+	require.NoError(t, m.log.CheckView(view))
+	livePositions := m.log.Replay(view.Applied())
+	for index := range m.keyCount {
+		require.Equal(t, livePositions[string(formatKey(index))], m.replica.FindPosition(formatKey(index)))
+	}
+	statistics := m.replica.GetStatistics()
+	storedRowCount := statistics.GrowingRowCount
+	for _, entry := range view.Manifest().Segments {
+		storedRowCount += entry.RowCount
+	}
+	require.Equal(t, storedRowCount, statistics.LiveRowCount+statistics.SupersededRowCount, "dropped positions must be pruned")
+}
+
+func (m *model) getActions() map[string]func(*rapid.T) {
+	return map[string]func(*rapid.T){
+		"append": m.appendRecord,
+		"apply":  func(t *rapid.T) { m.applyRecords(t, rapid.IntRange(1, 3).Draw(t, "recordCount")) },
+		"seal":   func(t *rapid.T) { m.sealRecords(t, rapid.IntRange(1, 3).Draw(t, "recordCount")) },
+		"compact": func(t *rapid.T) {
+			if count := len(m.getLatestManifest().Segments); count > 0 {
+				first := rapid.IntRange(0, count-1).Draw(t, "first")
+				m.compactSegments(t, first, rapid.IntRange(first+1, count).Draw(t, "limit"))
+			}
+		},
+		"install":     m.offerManifest,
+		"acquireView": func(*rapid.T) { m.oldViews = append(m.oldViews, m.replica.AcquireView()) },
+		// A check takes a snapshot. It is an action and not an invariant, so that in-place writes are tested too.
+		"check": func(t *rapid.T) { m.checkReplica(t) },
+	}
+}
+
+func TestViewsEqualReplayedLog(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		// The masks leave all, three and none of the hash bits. Set bits make probe sequences wrap around.
+		hashMask := rapid.SampledFrom([]uint64{0, ^uint64(7 << 29), ^uint64(0)}).Draw(t, "hashMask")
+		m := newModel(rapid.SampledFrom([]int{1, 3, 200}).Draw(t, "dimension"), rapid.IntRange(1, 100).Draw(t, "keyCount"), hashMask)
+		for range 3 {
+			t.Repeat(m.getActions())
+		}
+		m.checkReplica(t)
+		m.replica.Close()
+		m.loadSegments(t, manifest.Manifest{})
+		for _, view := range m.oldViews {
+			require.NoError(t, m.log.CheckView(view), "a view must not change until it is released")
+			view.Release()
+		}
+		require.Zero(t, m.allocator.BufferCount, "every chunk and segment must be freed")
+	})
+}

@@ -1,0 +1,76 @@
+package querynode
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// blockedScan runs until finish is closed.
+type blockedScan struct {
+	ctx        context.Context
+	queryCount int
+	finish     chan struct{}
+}
+
+func newBlockingQueue() (*searchQueue, <-chan blockedScan) {
+	scans := make(chan blockedScan)
+	return newSearchQueue(func(ctx context.Context, _ vector.Space, _ []*servedShard, queries []searchQuery) []searchResult {
+		finish := make(chan struct{})
+		scans <- blockedScan{ctx, len(queries), finish}
+		<-finish
+		return make([]searchResult, len(queries))
+	}, 1), scans
+}
+
+func enqueueSearch(queue *searchQueue, topK int, shards ...*servedShard) *searchBatch {
+	batch, _ := queue.joinBatch(vector.Space{}, shards, searchQuery{Query: vector.Query{TopK: topK}})
+	return batch
+}
+
+func TestQueuedSearchesShareScans(t *testing.T) {
+	queue, scans := newBlockingQueue()
+	first, second := newServedShard(shard.ID{Index: 0}), newServedShard(shard.ID{Index: 1})
+	enqueueSearch(queue, 1, first)
+	running := <-scans
+	require.Equal(t, 1, running.queryCount, "a lone search starts at once")
+
+	enqueueSearch(queue, 1, newServedShard(shard.ID{Collection: 2}))
+	close((<-scans).finish)
+
+	for range maxBatchQueryCount + 2 {
+		enqueueSearch(queue, 1, first)
+	}
+	for range 5 {
+		enqueueSearch(queue, maxTopK, first, second)
+	}
+	for _, expectedCount := range []int{maxBatchQueryCount, 2, maxBatchHitCount / maxTopK, 1} {
+		close(running.finish)
+		running = <-scans
+		require.Equal(t, expectedCount, running.queryCount)
+	}
+	close(running.finish)
+}
+
+func TestBatchIsCanceledWhenLastCallerLeaves(t *testing.T) {
+	queue, scans := newBlockingQueue()
+	served := newServedShard(shard.ID{})
+	enqueueSearch(queue, 1, served)
+	running := <-scans
+	queue.leaveBatch(enqueueSearch(queue, 1, served))
+
+	enqueueSearch(queue, 1, served)
+	batch := enqueueSearch(queue, 1, served)
+	close(running.finish)
+	running = <-scans
+	require.Equal(t, 2, running.queryCount, "the canceled batch is neither joined nor scanned")
+	queue.leaveBatch(batch)
+	require.NoError(t, running.ctx.Err())
+	queue.leaveBatch(batch)
+	require.Error(t, running.ctx.Err())
+	close(running.finish)
+}

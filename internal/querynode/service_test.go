@@ -1,0 +1,108 @@
+package querynode
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+)
+
+func TestReadsSeeOnlyLatestWrites(t *testing.T) {
+	f := newFixture(t).startNode()
+	movedKey, deletedKey, otherKey := makeKey(0, 0), makeKey(0, 1), makeKey(1, 2)
+	f.insertRow(movedKey, 1)
+	f.insertRow(deletedKey, 2)
+	f.insertRow(otherKey, 3)
+	f.sealShard(0)
+	f.waitForHandoff(0)
+	f.insertRow(movedKey, 100)
+	f.deleteRow(deletedKey)
+	selection := f.selectHeads(testTimeout)
+
+	for _, request := range []*querypb.SearchRequest{{TopK: 1}, {TopK: 10, MaxDistance: new(float32(9))}} {
+		request.Selection, request.Vector = selection, makeVector(0)
+		response, err := f.node.Search(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, response.Hits, 1)
+		require.Equal(t, otherKey, response.Hits[0].Key)
+	}
+	getResponse, err := f.node.Get(t.Context(), &querypb.GetRequest{Selection: selection, Keys: []string{deletedKey, movedKey, "absent"}})
+	require.NoError(t, err)
+	require.Len(t, getResponse.Rows, 1)
+	require.Equal(t, makeVector(100), getResponse.Rows[0].Vector)
+	countResponse, err := f.node.Count(t.Context(), &querypb.CountRequest{Selection: selection})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, countResponse.RowCount)
+}
+
+func TestReadWaitsForMinimumPosition(t *testing.T) {
+	f := newFixture(t).startNode()
+	f.requireCurrentRows()
+	f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = true })
+	f.insertRow(makeKey(0, 0), 1)
+	require.NotContains(t, f.getCoveredShards(f.selectHeads(10*time.Millisecond)), uint32(0))
+	time.AfterFunc(20*time.Millisecond, func() { f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = false }) })
+	f.requireCurrentRows()
+}
+
+func TestShardWithoutFreshnessProofIsNotCovered(t *testing.T) {
+	for name, setFault := range map[string]func(*fakeShardLog, bool){
+		"no confirmed head": func(s *fakeShardLog, isActive bool) { s.isLeaderAbsent = isActive },
+		"head not applied":  func(s *fakeShardLog, isActive bool) { s.isDeliveryStopped = isActive },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t).startNode()
+			f.requireCurrentRows()
+			f.log.updateShard(0, func(s *fakeShardLog) { setFault(s, true) })
+			f.insertRow(makeKey(0, 0), 1)
+			time.Sleep(maxStaleness)
+
+			selection := f.selectHeads(200 * time.Millisecond)
+			clear(selection.MinimumPositions)
+			require.NotContains(t, f.getCoveredShards(selection), uint32(0))
+			f.waitUntil("the other shard is covered", func() bool { return len(f.getCoveredShards(selection)) == 1 })
+			f.log.updateShard(0, func(s *fakeShardLog) { setFault(s, false) })
+			f.requireCurrentRows()
+		})
+	}
+}
+
+func TestInvalidSearchesAreRefused(t *testing.T) {
+	f := newFixture(t).startNode()
+	for expectedMessage, modify := range map[string]func(*querypb.SearchRequest){
+		"top_k is 0":          func(r *querypb.SearchRequest) { r.TopK = 0 },
+		"vector":              func(r *querypb.SearchRequest) { r.Vector = r.Vector[1:] },
+		"shard 0 twice":       func(r *querypb.SearchRequest) { r.Selection.Shards[1] = 0 },
+		"0 minimum_positions": func(r *querypb.SearchRequest) { r.Selection.MinimumPositions = nil },
+	} {
+		request := &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Vector: makeVector(0), TopK: 1}
+		modify(request)
+		_, err := f.node.Search(t.Context(), request)
+		require.Equal(t, codes.InvalidArgument, status.Code(err))
+		require.ErrorContains(t, err, expectedMessage)
+	}
+	require.Empty(t, f.getCoveredShards(nil))
+	require.Empty(t, f.getCoveredShards(&querypb.Selection{CollectionId: f.schema.Id, Shards: []uint32{99}, MinimumPositions: []uint64{0}}))
+}
+
+func TestReadsOverLimitAreRefused(t *testing.T) {
+	f := newFixture(t)
+	f.config.MaxPendingReads = 1
+	f.startNode()
+	request := &querypb.CountRequest{Selection: f.selectHeads(testTimeout)}
+	request.Selection.MinimumPositions[0] = 1
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { _, _ = f.node.Count(ctx, request) }()
+	f.waitUntil("the first read waits", func() bool { return f.node.pendingReadCount.Load() == 1 })
+
+	_, err := f.node.Count(t.Context(), request)
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	cancel()
+	f.waitUntil("the first read ends", func() bool { return f.node.pendingReadCount.Load() == 0 })
+	f.requireCurrentRows()
+}
