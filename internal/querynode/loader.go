@@ -88,9 +88,11 @@ func (l *shardLoader) retryOperation(ctx context.Context, name string, operation
 	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		err := operation(ctx)
 		if err == nil {
+			l.shard.loadError.Store(nil)
 			return true
 		}
 		if ctx.Err() == nil {
+			l.shard.loadError.Store(&err)
 			l.metrics.loadFailures.Inc()
 			l.logger.Warn("shard operation failed", "operation", name, "retry_delay", delay, "error", err)
 			waitForDelay(ctx, delay)

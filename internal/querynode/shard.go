@@ -21,6 +21,8 @@ type servedShard struct {
 	applied atomic.Uint64
 	// freshTime is replica.NeverFresh while the shard hands out no views.
 	freshTime atomic.Int64
+	// loadError is nil unless the latest load or handoff failed.
+	loadError atomic.Pointer[error]
 
 	// mutex guards the fields below and all stores to those above. It is never held during I/O.
 	mutex sync.Mutex
@@ -158,9 +160,14 @@ func (s *servedShard) getStatistics() (statistics replica.Statistics) {
 	return statistics
 }
 
-// getLag returns the number of confirmed positions that are not yet applied.
-func (s *servedShard) getLag() uint64 {
+func (s *servedShard) getHead() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.head - min(s.head, s.applied.Load())
+	return s.head
+}
+
+// getLag returns the number of confirmed positions that are not yet applied.
+func (s *servedShard) getLag() uint64 {
+	head := s.getHead()
+	return head - min(head, s.applied.Load())
 }

@@ -142,6 +142,13 @@ func (r *Replica) FindPosition(key []byte) uint64 {
 	return r.index.get(r.config.HashKey(key), key, r.layout)
 }
 
+// IsSpilled reports whether position is a growing row whose chunk is spilled.
+func (r *Replica) IsSpilled(position uint64) bool {
+	return position > r.layout.manifest.Checkpoint && slices.ContainsFunc(r.layout.chunks, func(c *Chunk) bool {
+		return c.isSpilled && c.firstPosition <= position && position <= c.getLastPosition()
+	})
+}
+
 // Statistics describes the size of a replica.
 type Statistics struct {
 	LiveRowCount, SupersededRowCount, GrowingRowCount int64

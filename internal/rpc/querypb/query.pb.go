@@ -596,6 +596,357 @@ func (x *CountResponse) GetRowCount() uint64 {
 	return 0
 }
 
+type GetStatusRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero selects all collections.
+	CollectionId  uint64 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStatusRequest) Reset() {
+	*x = GetStatusRequest{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStatusRequest) ProtoMessage() {}
+
+func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetStatusRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetStatusRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+type ShardStatus struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Shard        uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The shard is loaded and caught up: a read without a position would not wait.
+	IsFresh bool   `protobuf:"varint,3,opt,name=is_fresh,json=isFresh,proto3" json:"is_fresh,omitempty"`
+	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The highest confirmed head that the node has received.
+	Head uint64 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
+	// Of the installed manifest.
+	Checkpoint      uint64 `protobuf:"varint,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	ManifestVersion uint64 `protobuf:"varint,7,opt,name=manifest_version,json=manifestVersion,proto3" json:"manifest_version,omitempty"`
+	LiveRowCount    uint64 `protobuf:"varint,8,opt,name=live_row_count,json=liveRowCount,proto3" json:"live_row_count,omitempty"`
+	// Sizes of the growing chunks in memory and on the node's disk.
+	ResidentBytes uint64 `protobuf:"varint,9,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
+	SpilledBytes  uint64 `protobuf:"varint,10,opt,name=spilled_bytes,json=spilledBytes,proto3" json:"spilled_bytes,omitempty"`
+	// Why the latest load or handoff failed. Empty if it succeeded.
+	LoadError     string `protobuf:"bytes,11,opt,name=load_error,json=loadError,proto3" json:"load_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardStatus) Reset() {
+	*x = ShardStatus{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStatus) ProtoMessage() {}
+
+func (x *ShardStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
+func (*ShardStatus) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ShardStatus) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetIsFresh() bool {
+	if x != nil {
+		return x.IsFresh
+	}
+	return false
+}
+
+func (x *ShardStatus) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetManifestVersion() uint64 {
+	if x != nil {
+		return x.ManifestVersion
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLiveRowCount() uint64 {
+	if x != nil {
+		return x.LiveRowCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetResidentBytes() uint64 {
+	if x != nil {
+		return x.ResidentBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetSpilledBytes() uint64 {
+	if x != nil {
+		return x.SpilledBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLoadError() string {
+	if x != nil {
+		return x.LoadError
+	}
+	return ""
+}
+
+type GetStatusResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The distance kernel in use.
+	KernelName    string `protobuf:"bytes,2,opt,name=kernel_name,json=kernelName,proto3" json:"kernel_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStatusResponse) Reset() {
+	*x = GetStatusResponse{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStatusResponse) ProtoMessage() {}
+
+func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
+func (*GetStatusResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetStatusResponse) GetShards() []*ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetKernelName() string {
+	if x != nil {
+		return x.KernelName
+	}
+	return ""
+}
+
+type LocateKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateKeyRequest) Reset() {
+	*x = LocateKeyRequest{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateKeyRequest) ProtoMessage() {}
+
+func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
+func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LocateKeyRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *LocateKeyRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type LocateKeyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the node does not hold the key's shard.
+	Status *ShardStatus `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// The position of the key's live row as of status.applied, or zero if it has none.
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The object key of the sealed segment that holds the row. Empty for a growing row.
+	SegmentKey string `protobuf:"bytes,3,opt,name=segment_key,json=segmentKey,proto3" json:"segment_key,omitempty"`
+	// The row is growing, and its chunk is on the node's disk.
+	IsSpilled     bool `protobuf:"varint,4,opt,name=is_spilled,json=isSpilled,proto3" json:"is_spilled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateKeyResponse) Reset() {
+	*x = LocateKeyResponse{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateKeyResponse) ProtoMessage() {}
+
+func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
+func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LocateKeyResponse) GetStatus() *ShardStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *LocateKeyResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *LocateKeyResponse) GetSegmentKey() string {
+	if x != nil {
+		return x.SegmentKey
+	}
+	return ""
+}
+
+func (x *LocateKeyResponse) GetIsSpilled() bool {
+	if x != nil {
+		return x.IsSpilled
+	}
+	return false
+}
+
 var File_internal_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_querypb_query_proto_rawDesc = "" +
@@ -642,11 +993,45 @@ const file_internal_rpc_querypb_query_proto_rawDesc = "" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"`\n" +
 	"\rCountResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12\x1b\n" +
-	"\trow_count\x18\x02 \x01(\x04R\browCount2\xca\x01\n" +
+	"\trow_count\x18\x02 \x01(\x04R\browCount\"7\n" +
+	"\x10GetStatusRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xed\x02\n" +
+	"\vShardStatus\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
+	"\bis_fresh\x18\x03 \x01(\bR\aisFresh\x12\x18\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x12\n" +
+	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x06 \x01(\x04R\n" +
+	"checkpoint\x12)\n" +
+	"\x10manifest_version\x18\a \x01(\x04R\x0fmanifestVersion\x12$\n" +
+	"\x0elive_row_count\x18\b \x01(\x04R\fliveRowCount\x12%\n" +
+	"\x0eresident_bytes\x18\t \x01(\x04R\rresidentBytes\x12#\n" +
+	"\rspilled_bytes\x18\n" +
+	" \x01(\x04R\fspilledBytes\x12\x1d\n" +
+	"\n" +
+	"load_error\x18\v \x01(\tR\tloadError\"g\n" +
+	"\x11GetStatusResponse\x121\n" +
+	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
+	"\vkernel_name\x18\x02 \x01(\tR\n" +
+	"kernelName\"I\n" +
+	"\x10LocateKeyRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xa2\x01\n" +
+	"\x11LocateKeyResponse\x121\n" +
+	"\x06status\x18\x01 \x01(\v2\x19.veclog.query.ShardStatusR\x06status\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
+	"\vsegment_key\x18\x03 \x01(\tR\n" +
+	"segmentKey\x12\x1d\n" +
+	"\n" +
+	"is_spilled\x18\x04 \x01(\bR\tisSpilled2\xe6\x02\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12:\n" +
 	"\x03Get\x12\x18.veclog.query.GetRequest\x1a\x19.veclog.query.GetResponse\x12@\n" +
-	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponseB9Z7github.com/gunnarsen-visual/veclog/internal/rpc/querypbb\x06proto3"
+	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12L\n" +
+	"\tGetStatus\x12\x1e.veclog.query.GetStatusRequest\x1a\x1f.veclog.query.GetStatusResponse\x12L\n" +
+	"\tLocateKey\x12\x1e.veclog.query.LocateKeyRequest\x1a\x1f.veclog.query.LocateKeyResponseB9Z7github.com/gunnarsen-visual/veclog/internal/rpc/querypbb\x06proto3"
 
 var (
 	file_internal_rpc_querypb_query_proto_rawDescOnce sync.Once
@@ -660,18 +1045,23 @@ func file_internal_rpc_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_querypb_query_proto_rawDescData
 }
 
-var file_internal_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_rpc_querypb_query_proto_goTypes = []any{
-	(*Selection)(nil),      // 0: veclog.query.Selection
-	(*Coverage)(nil),       // 1: veclog.query.Coverage
-	(*SearchRequest)(nil),  // 2: veclog.query.SearchRequest
-	(*Hit)(nil),            // 3: veclog.query.Hit
-	(*SearchResponse)(nil), // 4: veclog.query.SearchResponse
-	(*GetRequest)(nil),     // 5: veclog.query.GetRequest
-	(*Row)(nil),            // 6: veclog.query.Row
-	(*GetResponse)(nil),    // 7: veclog.query.GetResponse
-	(*CountRequest)(nil),   // 8: veclog.query.CountRequest
-	(*CountResponse)(nil),  // 9: veclog.query.CountResponse
+	(*Selection)(nil),         // 0: veclog.query.Selection
+	(*Coverage)(nil),          // 1: veclog.query.Coverage
+	(*SearchRequest)(nil),     // 2: veclog.query.SearchRequest
+	(*Hit)(nil),               // 3: veclog.query.Hit
+	(*SearchResponse)(nil),    // 4: veclog.query.SearchResponse
+	(*GetRequest)(nil),        // 5: veclog.query.GetRequest
+	(*Row)(nil),               // 6: veclog.query.Row
+	(*GetResponse)(nil),       // 7: veclog.query.GetResponse
+	(*CountRequest)(nil),      // 8: veclog.query.CountRequest
+	(*CountResponse)(nil),     // 9: veclog.query.CountResponse
+	(*GetStatusRequest)(nil),  // 10: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),       // 11: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil), // 12: veclog.query.GetStatusResponse
+	(*LocateKeyRequest)(nil),  // 13: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil), // 14: veclog.query.LocateKeyResponse
 }
 var file_internal_rpc_querypb_query_proto_depIdxs = []int32{
 	0,  // 0: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
@@ -682,17 +1072,23 @@ var file_internal_rpc_querypb_query_proto_depIdxs = []int32{
 	6,  // 5: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
 	0,  // 6: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
 	1,  // 7: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	2,  // 8: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	5,  // 9: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	8,  // 10: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	4,  // 11: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	7,  // 12: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	9,  // 13: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 8: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	11, // 9: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	2,  // 10: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	5,  // 11: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	8,  // 12: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	10, // 13: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	13, // 14: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	4,  // 15: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	7,  // 16: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	9,  // 17: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	12, // 18: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	14, // 19: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_querypb_query_proto_init() }
@@ -707,7 +1103,7 @@ func file_internal_rpc_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_querypb_query_proto_rawDesc), len(file_internal_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

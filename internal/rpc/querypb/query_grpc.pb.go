@@ -19,9 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Query_Search_FullMethodName = "/veclog.query.Query/Search"
-	Query_Get_FullMethodName    = "/veclog.query.Query/Get"
-	Query_Count_FullMethodName  = "/veclog.query.Query/Count"
+	Query_Search_FullMethodName    = "/veclog.query.Query/Search"
+	Query_Get_FullMethodName       = "/veclog.query.Query/Get"
+	Query_Count_FullMethodName     = "/veclog.query.Query/Count"
+	Query_GetStatus_FullMethodName = "/veclog.query.Query/GetStatus"
+	Query_LocateKey_FullMethodName = "/veclog.query.Query/LocateKey"
 )
 
 // QueryClient is the client API for Query service.
@@ -33,6 +35,10 @@ type QueryClient interface {
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Describes the shards that the node holds, without waiting for any.
+	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
+	// Reports which copy holds a key, without waiting for freshness.
+	LocateKey(ctx context.Context, in *LocateKeyRequest, opts ...grpc.CallOption) (*LocateKeyResponse, error)
 }
 
 type queryClient struct {
@@ -73,6 +79,26 @@ func (c *queryClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *queryClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetStatusResponse)
+	err := c.cc.Invoke(ctx, Query_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *queryClient) LocateKey(ctx context.Context, in *LocateKeyRequest, opts ...grpc.CallOption) (*LocateKeyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LocateKeyResponse)
+	err := c.cc.Invoke(ctx, Query_LocateKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // QueryServer is the server API for Query service.
 // All implementations must embed UnimplementedQueryServer
 // for forward compatibility.
@@ -82,6 +108,10 @@ type QueryServer interface {
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Describes the shards that the node holds, without waiting for any.
+	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// Reports which copy holds a key, without waiting for freshness.
+	LocateKey(context.Context, *LocateKeyRequest) (*LocateKeyResponse, error)
 	mustEmbedUnimplementedQueryServer()
 }
 
@@ -100,6 +130,12 @@ func (UnimplementedQueryServer) Get(context.Context, *GetRequest) (*GetResponse,
 }
 func (UnimplementedQueryServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedQueryServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedQueryServer) LocateKey(context.Context, *LocateKeyRequest) (*LocateKeyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LocateKey not implemented")
 }
 func (UnimplementedQueryServer) mustEmbedUnimplementedQueryServer() {}
 func (UnimplementedQueryServer) testEmbeddedByValue()               {}
@@ -176,6 +212,42 @@ func _Query_Count_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Query_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).GetStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_GetStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).GetStatus(ctx, req.(*GetStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Query_LocateKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LocateKeyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).LocateKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_LocateKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).LocateKey(ctx, req.(*LocateKeyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Query_ServiceDesc is the grpc.ServiceDesc for Query service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -194,6 +266,14 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Query_Count_Handler,
+		},
+		{
+			MethodName: "GetStatus",
+			Handler:    _Query_GetStatus_Handler,
+		},
+		{
+			MethodName: "LocateKey",
+			Handler:    _Query_LocateKey_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,42 @@
+package querynode
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+)
+
+func (f *fixture) getShardStatus(shardIndex uint32) *querypb.ShardStatus {
+	response, err := f.node.GetStatus(f.t.Context(), &querypb.GetStatusRequest{})
+	require.NoError(f.t, err)
+	return response.Shards[shardIndex]
+}
+
+func (f *fixture) locateKey(key string) *querypb.LocateKeyResponse {
+	response, err := f.node.LocateKey(f.t.Context(), &querypb.LocateKeyRequest{CollectionId: f.schema.Id, Key: key})
+	require.NoError(f.t, err)
+	return response
+}
+
+func TestStatusReportsLoadProgressAndKeyLocation(t *testing.T) {
+	f := newFixture(t)
+	f.insertRow(makeKey(0, 0), 1)
+	f.sealShard(0)
+	f.insertRow(makeKey(0, 1), 1)
+	f.faults.SetRules(faults.Rule{Point: objectstore.FaultGet, Action: faults.Fail})
+	f.startNode().waitUntil("the load error is reported", func() bool { return f.getShardStatus(0).LoadError != "" })
+	require.False(t, f.getShardStatus(0).IsFresh)
+
+	f.faults.SetRules()
+	f.waitUntil("the shard is fresh", func() bool { return f.getShardStatus(0).IsFresh })
+	sealed, growing := f.locateKey(makeKey(0, 0)), f.locateKey(makeKey(0, 1))
+	require.Empty(t, sealed.Status.LoadError)
+	require.Equal(t, []uint64{1, 2, 2}, []uint64{sealed.Status.Checkpoint, sealed.Status.Applied, sealed.Status.Head})
+	require.Equal(t, []uint64{1, 2, 0}, []uint64{sealed.Position, growing.Position, f.locateKey(makeKey(0, 2)).Position})
+	require.Equal(t, f.manifests[0].Segments[0].GetObjectKey(f.log.shards[0].ShardID), sealed.SegmentKey)
+	require.Empty(t, growing.SegmentKey)
+}
