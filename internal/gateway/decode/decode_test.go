@@ -1,0 +1,128 @@
+package decode
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+func drawInsertRequest(t *rapid.T) *veclogv1.InsertRequest {
+	value := rapid.OneOf(rapid.String().AsAny(), rapid.Float64Range(-1e15, 1e15).AsAny(), rapid.Bool().AsAny(), rapid.SliceOfN(rapid.String().AsAny(), 0, 3).AsAny())
+	row := rapid.Custom(func(t *rapid.T) *veclogv1.Row {
+		object, err := structpb.NewStruct(rapid.MapOfN(rapid.String(), value, 0, 4).Draw(t, "attributes"))
+		require.NoError(t, err)
+		return &veclogv1.Row{Key: rapid.String().Draw(t, "key"), Vector: rapid.SliceOf(rapid.Float32()).Draw(t, "vector"), Attributes: object}
+	})
+	return &veclogv1.InsertRequest{
+		Rows:          rapid.SliceOfN(row, 0, 4).Draw(t, "rows"),
+		Producer:      &veclogv1.Producer{Sequence: rapid.Uint64().Draw(t, "sequence"), RetryAgeMs: rapid.Uint32().Draw(t, "age")},
+		PackedVectors: rapid.SliceOf(rapid.Byte()).Draw(t, "packedVectors"),
+	}
+}
+
+func TestDecodersInvertStandardEncoders(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected, fromJSON, fromWire := drawInsertRequest(t), &veclogv1.InsertRequest{}, &veclogv1.InsertRequest{}
+		text, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: rapid.Bool().Draw(t, "multiline")}.Marshal(expected)
+		require.NoError(t, err)
+		require.NoError(t, JSON(text, fromJSON))
+		require.True(t, proto.Equal(expected, fromJSON), "%s", text)
+		data, err := proto.Marshal(expected)
+		require.NoError(t, err)
+		require.NoError(t, Wire(data, fromWire))
+		require.True(t, proto.Equal(expected, fromWire))
+	})
+}
+
+func TestJSONErrorsNameRowFieldAndValue(t *testing.T) {
+	for row, expected := range map[string]string{
+		`{"vector":[1,"NaN"]}`:                      `^rows\[1\].vector\[1\]: value is "NaN"`,
+		`{"vector":[1,NaN]}`:                        `^rows\[1\].vector\[1\]: .*NaN`,
+		`{"vector":[1, -Infinity]}`:                 `^rows\[1\].vector\[1\]: .*-Infinity`,
+		`{"vector":[1e39]}`:                         `^rows\[1\].vector\[0\]: value is 1e39`,
+		`{"vector":[1,2,null]}`:                     `^rows\[1\].vector\[2\]: value is null`,
+		`{"vector":["1"]}`:                          `^rows\[1\].vector\[0\]: value is "1"`,
+		`{"vector":[[1]]}`:                          `^rows\[1\].vector\[0\]: value is \[1\]`,
+		`{"vector":3}`:                              `^rows\[1\].vector: value is 3, expected an array`,
+		`{"key":17}`:                                `^rows\[1\].key: value is 17`,
+		"{\"key\":\"a\xff\"}":                       `^rows\[1\].key: .*a\\xff.*UTF-8`,
+		`{"key":"\ud800"}`:                          `^rows\[1\].key: .*surrogate`,
+		`{"key":"a","key":"b"}`:                     `^rows\[1\]: .*duplicate`,
+		`{"vectors":[]}`:                            `^rows\[1\]: unknown field "vectors"`,
+		`null`:                                      `^rows\[1\]: value is null`,
+		`{"attributes":{"a":null}}`:                 `^rows\[1\].attributes\["a"\]: value is null`,
+		`{"attributes":{"a":{"b":1}}}`:              `^rows\[1\].attributes\["a"\]: value is {"b":1}`,
+		`{"attributes":{"a":["x",2]}}`:              `^rows\[1\].attributes\["a"\]\[1\]: value is 2`,
+		`{"attributes":{"a":1e999}}`:                `^rows\[1\].attributes\["a"\]: value is 1e999`,
+		`{"attributes":{"id":9007199254740993}}`:    `^rows\[1\].attributes\["id"\]: integer 9007199254740993 `,
+		`{"attributes":{"id":1152921504606846976}}`: `read back as 1152921504606847000`,
+		`{"attributes":{"id":1152921504606847000}}`: `read back as 1152921504606846976`,
+
+		`{"vector":[` + strings.Repeat("0,", MaxDimension) + `0]}`:       `^rows\[1\].vector: 4097 elements`,
+		`{"attributes":{"a":[` + strings.Repeat(`"",`, 20_000) + `""]}}`: `^rows\[1\].attributes.*16384`,
+		strings.Repeat("{},", MaxRowCount-1) + "{}":                      `^rows: 10001 elements`,
+	} {
+		err := JSON([]byte(`{"rows":[{},`+row+`]}`), &veclogv1.InsertRequest{})
+		require.Error(t, err, expected)
+		require.Regexp(t, expected, err.Error())
+	}
+}
+
+func TestJSONBodyFraming(t *testing.T) {
+	for _, body := range []string{"", " \n", "\ufeff{}", `{"rows":null} `, `{"rows":[{"attributes":{"a":9007199254740992,"b":1e300}}]}`} {
+		require.NoError(t, JSON([]byte(body), &veclogv1.InsertRequest{}), body)
+	}
+	for _, body := range []string{"[]", "null", "{", `{"rows":[`, "{}{}", "{}x", `{"requestId":"a"}`, `{"collection":"a"}`, `{"rows":[{},]}`} {
+		require.Error(t, JSON([]byte(body), &veclogv1.InsertRequest{}), body)
+	}
+}
+
+func encodeField(number protowire.Number, payload []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), payload)
+}
+
+func TestWireErrors(t *testing.T) {
+	emptyRow := encodeField(2, nil)
+	for expected, data := range map[string][]byte{
+		"unknown field number 99 in InsertRequest": encodeField(99, nil),
+		"rows[1]: unknown field number 9 in Row":   append(emptyRow, encodeField(2, encodeField(9, nil))...),
+		"rows: 10001 elements":                     bytes.Repeat(emptyRow, MaxRowCount+1),
+		"rows[0].vector: 4097 elements":            encodeField(2, encodeField(2, make([]byte, 4*(MaxDimension+1)))),
+		"rows[0].vector: malformed protobuf":       encodeField(2, encodeField(2, make([]byte, 5))),
+		"rows[0].attributes: 131073 bytes":         encodeField(2, encodeField(3, make([]byte, maxStructWireSize+1))),
+		"malformed protobuf: unexpected EOF":       {0x12, 0x05},
+	} {
+		require.ErrorContains(t, Wire(data, &veclogv1.InsertRequest{}), expected)
+	}
+}
+
+// FuzzJSON checks that whatever the decoder accepts, protojson reads identically.
+func FuzzJSON(f *testing.F) {
+	f.Add(`{"key":"a","vector":[1, -2.5e-3,0.12345678901234567],"attributes":{"a":["x"],"b":1,"c":true}}`)
+	f.Fuzz(func(t *testing.T, row string) {
+		body, actual, expected := []byte(`{"rows":[`+row+`]}`), &veclogv1.InsertRequest{}, &veclogv1.InsertRequest{}
+		if JSON(body, actual) == nil && actual.Producer == nil {
+			require.NoError(t, protojson.Unmarshal(body, expected))
+			require.True(t, proto.Equal(expected, actual))
+		}
+	})
+}
+
+func FuzzWire(f *testing.F) {
+	f.Add(encodeField(2, encodeField(2, make([]byte, 8))))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		request := &veclogv1.InsertRequest{}
+		if Wire(data, request) == nil {
+			require.Empty(t, request.ProtoReflect().GetUnknown())
+		}
+	})
+}

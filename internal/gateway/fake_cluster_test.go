@@ -1,0 +1,322 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+const testShardCount = 8
+
+// fakeCluster stands in for the meta, log, query and flush nodes around one real gateway.
+type fakeCluster struct {
+	mutex sync.Mutex
+	// cached becomes latest only in Sync, like a watch that lags.
+	cached, latest *metastore.Snapshot
+	lastID         uint64
+	logs           map[shard.ID][]record.Row
+	headers        []record.WriteHeader
+	checkpoints    map[uint32]manifest.Manifest
+	faults         fakeFaults
+}
+
+type fakeFaults struct {
+	metaError    error
+	appendErrors map[uint32]*logclient.AppendError
+	// interceptCall runs before every call to a node, which fails if it returns an error.
+	interceptCall func(ctx context.Context, nodeName string, request any) error
+	isStale       func(nodeName string, shardIndex uint32) bool
+}
+
+func (c *fakeCluster) setFaults(faults fakeFaults) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.faults = faults
+}
+
+func (c *fakeCluster) getHeaders() []record.WriteHeader {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.headers)
+}
+
+func (c *fakeCluster) Snapshot() *metastore.Snapshot {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cached
+}
+
+func (c *fakeCluster) Sync(context.Context) (*metastore.Snapshot, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.faults.metaError == nil {
+		c.cached = c.latest
+	}
+	return c.cached, c.faults.metaError
+}
+
+func (c *fakeCluster) updateCatalog(update func(*metastore.Snapshot)) {
+	next := *c.latest
+	next.Collections, next.CollectionsByName = maps.Clone(next.Collections), maps.Clone(next.CollectionsByName)
+	next.Placements, next.Dropped = maps.Clone(next.Placements), maps.Clone(next.Dropped)
+	update(&next)
+	c.latest = &next
+}
+
+func (c *fakeCluster) CreateCollection(_ context.Context, schema *metapb.Collection) (*metapb.Collection, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.latest.CollectionsByName[schema.Name] != nil {
+		return nil, metastore.ErrConflict
+	}
+	c.lastID++
+	schema.Id = c.lastID
+	shardPlacement := &metapb.ShardPlacement{FlushNode: "flush-0", QueryNodes: []string{"query-0", "query-1"}}
+	c.updateCatalog(func(next *metastore.Snapshot) {
+		next.Collections[schema.Id], next.CollectionsByName[schema.Name] = schema, schema
+		next.Placements[schema.Id] = &metapb.Placement{Shards: slices.Repeat([]*metapb.ShardPlacement{shardPlacement}, int(schema.ShardCount))}
+	})
+	return schema, nil
+}
+
+func (c *fakeCluster) DropCollection(_ context.Context, name string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	schema := c.latest.CollectionsByName[name]
+	if schema == nil {
+		return metastore.ErrNotFound
+	}
+	c.updateCatalog(func(next *metastore.Snapshot) {
+		delete(next.Collections, schema.Id)
+		delete(next.CollectionsByName, name)
+		next.Dropped[schema.Id] = true
+	})
+	return nil
+}
+
+func (c *fakeCluster) ListManifests(context.Context, uint64) (map[uint32]manifest.Manifest, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return maps.Clone(c.checkpoints), c.faults.metaError
+}
+
+func (c *fakeCluster) Append(_ context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.headers = append(c.headers, writes[0].WriteHeader)
+	results := make([]logclient.AppendResult, len(writes))
+	for index, write := range writes {
+		if results[index].Err = c.faults.appendErrors[write.Shard]; results[index].Err == nil {
+			id := shard.ID{Collection: schema.Id, Index: write.Shard}
+			c.logs[id] = append(c.logs[id], write.Rows...)
+			results[index].Position = uint64(len(c.logs[id]))
+		}
+	}
+	return results
+}
+
+func (c *fakeCluster) ReadHeads(_ context.Context, schema *metapb.Collection, request logclient.HeadsRequest) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, shardIndex := range request.Shards {
+		request.OnHead(shardIndex, uint64(len(c.logs[shard.ID{Collection: schema.Id, Index: shardIndex}])))
+	}
+	return nil
+}
+
+func (*fakeCluster) GetLeader(*metapb.Collection, uint32) string { return "log-0" }
+
+// readSelection returns the live rows of the selected shards that nodeName can serve.
+func (c *fakeCluster) readSelection(nodeName string, selection *querypb.Selection) (*querypb.Coverage, map[string]record.Row) {
+	coverage, rows := &querypb.Coverage{}, map[string]record.Row{}
+	for index, shardIndex := range selection.Shards {
+		log := c.logs[shard.ID{Collection: selection.CollectionId, Index: shardIndex}]
+		if uint64(len(log)) < selection.MinimumPositions[index] || c.faults.isStale != nil && c.faults.isStale(nodeName, shardIndex) {
+			continue
+		}
+		coverage.Shards, coverage.AppliedPositions = append(coverage.Shards, shardIndex), append(coverage.AppliedPositions, uint64(len(log)))
+		for _, row := range log {
+			rows[string(row.Key)] = row
+		}
+	}
+	maps.DeleteFunc(rows, func(_ string, row record.Row) bool { return row.Deleted })
+	return coverage, rows
+}
+
+func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
+	switch request := request.(type) {
+	case *querypb.CountRequest:
+		coverage, rows := c.readSelection(nodeName, request.Selection)
+		return &querypb.CountResponse{Coverage: coverage, RowCount: uint64(len(rows))}
+	case *querypb.GetRequest:
+		coverage, rows := c.readSelection(nodeName, request.Selection)
+		response := &querypb.GetResponse{Coverage: coverage}
+		for _, key := range request.Keys {
+			if row, exists := rows[key]; exists {
+				response.Rows = append(response.Rows, &querypb.Row{Key: key, Vector: vector.AsFloats(row.Vector), Attributes: row.Attributes})
+			}
+		}
+		return response
+	case *querypb.SearchRequest:
+		coverage, rows := c.readSelection(nodeName, request.Selection)
+		response := &querypb.SearchResponse{Coverage: coverage}
+		for key, row := range rows {
+			difference := vector.AsFloats(row.Vector)[0] - request.Vector[0]
+			response.Hits = append(response.Hits, &querypb.Hit{Key: key, Distance: difference * difference, Attributes: row.Attributes})
+		}
+		return response
+	case *flushpb.SealRequest:
+		for index, shardIndex := range request.Shards {
+			c.checkpoints[shardIndex] = manifest.Manifest{Checkpoint: request.Positions[index]}
+		}
+		return &flushpb.SealResponse{SealedShards: request.Shards}
+	}
+	return nil
+}
+
+type fakeConnection struct {
+	grpc.ClientConnInterface
+	cluster  *fakeCluster
+	nodeName string
+}
+
+func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
+	c.cluster.mutex.Lock()
+	interceptCall := c.cluster.faults.interceptCall
+	c.cluster.mutex.Unlock()
+	if interceptCall != nil {
+		if err := interceptCall(ctx, c.nodeName, request); err != nil {
+			return err
+		}
+	}
+	c.cluster.mutex.Lock()
+	defer c.cluster.mutex.Unlock()
+	if answer := c.cluster.answerCall(c.nodeName, request); answer != nil {
+		proto.Merge(response.(proto.Message), answer)
+	}
+	return nil
+}
+
+// testGateway is a gateway on loopback sockets with a two-dimensional collection named "items".
+type testGateway struct {
+	*fakeCluster
+	t          testing.TB
+	service    *service
+	connection *grpc.ClientConn
+	client     veclogv1.VeclogClient
+	baseURL    string
+	// stop starts a graceful shutdown and waits for it.
+	stop func()
+}
+
+func newFakeCluster() *fakeCluster {
+	snapshot := &metastore.Snapshot{
+		Nodes: map[string]*metapb.Node{}, LiveNodes: map[string]bool{},
+		Collections: map[uint64]*metapb.Collection{}, CollectionsByName: map[string]*metapb.Collection{},
+		Placements: map[uint64]*metapb.Placement{}, Dropped: map[uint64]bool{},
+	}
+	for _, name := range []string{"gateway-1", "query-0", "query-1"} {
+		role, _, _ := strings.Cut(name, "-")
+		snapshot.Nodes[name], snapshot.LiveNodes[name] = &metapb.Node{Name: name, Role: role}, true
+	}
+	return &fakeCluster{cached: snapshot, latest: snapshot, logs: map[shard.ID][]record.Row{}, checkpoints: map[uint32]manifest.Manifest{}}
+}
+
+func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
+	cluster := newFakeCluster()
+	api := newService(dependencies{
+		catalog: cluster, store: cluster, log: cluster, logger: slog.New(slog.DiscardHandler),
+		connect: func(nodeName string) (grpc.ClientConnInterface, error) {
+			return fakeConnection{cluster: cluster, nodeName: nodeName}, nil
+		},
+	}, promauto.With(prometheus.NewRegistry()), maxInFlightBytes)
+	servers, err := newPublicServers(api)
+	require.NoError(t, err)
+	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	httpListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- servers.serve(ctx, grpcListener, httpListener) }()
+	stop := sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-serveErrors)
+	})
+	t.Cleanup(stop)
+	connection, err := grpc.NewClient(grpcListener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+
+	gateway := &testGateway{cluster, t, api, connection, veclogv1.NewVeclogClient(connection), "http://" + httpListener.Addr().String(), stop}
+	_, err = gateway.client.CreateCollection(t.Context(), &veclogv1.CreateCollectionRequest{
+		Name: "items", Dimension: 2, Metric: "l2", ShardCount: proto.Uint32(testShardCount),
+	})
+	require.NoError(t, err)
+	return gateway
+}
+
+type httpResult struct {
+	status int
+	header http.Header
+	fields map[string]any
+}
+
+// sendHTTP sends body to a path below /v1/collections with the content type of curl -d.
+func (g *testGateway) sendHTTP(method, path string, body io.Reader) httpResult {
+	request, err := http.NewRequestWithContext(g.t.Context(), method, g.baseURL+"/v1/collections"+path, body)
+	require.NoError(g.t, err)
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	return g.sendRequest(request)
+}
+
+func (g *testGateway) sendRequest(request *http.Request) httpResult {
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(g.t, err)
+	defer response.Body.Close()
+	result := httpResult{status: response.StatusCode, header: response.Header}
+	require.NoError(g.t, json.NewDecoder(response.Body).Decode(&result.fields))
+	return result
+}
+
+// postJSON requires expectedStatus and returns the fields of the response.
+func (g *testGateway) postJSON(path, body string, expectedStatus int) map[string]any {
+	g.t.Helper()
+	result := g.sendHTTP(http.MethodPost, path, strings.NewReader(body))
+	require.Equal(g.t, expectedStatus, result.status, "%.100s: %v", body, result.fields)
+	return result.fields
+}
+
+func requireJSON(t *testing.T, expected string, actual any) {
+	t.Helper()
+	text, err := json.Marshal(actual)
+	require.NoError(t, err)
+	require.JSONEq(t, expected, string(text))
+}

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/token"
+)
+
+// requireAllRows checks that a search and a count return the rows of insertRows(rowCount) exactly once.
+func (g *testGateway) requireAllRows(rowCount int) {
+	g.t.Helper()
+	response, err := g.client.Search(g.t.Context(), &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1000)})
+	require.NoError(g.t, err)
+	require.Len(g.t, response.Hits, rowCount)
+	for index, row := range buildInsertRequest(rowCount).Rows {
+		require.Equal(g.t, row.Key, response.Hits[index].Key)
+	}
+	count, err := g.client.Count(g.t.Context(), &veclogv1.CountRequest{Collection: "items"})
+	require.NoError(g.t, err)
+	require.EqualValues(g.t, rowCount, count.RowCount)
+}
+
+func failNodes(err error, nodeNames ...string) fakeFaults {
+	return fakeFaults{interceptCall: func(_ context.Context, nodeName string, _ any) error {
+		if slices.Contains(nodeNames, nodeName) {
+			return err
+		}
+		return nil
+	}}
+}
+
+func TestReadsMoveToOtherReplicas(t *testing.T) {
+	for name, faults := range map[string]fakeFaults{
+		"unreachable": failNodes(status.Error(codes.Unavailable, "connection refused"), "query-0"),
+		"full queue":  failNodes(status.Error(codes.ResourceExhausted, "queue limit"), "query-1"),
+		"stale":       {isStale: func(nodeName string, shardIndex uint32) bool { return (nodeName == "query-0") == (shardIndex < 3) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			gateway := startGateway(t, defaultMaxInFlightBytes)
+			gateway.insertRows(100)
+			gateway.setFaults(faults)
+			gateway.requireAllRows(100)
+		})
+	}
+}
+
+func TestReadFailsInsteadOfOmittingShard(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	gateway.setFaults(fakeFaults{isStale: func(_ string, shardIndex uint32) bool { return shardIndex == 0 }})
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err := gateway.service.Count(ctx, &veclogv1.CountRequest{Collection: "items"})
+	detail := requireErrorDetail(t, err, codes.DeadlineExceeded)
+	require.True(t, detail.Retryable)
+	require.Contains(t, detail.Message, "shard 0")
+	gateway.postJSON("/items/get", `{"keys":["a"]}`, http.StatusOK)
+
+	gateway.setFaults(failNodes(status.Error(codes.ResourceExhausted, "queue limit"), "query-0", "query-1"))
+	require.Contains(t, gateway.postJSON("/items/count", "", http.StatusTooManyRequests)["message"], "queue limit")
+}
+
+func TestReadsRequireServedPositions(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	written := gateway.insertRows(100)
+	require.Equal(t, written.Position, gateway.postJSON("/items/count", "", http.StatusOK)["position"])
+	plan, err := gateway.service.planRead(t.Context(), &veclogv1.CountRequest{Collection: "items"})
+	require.NoError(t, err)
+	minimumPositions, err := gateway.service.getMinimumPositions(t.Context(), plan, plan.allShards)
+	require.NoError(t, err)
+	require.Equal(t, written.Position, token.FromPositions(1, minimumPositions).Encode())
+}
+
+func TestDataPathNeedsNoMetaNode(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	gateway.setFaults(fakeFaults{metaError: errors.New("no leader")})
+	gateway.insertRows(20)
+	gateway.requireAllRows(20)
+	gateway.postJSON("/items/search", `{"key":"key-001","consistency":"strong"}`, http.StatusOK)
+	require.Equal(t, http.StatusOK, gateway.sendHTTP(http.MethodGet, "/items", nil).status)
+	// Without meta nodes, the absence of a name from the cache proves nothing.
+	require.Equal(t, []any{0.0}, gateway.postJSON("/other/delete", `{"keys":["a"]}`, http.StatusServiceUnavailable)["refused_rows"])
+}
+
+func TestRouteTableSplitsShardsEvenly(t *testing.T) {
+	placement := &metapb.Placement{Shards: slices.Repeat([]*metapb.ShardPlacement{
+		{QueryNodes: []string{"a", "b"}}, {QueryNodes: []string{"a", "c"}}, {QueryNodes: []string{"c", "b"}},
+	}, 100)}
+	shardCounts := map[string]int{}
+	for _, replicas := range buildRouteTable(placement, 300).replicas {
+		shardCounts[replicas[0]]++
+	}
+	require.InDeltaMapValues(t, map[string]int{"a": 100, "b": 100, "c": 100}, shardCounts, 1)
+}

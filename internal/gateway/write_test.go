@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/token"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+var withoutUTF8Check = grpc.ForceCodecV2(codec.Codec{})
+
+// buildInsertRequest returns rows in which key-i has the vector [i/2, 0], so that distances tie in pairs.
+func buildInsertRequest(rowCount int) *veclogv1.InsertRequest {
+	request := &veclogv1.InsertRequest{Collection: "items"}
+	for index := range rowCount {
+		request.Rows = append(request.Rows, &veclogv1.Row{Key: fmt.Sprintf("key-%03d", index), Vector: []float32{float32(index / 2), 0}})
+	}
+	return request
+}
+
+func (g *testGateway) insertRows(rowCount int) *veclogv1.WriteResponse {
+	response, err := g.client.Insert(g.t.Context(), buildInsertRequest(rowCount))
+	require.NoError(g.t, err)
+	return response
+}
+
+func requireErrorDetail(t *testing.T, err error, expected codes.Code) *veclogv1.ErrorDetail {
+	t.Helper()
+	require.Equal(t, expected, status.Code(err), "%v", err)
+	return status.Convert(err).Details()[0].(*veclogv1.ErrorDetail)
+}
+
+func TestPartialFailureClassifiesEveryRow(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	gateway.setFaults(fakeFaults{appendErrors: map[uint32]*logclient.AppendError{
+		1: {Code: logpb.Code_CODE_UNKNOWN_OUTCOME, MayCommit: true},
+		3: {Code: logpb.Code_CODE_OVERLOADED, Message: "backlog limit", RetryDelay: 1500 * time.Millisecond},
+	}})
+	request := buildInsertRequest(100)
+	rowsByShard := make([][]uint32, testShardCount)
+	positions := make([]uint64, testShardCount)
+	for index, row := range request.Rows {
+		shardIndex := shard.RouteKey(row.Key, testShardCount)
+		rowsByShard[shardIndex] = append(rowsByShard[shardIndex], uint32(index))
+		positions[shardIndex]++
+	}
+	positions[1], positions[3] = 0, 0
+
+	_, err := gateway.client.Insert(t.Context(), request)
+	detail := requireErrorDetail(t, err, codes.ResourceExhausted)
+	require.True(t, detail.Retryable)
+	require.Contains(t, detail.Message, "backlog limit")
+	require.Equal(t, rowsByShard[1], detail.UnknownRows)
+	require.Equal(t, rowsByShard[3], detail.RefusedRows)
+	require.Equal(t, token.FromPositions(1, positions).Encode(), detail.Position)
+	require.Equal(t, 1500*time.Millisecond, status.Convert(err).Details()[1].(*errdetails.RetryInfo).RetryDelay.AsDuration())
+
+	result := gateway.sendHTTP(http.MethodPost, "/items/delete", strings.NewReader(`{"keys":["a"]}`))
+	require.Equal(t, http.StatusTooManyRequests, result.status)
+	require.Equal(t, "2", result.header.Get("Retry-After"))
+	require.Subset(t, result.fields, map[string]any{"retryable": true, "refused_rows": []any{0.0}, "unknown_rows": []any{}})
+}
+
+func TestInFlightLimitRefusesOnlyItsClass(t *testing.T) {
+	gateway := startGateway(t, 1)
+	require.NoError(t, gateway.service.limiters.insert.acquire(1, 0))
+	_, err := gateway.client.Insert(t.Context(), buildInsertRequest(2))
+	detail := requireErrorDetail(t, err, codes.ResourceExhausted)
+	require.Equal(t, []uint32{0, 1}, detail.RefusedRows)
+	require.Contains(t, detail.Message, "--max-in-flight-bytes")
+	require.Empty(t, gateway.getHeaders())
+	gateway.postJSON("/items/delete", `{"keys":["a"]}`, http.StatusOK)
+	_, err = gateway.client.Search(t.Context(), &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}})
+	require.NoError(t, err)
+
+	gateway.service.limiters.insert.release(1)
+	gateway.insertRows(2)
+}
+
+func TestRequestIDIsIndependentOfTransport(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	gateway.postJSON("/items/insert", `{"request_id":"r","rows":[{"key":"a","vector":[1,2],"attributes":{}}]}`, http.StatusOK)
+	_, err := gateway.client.Insert(t.Context(), &veclogv1.InsertRequest{
+		Collection: "items", RequestId: "r", Rows: []*veclogv1.Row{{Key: "a"}}, PackedVectors: vector.AsBytes([]float32{1, 2}),
+	})
+	require.NoError(t, err)
+	gateway.postJSON("/items/insert", `{"request_id":"r","rows":[{"key":"b","vector":[1,2]}]}`, http.StatusBadRequest)
+	gateway.postJSON("/items/delete", `{"request_id":"r","keys":["a"]}`, http.StatusBadRequest)
+	headers := gateway.getHeaders()
+	require.Len(t, headers, 2)
+	require.Equal(t, headers[0], headers[1])
+	require.Zero(t, headers[0].Sequence)
+}
+
+func TestRequestIDIsReusableAfterWindow(t *testing.T) {
+	cache, start := newRequestIDCache(), time.Now()
+	require.True(t, cache.recordUse(requestIDKey{}, 1, start))
+	require.False(t, cache.recordUse(requestIDKey{}, 2, start.Add(requestIDWindow-1)))
+	require.True(t, cache.recordUse(requestIDKey{}, 2, start.Add(requestIDWindow)))
+}
+
+func TestProducerTracksLowestPendingSequence(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		subject := newProducer()
+		var pending []uint64
+		for sequence := uint64(1); sequence < 50; sequence++ {
+			pending = append(pending, sequence)
+			require.Equal(t, record.WriteHeader{Producer: subject.id, Sequence: sequence, LowestPendingSequence: pending[0]}, subject.beginWrite())
+			for len(pending) > 0 && rapid.Bool().Draw(t, "finish") {
+				index := rapid.IntRange(0, len(pending)-1).Draw(t, "index")
+				subject.finishWrite(pending[index])
+				pending = slices.Delete(pending, index, index+1)
+			}
+		}
+	})
+}
+
+func TestPartitionKeepsRequestOrderWithinShard(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shardCount := rapid.Uint32Range(1, 20).Draw(t, "shardCount")
+		var rows []record.Row
+		expected := map[uint32][]record.Row{}
+		for index, key := range rapid.SliceOfN(rapid.StringMatching("[a-m]"), 1, 100).Draw(t, "keys") {
+			rows = append(rows, record.Row{Key: []byte(key), Attributes: []byte{byte(index)}})
+			shardIndex := shard.RouteKey(key, shardCount)
+			expected[shardIndex] = append(expected[shardIndex], rows[index])
+		}
+		writes := partitionRows(rows, shardCount, record.WriteHeader{})
+		require.Len(t, writes, len(expected))
+		for index, write := range writes {
+			require.Equal(t, expected[write.Shard], write.Rows)
+			require.True(t, index == 0 || writes[index-1].Shard < write.Shard)
+		}
+	})
+}
