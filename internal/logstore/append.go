@@ -35,7 +35,8 @@ func NewUpdate(group *Group, message *pb.Message) Update {
 // done, which may be nil, runs in call order once the updates are durable and readable. It runs on
 // the writer goroutine, so it must not block or call a method that writes to the store.
 func (s *Store) Append(updates []Update, done func(error)) {
-	var maxSize int
+	metadata := s.metadata.Load()
+	maxSize := getMaxSnapshotRecordsSize(metadata.data)
 	var snapshotBodies map[int][]byte // by index in updates
 	for index := range updates {
 		update := &updates[index]
@@ -54,6 +55,9 @@ func (s *Store) Append(updates []Update, done func(error)) {
 	s.log.Append(maxSize, func(buffer []byte) []byte {
 		for index := range updates {
 			buffer = updates[index].appendRecords(buffer, snapshotBodies[index])
+		}
+		if len(buffer) > 0 {
+			buffer = s.appendMetadata(buffer, metadata)
 		}
 		return buffer
 	}, done)
@@ -93,17 +97,19 @@ func (g *Group) Truncate(index uint64, confState *pb.ConfState, data []byte) err
 		return fmt.Errorf("truncate group %v at index %d: %w", g.id, index, err)
 	}
 	snapshot := &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{ConfState: confState, Index: &index, Term: &term}}
-	g.queueSnapshot(kindTruncate, snapshot.GetMetadata(), encodeSnapshot(snapshot))
-	return g.store.Err()
-}
-
-func (g *Group) queueSnapshot(kind recordKind, metadata *pb.SnapshotMetadata, body []byte) {
+	body := encodeSnapshot(snapshot)
 	g.store.log.Append(getMaxSnapshotRecordsSize(body), func(buffer []byte) []byte {
 		if g.isDeletionQueued {
 			return buffer
 		}
-		return g.appendQueuedSnapshot(buffer, kind, metadata, body)
+		return g.appendQueuedSnapshot(buffer, kindTruncate, snapshot.GetMetadata(), body)
 	}, nil)
+	return g.store.Err()
+}
+
+func (g *Group) appendDeletion(buffer []byte) []byte {
+	g.isDeletionQueued = true
+	return appendRecordHeader(buffer, kindDelete, g.key)
 }
 
 func (g *Group) appendQueuedSnapshot(buffer []byte, kind recordKind, metadata *pb.SnapshotMetadata, body []byte) []byte {

@@ -111,6 +111,9 @@ func (s *Store) finishRecovery() error {
 	defer s.mutex.Unlock()
 	s.isRecovering = false
 	for key, group := range s.groupsByKey {
+		if key == metadataKey {
+			continue
+		}
 		// A live group's snapshot is never released, so these are the last records of a deleted group.
 		if group.snapshot.body.File == 0 {
 			group.accountEntries(-1, group.entries.slots...)

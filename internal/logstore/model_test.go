@@ -75,7 +75,7 @@ func (d *modelDriver) runOperation() error {
 	model, exists := state[id]
 	var err error
 	switch choice := d.random.IntN(100); {
-	case !exists:
+	case !exists || choice == 99:
 		state[id] = modelGroup{ReplicaID: d.random.Uint64()}
 		d.groups[id], err = d.store.CreateGroup(id, state[id].ReplicaID, nil)
 	case choice < 3:

@@ -8,7 +8,6 @@ package logstore
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -56,6 +55,12 @@ type Store struct {
 
 	liveBytes, entryCount, copiedBytes atomic.Int64
 
+	metadata atomic.Pointer[nodeMetadata]
+	// metadataGroup stores the node metadata as its snapshot, which is copied forward like any other.
+	metadataGroup *Group
+	// queuedMetadataVersion is accessed only by the encode functions of wal.Log.Append.
+	queuedMetadataVersion uint64
+
 	// membershipMutex orders the records of CreateGroup and DeleteGroup as it orders their changes
 	// to groupsByID. It is acquired before mutex, and never by the writer goroutine.
 	membershipMutex sync.Mutex
@@ -74,6 +79,8 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	startTime := time.Now()
 	s := &Store{groupsByID: map[GroupID]*Group{}, groupsByKey: map[uint64]*Group{}, liveBytesByFile: map[uint32]int64{}, isRecovering: true}
+	s.metadataGroup = &Group{store: s, key: metadataKey}
+	s.groupsByKey[metadataKey] = s.metadataGroup
 	var err error
 	s.log, err = wal.Open(wal.Config{
 		Directory:  config.Directory,
@@ -85,7 +92,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.finishRecovery(); err != nil {
+	if err := cmp.Or(s.finishRecovery(), s.loadMetadata()); err != nil {
 		return nil, errors.Join(err, s.log.Close())
 	}
 	syncCounter := s.GetIdentity().SyncCounter
@@ -107,15 +114,13 @@ func (s *Store) ListGroups() []*Group {
 }
 
 // CreateGroup adds a replica whose log starts after initial, or is empty if initial is nil. The
-// group is usable at once, and is durable before any later append completes.
+// group is usable at once, and is durable before any later append completes. It atomically replaces
+// an existing replica of the same group, as if by DeleteGroup.
 func (s *Store) CreateGroup(id GroupID, replicaID uint64, initial *pb.Snapshot) (*Group, error) {
 	s.membershipMutex.Lock()
 	defer s.membershipMutex.Unlock()
 	if err := s.Err(); err != nil {
 		return nil, err
-	}
-	if existing := s.groupsByID[id]; existing != nil {
-		return nil, fmt.Errorf("group %v already has replica %d in this store", id, existing.replicaID)
 	}
 	metadata, body := initial.GetMetadata(), encodeSnapshot(initial)
 	group := &Group{
@@ -127,8 +132,14 @@ func (s *Store) CreateGroup(id GroupID, replicaID uint64, initial *pb.Snapshot) 
 	group.key = s.lastKey
 	s.groupsByKey[group.key] = group
 	s.mutex.Unlock()
+	replaced := s.groupsByID[id]
 	s.groupsByID[id] = group
-	group.queueSnapshot(kindReset, metadata, body)
+	s.log.Append(maxRecordOverhead+getMaxSnapshotRecordsSize(body), func(buffer []byte) []byte {
+		if replaced != nil {
+			buffer = replaced.appendDeletion(buffer)
+		}
+		return group.appendQueuedSnapshot(buffer, kindReset, metadata, body)
+	}, nil)
 	return group, nil
 }
 
@@ -140,14 +151,15 @@ func (s *Store) DeleteGroup(group *Group) {
 		return
 	}
 	delete(s.groupsByID, group.id)
-	s.log.Append(maxRecordOverhead, func(buffer []byte) []byte {
-		group.isDeletionQueued = true
-		return appendRecordHeader(buffer, kindDelete, group.key)
-	}, nil)
+	s.log.Append(maxRecordOverhead, group.appendDeletion, nil)
 }
 
-// Sync waits until everything queued is durable and readable.
-func (s *Store) Sync() error { return s.log.Sync() }
+// Sync waits until everything queued, the node metadata included, is durable and readable.
+func (s *Store) Sync() error {
+	metadata := s.metadata.Load()
+	s.log.Append(getMaxSnapshotRecordsSize(metadata.data), func(buffer []byte) []byte { return s.appendMetadata(buffer, metadata) }, nil)
+	return s.log.Sync()
+}
 
 // GetIdentity returns the disk's identity. Its sync counter does not change between Open and the
 // first write, so restarts cannot make an old disk appear current.

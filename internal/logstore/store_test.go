@@ -55,8 +55,6 @@ func TestStorageContract(t *testing.T) {
 	store := openStore(t, Config{FileSystem: crashfs.New()})
 	group, err := store.CreateGroup(GroupID{}, 9, newSnapshot(10, 2, "state"))
 	require.NoError(t, err)
-	_, err = store.CreateGroup(GroupID{}, 8, nil)
-	require.ErrorContains(t, err, "already has replica 9")
 	hardState, confState, err := group.InitialState()
 	require.NoError(t, err)
 	require.Equal(t, []uint64{2, 10}, []uint64{hardState.GetTerm(), hardState.GetCommit()})
@@ -165,6 +163,34 @@ func TestIdleGroupsPinNoFileAndStayReadable(t *testing.T) {
 	require.NoError(t, store.Sync())
 	require.Greater(t, store.GetUsage().FirstFile, uint32(200))
 	require.EqualValues(t, 102, store.GetUsage().EntryCount)
+}
+
+func TestMetadataIsWrittenWithOtherRecordsAndCopiedForward(t *testing.T) {
+	config := Config{FileSystem: crashfs.New()}
+	store := openStore(t, config)
+	require.Empty(t, store.GetMetadata())
+	store.SetMetadata([]byte("synced"))
+	require.NoError(t, store.Sync())
+	store.SetMetadata([]byte("lost"))
+	store.Append(nil, nil)
+	require.NoError(t, store.Close())
+
+	store = openStore(t, config)
+	require.Equal(t, "synced", string(store.GetMetadata()))
+	require.Empty(t, store.ListGroups())
+	store.SetMetadata([]byte("appended"))
+	group := createGroup(t, store, 0)
+	store.Append([]Update{{Group: group, HardState: HardState{Term: 1}}}, nil)
+	require.NoError(t, store.Close())
+
+	store = openStore(t, config)
+	for index := range uint64(30) {
+		appendAndWait(t, store.ListGroups()[0], newEntry(index+1, 1, ""))
+	}
+	require.NoError(t, store.reclaimSpace())
+	require.Greater(t, store.GetUsage().FirstFile, uint32(3))
+	require.NoError(t, store.Close())
+	require.Equal(t, "appended", string(openStore(t, config).GetMetadata()))
 }
 
 func TestBacklogIsNotCopiedForward(t *testing.T) {

@@ -137,7 +137,7 @@ func Open(config Config, apply ApplyFunc) (*Log, error) {
 }
 
 // Append adds bytes to the next group commit, where they are atomic. encode appends at most
-// maxSize bytes to its argument. Calls of encode are serialized and define the order of the log.
+// maxSize bytes to an empty buffer. Calls of encode are serialized and define the order of the log.
 //
 // done, which may be nil, runs once these bytes and all earlier ones are durable and applied. It
 // runs on the writer goroutine and must not block or append. If the log has already failed, it
