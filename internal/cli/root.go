@@ -44,6 +44,14 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newBenchCommand(),
 		newBootstrapCommand(),
+		newCollectionCommand(),
+		newInsertCommand(),
+		newSearchCommand(),
+		newGetCommand(),
+		newDeleteCommand(),
+		newCountCommand(),
+		newFlushCommand(),
+		newShardsCommand(),
 	)
 	return root
 }

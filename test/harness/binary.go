@@ -1,0 +1,72 @@
+// Package harness runs real veclog clusters, one process per node, for tests.
+package harness
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	// The import makes `go test` discard cached results when any code of the binary changes.
+	_ "github.com/gunnarsen-visual/veclog/internal/cli"
+)
+
+// binaryDirectory is set by RunTests.
+var binaryDirectory string
+
+// RunTests is the body of TestMain. It returns the exit status.
+func RunTests(m *testing.M) int {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "veclog-test-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(binaryDirectory)
+	return m.Run()
+}
+
+// IsRaceEnabled reports whether the tests, and therefore the nodes, run under the race detector.
+func IsRaceEnabled() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+var buildBinary = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(binaryDirectory, "veclog")
+	command := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", IsRaceEnabled()), "-o", path,
+		"github.com/gunnarsen-visual/veclog/cmd/veclog")
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", command, err, output)
+	}
+	return path, nil
+})
+
+// GetBinary returns the path of the veclog binary, which the first call builds.
+func GetBinary(t *testing.T) string {
+	t.Helper()
+	require.NotEmpty(t, binaryDirectory, "TestMain must call harness.RunTests")
+	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+// RunCommand runs the veclog binary and returns its standard output. An error includes its standard error.
+func RunCommand(t *testing.T, arguments ...string) (string, error) {
+	t.Helper()
+	var errorOutput bytes.Buffer
+	command := exec.CommandContext(t.Context(), GetBinary(t), arguments...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	require.Empty(t, findCrashReport(errorOutput.Bytes()))
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, &errorOutput)
+	}
+	return string(output), err
+}

@@ -1,0 +1,39 @@
+package harness
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/require"
+)
+
+// HTTPClient ignores proxy settings and keeps no connection to a node that may be killed.
+var HTTPClient = &http.Client{Timeout: Timeout, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+
+// SumMetric returns the sum of a counter or gauge over all labels and all running nodes of target.
+// It fails the test if a node does not export the metric.
+func (c *Cluster) SumMetric(target, name string) (sum float64) {
+	c.t.Helper()
+	for _, node := range c.selectRunningNodes(target) {
+		response, err := HTTPClient.Get("http://" + node.AdminAddress + "/metrics")
+		require.NoError(c.t, err)
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(response.Body)
+		response.Body.Close()
+		require.NoError(c.t, err)
+		require.NotNil(c.t, families[name], "node %s does not export the metric %s", node.Name, name)
+		for _, metric := range families[name].Metric {
+			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return sum
+}
+
+// WaitForMetricIncrease waits until SumMetric has grown by increase.
+func (c *Cluster) WaitForMetricIncrease(target, name string, increase float64) {
+	c.t.Helper()
+	expected := c.SumMetric(target, name) + increase
+	WaitUntil(c.t, fmt.Sprintf("%s of %s reaches %g", name, target, expected), func() bool { return c.SumMetric(target, name) >= expected })
+}
