@@ -16,6 +16,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
+// catalogView is the immutable result of applying a catalog snapshot. Its two parts change together, so a
+// node that has reported a drop routes no later request or Raft message to the collection's replicas.
+type catalogView struct {
+	collections map[uint64]*collection
+	dropped     map[uint64]bool
+}
+
 // collection locates this node's replicas of one collection. It is safe for concurrent use.
 type collection struct {
 	schema    *metapb.Collection
@@ -25,7 +32,7 @@ type collection struct {
 }
 
 // getCollection returns nil for a collection that is unknown, unplaced or dropped.
-func (n *logNode) getCollection(id uint64) *collection { return (*n.collections.Load())[id] }
+func (n *logNode) getCollection(id uint64) *collection { return n.catalog.Load().collections[id] }
 
 // getGroup returns nil if c is nil or the node holds no such replica.
 func (c *collection) getGroup(index uint32) *group {
@@ -48,7 +55,7 @@ func (g *group) getPlacement() *metapb.GroupPlacement {
 }
 
 func (n *logNode) explainMissingGroup(collectionID uint64) *failure {
-	if n.runtime.Catalog.Snapshot().Dropped[collectionID] {
+	if n.catalog.Load().dropped[collectionID] {
 		return failureDropped
 	}
 	return failureNotLeader
@@ -57,7 +64,7 @@ func (n *logNode) explainMissingGroup(collectionID uint64) *failure {
 // listGroups iterates over the open replicas. It may be called from any goroutine.
 func (n *logNode) listGroups() iter.Seq[*group] {
 	return func(yield func(*group) bool) {
-		for _, c := range *n.collections.Load() {
+		for _, c := range n.catalog.Load().collections {
 			for index := range c.groups {
 				if g := c.groups[index].Load(); g != nil && !yield(g) {
 					return
@@ -86,7 +93,7 @@ func (n *logNode) followCatalog() {
 }
 
 func (n *logNode) applyCatalog(snapshot *metastore.Snapshot, unopened map[logstore.GroupID]*logstore.Group) {
-	collections := maps.Clone(*n.collections.Load())
+	collections := maps.Clone(n.catalog.Load().collections)
 	var added []*collection
 	for id, schema := range snapshot.Collections {
 		placement := snapshot.Placements[id]
@@ -111,7 +118,7 @@ func (n *logNode) applyCatalog(snapshot *metastore.Snapshot, unopened map[logsto
 			n.store.DeleteGroup(storage)
 		}
 	}
-	n.collections.Store(&collections)
+	n.catalog.Store(&catalogView{collections: collections, dropped: snapshot.Dropped})
 	for _, c := range added {
 		n.startCollection(c, unopened)
 	}

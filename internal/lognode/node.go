@@ -32,8 +32,7 @@ type logNode struct {
 	ctx   context.Context
 	abort context.CancelCauseFunc
 
-	// collections holds an immutable map, which followCatalog replaces.
-	collections    atomic.Pointer[map[uint64]*collection]
+	catalog        atomic.Pointer[catalogView]
 	checkpoints    checkpointTable
 	leaderWatchers leaderWatchers
 	usage          nodeUsage
@@ -45,7 +44,7 @@ type logNode struct {
 
 // Run serves the log role until ctx ends or the disk fails.
 func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
-	if err := config.resolve(runtime.Config.MemoryLimit); err != nil {
+	if err := config.resolve(runtime.MemoryLimit); err != nil {
 		return err
 	}
 	if err := runtime.ConnectMeta(ctx); err != nil {
@@ -60,7 +59,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 }
 
 func openStore(runtime *node.Runtime, config *Config) (*logstore.Store, error) {
-	directory := filepath.Join(runtime.Config.DataDirectory, "wal")
+	directory := filepath.Join(runtime.DataDirectory, "wal")
 	store, err := logstore.Open(logstore.Config{
 		Directory:  directory,
 		FileSystem: config.FileSystem,
@@ -87,7 +86,7 @@ func openStore(runtime *node.Runtime, config *Config) (*logstore.Store, error) {
 
 func newLogNode(runtime *node.Runtime, config *Config, store *logstore.Store) *logNode {
 	n := &logNode{
-		name:           runtime.Config.Name,
+		name:           runtime.Name,
 		config:         config,
 		runtime:        runtime,
 		logger:         runtime.Logger,
@@ -97,7 +96,7 @@ func newLogNode(runtime *node.Runtime, config *Config, store *logstore.Store) *l
 		peers:          map[string]*peer{},
 	}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())
-	n.collections.Store(&map[uint64]*collection{})
+	n.catalog.Store(&catalogView{collections: map[uint64]*collection{}})
 	n.admission = newAdmission(config, &n.usage)
 	n.metrics = registerMetrics(n)
 	for index := range config.WorkerCount {

@@ -1,0 +1,192 @@
+package lognode
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/metastore/metatest"
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const (
+	testTimeout   = 60 * time.Second
+	testDimension = 4
+)
+
+// testCluster runs log nodes in the test's process, with real sockets, disks and metadata.
+type testCluster struct {
+	t             *testing.T
+	meta          *metatest.Server
+	config        Config
+	nodes         []*testNode
+	clientRuntime *node.Runtime
+	client        *logclient.Client
+}
+
+type testNode struct {
+	name, directory string
+	// runtime is nil while the node is stopped.
+	runtime *node.Runtime
+	cancel  context.CancelFunc
+	result  chan error
+}
+
+func startTestCluster(t *testing.T, nodeCount int, configure func(*Config)) *testCluster {
+	t.Parallel()
+	c := &testCluster{t: t, meta: metatest.Start(t), config: DefaultConfig()}
+	c.config.WorkerCount, c.config.FileSize, c.config.CacheSize = 2, 1<<20, 4<<20
+	if configure != nil {
+		configure(&c.config)
+	}
+	for index := range nodeCount {
+		n := &testNode{name: fmt.Sprintf("log-%d", index), directory: t.TempDir()}
+		c.nodes = append(c.nodes, n)
+		t.Cleanup(func() { c.killNode(n) })
+		c.startNode(n)
+	}
+	c.clientRuntime = c.openRuntime("client", "gateway", t.TempDir())
+	t.Cleanup(c.clientRuntime.Close)
+	require.NoError(t, c.clientRuntime.ConnectMeta(t.Context()))
+	c.client = logclient.New(c.clientRuntime)
+	t.Cleanup(c.client.Close)
+	return c
+}
+
+func (c *testCluster) openRuntime(name, role, directory string) *node.Runtime {
+	runtime, err := node.Open(node.Config{Name: name, Role: role, DataDirectory: directory, MetaEndpoints: c.meta.Endpoints, FaultInjection: true})
+	require.NoError(c.t, err)
+	return runtime
+}
+
+func (c *testCluster) startNode(n *testNode) {
+	runtime := c.openRuntime(n.name, "log", n.directory)
+	adminAddress := runtime.AdminAddress
+	ctx, cancel := context.WithCancel(context.Background())
+	n.runtime, n.cancel, n.result = runtime, cancel, make(chan error, 1)
+	go func() { n.result <- Run(ctx, runtime, c.config) }()
+	c.waitUntil(n.name+" is registered", func() bool { return c.meta.Catalog.Snapshot().Nodes[n.name].GetAdminAddress() == adminAddress })
+}
+
+// stopNode acts as SIGTERM does.
+func (c *testCluster) stopNode(n *testNode) {
+	n.cancel()
+	require.NoError(c.t, <-n.result)
+	n.runtime.Close()
+	n.runtime = nil
+}
+
+// killNode closes the node's connections before it stops it, so peers get no notice.
+func (c *testCluster) killNode(n *testNode) {
+	if n.runtime != nil {
+		n.runtime.Faults.SetRules()
+		n.runtime.Server.Stop()
+		n.runtime.Connections.Close()
+		c.stopNode(n)
+	}
+}
+
+func (c *testCluster) getAddress(n *testNode) string {
+	return c.meta.Catalog.Snapshot().Nodes[n.name].Address
+}
+
+// isolateNode blocks what n sends to the other log nodes on its own connections.
+func (c *testCluster) isolateNode(n *testNode) {
+	var rules []faults.Rule
+	for _, other := range c.nodes {
+		rules = append(rules, faults.Rule{Point: faults.NetworkSend, Subject: c.getAddress(other), Action: faults.Hang})
+	}
+	n.runtime.Faults.SetRules(rules...)
+}
+
+func (c *testCluster) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "timeout waiting until %s", description)
+	}
+}
+
+// createCollection places group i on up to three of the first three nodes, starting with node i%3.
+func (c *testCluster) createCollection(shardCount, groupCount uint32) *metapb.Collection {
+	collection, err := c.meta.Store.CreateCollection(c.newContext(), &metapb.Collection{
+		Name: "images", Dimension: testDimension, Metric: metapb.Metric_METRIC_L2,
+		ShardCount: shardCount, LogGroupCount: groupCount, SealIntervalNs: int64(time.Second),
+	})
+	require.NoError(c.t, err)
+	placement := &metapb.Placement{}
+	replicaCount := min(len(c.nodes), 3)
+	for groupIndex := range int(groupCount) {
+		var names []string
+		for offset := range replicaCount {
+			names = append(names, c.nodes[(groupIndex+offset)%replicaCount].name)
+		}
+		placement.Groups = append(placement.Groups, &metapb.GroupPlacement{InitialNodes: names, Nodes: names})
+	}
+	for range shardCount {
+		placement.Shards = append(placement.Shards, &metapb.ShardPlacement{})
+	}
+	c.meta.PutPlacement(c.t, collection.Id, placement)
+	return collection
+}
+
+func (c *testCluster) advanceCheckpoint(collection *metapb.Collection, shardIndex uint32, checkpoint uint64) {
+	id := shard.ID{Collection: collection.Id, Index: shardIndex}
+	next, err := c.meta.Store.FenceShard(c.newContext(), id, "flush-0")
+	require.NoError(c.t, err)
+	if checkpoint == next.Checkpoint {
+		return
+	}
+	next.Segments = append(next.Segments, manifest.Segment{SegmentID: manifest.SegmentID{Start: next.Checkpoint, End: checkpoint}, RowCount: 1, Size: 1})
+	next.Version, next.Checkpoint = next.Version+1, checkpoint
+	require.NoError(c.t, c.meta.Store.CommitManifest(c.newContext(), id, next))
+}
+
+func (c *testCluster) readHeads(collection *metapb.Collection) []uint64 {
+	heads := make([]uint64, collection.ShardCount)
+	request := logclient.HeadsRequest{OnHead: func(shardIndex uint32, head uint64) { heads[shardIndex] = head }}
+	for shardIndex := range collection.ShardCount {
+		request.Shards = append(request.Shards, shardIndex)
+	}
+	require.NoError(c.t, c.client.ReadHeads(c.newContext(), collection, request))
+	return heads
+}
+
+func (c *testCluster) findLeader(collection *metapb.Collection, shardIndex uint32) *testNode {
+	c.readHeads(collection)
+	name := c.client.GetLeader(collection, shardIndex)
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.name == name })]
+}
+
+func (c *testCluster) connect(n *testNode) logpb.LogClient {
+	connection, err := c.clientRuntime.Connections.Get(c.getAddress(n))
+	require.NoError(c.t, err)
+	return logpb.NewLogClient(connection)
+}
+
+func (c *testCluster) getMetric(n *testNode, name string) float64 {
+	families, err := n.runtime.Registry.Gather()
+	require.NoError(c.t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.Metric[0].GetCounter().GetValue() + family.Metric[0].GetGauge().GetValue()
+		}
+	}
+	require.FailNow(c.t, "unknown metric", name)
+	return 0
+}
