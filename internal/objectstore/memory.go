@@ -3,6 +3,7 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -20,9 +21,9 @@ type memoryStore struct {
 	objects map[string][]byte
 }
 
-func (s *memoryStore) Create(_ context.Context, key string, write func(io.Writer) error) error {
+func (s *memoryStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
 	var content bytes.Buffer
-	if err := write(&content); err != nil {
+	if err := errors.Join(write(&content), ctx.Err()); err != nil {
 		return err
 	}
 	s.mutex.Lock()

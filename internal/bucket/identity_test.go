@@ -1,0 +1,55 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+)
+
+type memoryRegistry struct {
+	bucketID string
+	// beforeRegister runs once, to interleave another node's claim.
+	beforeRegister func()
+}
+
+func (r *memoryRegistry) GetBucketID(context.Context) (string, error) { return r.bucketID, nil }
+
+func (r *memoryRegistry) RegisterBucketID(_ context.Context, bucketID string) (string, error) {
+	if hook := r.beforeRegister; hook != nil {
+		r.beforeRegister = nil
+		hook()
+	}
+	r.bucketID = cmp.Or(r.bucketID, bucketID)
+	return r.bucketID, nil
+}
+
+func requireRefusal(t *testing.T, err error, message string) {
+	t.Helper()
+	require.ErrorIs(t, err, ErrUnusable)
+	require.ErrorContains(t, err, message)
+}
+
+func TestClaimPairsOneBucketWithOneCluster(t *testing.T) {
+	ctx, store, registry := t.Context(), objectstore.NewMemory(), new(memoryRegistry)
+	require.NoError(t, Claim(ctx, store, "first", registry))
+	require.NoError(t, objectstore.CreateFromBytes(ctx, store, "collections/01/schema.json", nil))
+	require.NoError(t, Claim(ctx, store, "first", registry))
+
+	requireRefusal(t, Claim(ctx, store, "second", new(memoryRegistry)), "belongs to cluster first")
+	requireRefusal(t, Claim(ctx, objectstore.NewMemory(), "first", registry), "it is empty")
+
+	require.NoError(t, store.Delete(ctx, identityKey))
+	requireRefusal(t, Claim(ctx, store, "second", new(memoryRegistry)), "no cluster.json")
+	require.NoError(t, objectstore.CreateFromBytes(ctx, store, identityKey, []byte(`{"format_version": 2}`)))
+	requireRefusal(t, Claim(ctx, store, "first", registry), "format_version 2")
+}
+
+func TestConcurrentClaimsOfTwoEmptyBucketsHaveOneWinner(t *testing.T) {
+	registry := new(memoryRegistry)
+	registry.beforeRegister = func() { require.NoError(t, Claim(t.Context(), objectstore.NewMemory(), "cluster", registry)) }
+	requireRefusal(t, Claim(t.Context(), objectstore.NewMemory(), "cluster", registry), "all nodes must share one object store")
+}
