@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gunnarsen-visual/veclog/internal/metamember"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 )
@@ -87,23 +89,24 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, names ...string) error {
 
 // runUntilExit cancels task if one of the named nodes exits, and then returns that as the error.
 func (c *Cluster) runUntilExit(ctx context.Context, names []string, task func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	result := make(chan error)
-	go func() { result <- task(ctx) }()
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(pollInterval):
+	tasks, ctx := errgroup.WithContext(ctx)
+	finished := make(chan struct{})
+	tasks.Go(func() error {
+		defer close(finished)
+		return task(ctx)
+	})
+	tasks.Go(func() (err error) {
+		for err == nil {
+			select {
+			case <-finished:
+				return nil
+			case <-time.After(pollInterval):
+			}
+			err = findExitedNode(slices.DeleteFunc(c.Nodes(), func(node Node) bool { return !slices.Contains(names, node.Name) }))
 		}
-		nodes := slices.DeleteFunc(c.Nodes(), func(node Node) bool { return !slices.Contains(names, node.Name) })
-		if err := findExitedNode(nodes); err != nil {
-			cancel()
-			<-result
-			return err
-		}
-	}
+		return err
+	})
+	return tasks.Wait()
 }
 
 func (c *Cluster) pollReadiness(ctx context.Context, names []string) error {

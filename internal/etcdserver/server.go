@@ -85,8 +85,11 @@ func Start(config Config) (*Member, error) {
 // Close transfers etcd leadership, if the member has it, and stops the member.
 func (m *Member) Close() {
 	// The transfer would wait 7 s for a transferee that is shutting down too.
-	transferred := make(chan error, 1)
-	go func() { transferred <- m.Server.TryTransferLeadershipOnShutdown() }()
+	transferred := make(chan struct{})
+	go func() {
+		defer close(transferred)
+		_ = m.Server.TryTransferLeadershipOnShutdown() // A failure costs an election.
+	}()
 	select {
 	case <-transferred:
 	case <-time.After(transferTimeout):

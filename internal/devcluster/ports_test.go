@@ -1,0 +1,27 @@
+package devcluster
+
+import (
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+func TestConcurrentAllocatorsReturnDisjointPortsBelowTheEphemeralRange(t *testing.T) {
+	allocations := make([][]int, 16)
+	var tasks errgroup.Group
+	for index := range allocations {
+		allocator := &portAllocator{dataDirectory: t.TempDir(), locks: map[int]net.Listener{}}
+		defer allocator.releaseBlocks()
+		tasks.Go(func() (err error) {
+			allocations[index], err = allocator.allocatePorts(2*portBlockSize, nil)
+			return err
+		})
+	}
+	require.NoError(t, tasks.Wait())
+	ports := slices.Compact(slices.Sorted(slices.Values(slices.Concat(allocations...))))
+	require.Len(t, ports, len(allocations)*2*portBlockSize)
+	require.Less(t, slices.Max(ports), 32768)
+}
