@@ -43,10 +43,10 @@ func encodeInsertRequest(collection string, rows []Row) (*veclogv1.InsertRequest
 	return request, nil
 }
 
-// packVectors returns the vectors in the form that the gateway need not decode. It returns nil if
-// they are empty or their lengths differ, so that the gateway can name the invalid row.
+// packVectors returns the vectors in the form that the gateway need not decode. It returns nil for
+// a single row, which gains nothing, and for empty or unequal vectors, so that the gateway can name the invalid row.
 func packVectors(rows []Row) []byte {
-	if len(rows) == 0 {
+	if len(rows) < 2 {
 		return nil
 	}
 	dimension := len(rows[0].Vector)

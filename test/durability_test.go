@@ -1,0 +1,101 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+// manualSealInterval is long enough that only a flush call seals.
+const manualSealInterval = time.Hour
+
+// sparseLoad rarely rewrites a key, so that a later write does not hide a lost one.
+var sparseLoad = load.Config{KeyCount: 20_000, DeleteFraction: 0.1, ReaderCount: 2}
+
+func TestAcknowledgedRowsSurviveKillOfAllQueryAndFlushNodes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	unsealed := cluster.CreateCollection(client.Collection{Name: "unsealed", SealInterval: manualSealInterval})
+	unsealed.InsertKeys(0, 1000)
+	collection := cluster.CreateCollection(client.Collection{})
+	background := collection.StartLoad(sparseLoad)
+	// The writers of a load with readers read their rows back, so they block while no query node runs.
+	writesOnly := collection.StartLoad(load.Config{Seed: 1, KeyCount: sparseLoad.KeyCount, ReaderCount: -1})
+	background.WaitForProgress()
+
+	cluster.KillNodes("query", "flush")
+	cluster.DeleteNodeData("query", "flush")
+	unsealed.InsertKeys(900, 1500)
+	unsealed.DeleteKeys(0, 100)
+	writesOnly.WaitForWrites(1000)
+
+	cluster.StartNodes()
+	background.WaitForProgress()
+	writesOnly.StopAndVerify()
+	background.StopAndVerify()
+	unsealed.VerifyHistory()
+	for _, shard := range unsealed.ListShards() {
+		require.Zero(t, shard.Checkpoint, "the rows of shard %d must have come from the log alone", shard.Index)
+	}
+}
+
+func TestAcknowledgedRowsSurviveKillOfEachLogNode(t *testing.T) {
+	t.Parallel()
+	for name, logGroupCount := range map[string]int{"group_per_shard": 8, "shared_groups": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, devcluster.Config{})
+			background := cluster.CreateCollection(client.Collection{LogGroupCount: logGroupCount}).StartLoad(sparseLoad)
+			for _, node := range cluster.SelectNodes("log") {
+				background.WaitForProgress()
+				cluster.KillNodes(node.Name)
+				background.WaitForProgress()
+				cluster.StartNodes(node.Name)
+			}
+			background.WaitForProgress()
+			background.StopAndVerify()
+		})
+	}
+}
+
+func TestAcknowledgedRowsSurviveKillOfWholeCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	sealing := cluster.CreateCollection(client.Collection{LogGroupCount: 3}).StartLoad(sparseLoad)
+	unsealed := cluster.CreateCollection(client.Collection{Name: "unsealed", SealInterval: manualSealInterval}).StartLoad(sparseLoad)
+	for restartCount := range 3 {
+		if restartCount > 0 {
+			cluster.RestartNodes()
+		}
+		sealing.WaitForProgress()
+		unsealed.WaitForProgress()
+		cluster.WaitForMetricIncrease("flush", "veclog_flush_seals_total", 16)
+	}
+	sealing.StopAndVerify()
+	unsealed.StopAndVerify()
+}
+
+// SIGKILL leaves the page cache intact, so the tests above would pass without any fsync.
+func TestAcknowledgementRequiresSyncOnMajority(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	collection := cluster.CreateCollection(client.Collection{})
+	collection.InsertKeys(0, 100)
+	for _, name := range []string{"log-0", "log-1"} {
+		cluster.AddFaults(name, faults.Rule{Point: "wal.sync", Action: faults.Hang})
+	}
+	result, err := collection.Session.Insert(newExpiringContext(t), load.ListKeys(50, 150))
+	requireRetryable(t, err)
+	require.Zero(t, result.AcknowledgedRowCount)
+
+	cluster.ClearFaults()
+	collection.InsertKeys(100, 200)
+	collection.VerifyHistory()
+}

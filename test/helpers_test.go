@@ -1,0 +1,47 @@
+package test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+// newExpiringContext returns the context of a call that must not succeed, however long it waits.
+func newExpiringContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func requireRetryable(t *testing.T, err error) *client.Error {
+	t.Helper()
+	var failure *client.Error
+	require.ErrorAs(t, err, &failure)
+	require.True(t, failure.Retryable, "error %q with code %s is not retryable", failure, failure.Code)
+	return failure
+}
+
+func insertRows(t *testing.T, c *client.Client, collection string, rows ...client.Row) client.WriteResult {
+	t.Helper()
+	result, err := c.Insert(t.Context(), collection, rows)
+	require.NoError(t, err)
+	return result
+}
+
+func getRows(t *testing.T, c *client.Client, collection string, keys ...string) []client.Row {
+	t.Helper()
+	result, err := c.Get(t.Context(), collection, keys, client.WithStrongConsistency())
+	require.NoError(t, err)
+	return result.Rows
+}
+
+func searchHits(t *testing.T, c *client.Client, collection string, query client.Query, options ...client.ReadOption) []client.Hit {
+	t.Helper()
+	result, err := c.Search(t.Context(), collection, query, options...)
+	require.NoError(t, err)
+	return result.Hits
+}

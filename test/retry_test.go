@@ -1,0 +1,142 @@
+package test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+var (
+	olderRow = client.Row{Key: "photo", Vector: []float32{1}}
+	newerRow = client.Row{Key: "photo", Vector: []float32{2}}
+)
+
+func connectStub(t *testing.T, cluster *harness.Cluster) veclogv1.VeclogClient {
+	connection, err := grpc.NewClient(cluster.GetGRPCAddresses()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return veclogv1.NewVeclogClient(connection)
+}
+
+// replyDropper forwards inserts to a gateway, but loses the reply to the first one.
+type replyDropper struct {
+	veclogv1.UnimplementedVeclogServer
+	gateway veclogv1.VeclogClient
+	dropped atomic.Bool
+	// The client learns of the loss when release is closed.
+	release chan struct{}
+}
+
+func (d *replyDropper) Insert(ctx context.Context, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
+	response, err := d.gateway.Insert(ctx, request)
+	if err != nil || d.dropped.Swap(true) {
+		return response, err
+	}
+	select {
+	case <-d.release:
+	case <-ctx.Done():
+	}
+	return nil, status.Error(codes.Unavailable, "reply lost")
+}
+
+func TestClientRetryAfterFailoverDoesNotOverwriteNewerWrite(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	dropper := &replyDropper{gateway: connectStub(t, cluster), release: make(chan struct{})}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	veclogv1.RegisterVeclogServer(server, dropper)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	retryingClient := cluster.NewClient(client.Config{Addresses: []string{listener.Addr().String()}})
+	var result client.WriteResult
+	var retry errgroup.Group
+	retry.Go(func() (err error) {
+		result, err = retryingClient.Insert(t.Context(), collection.Name, []client.Row{olderRow})
+		return err
+	})
+	harness.WaitUntil(t, "the first attempt commits", dropper.dropped.Load)
+	insertRows(t, cluster.Client, collection.Name, newerRow)
+	cluster.KillNodes(collection.ListShards()[0].LogLeader)
+	close(dropper.release)
+
+	require.NoError(t, retry.Wait())
+	require.EqualValues(t, 1, result.ShardPositions[0].Position)
+	require.Equal(t, []client.Row{newerRow}, getRows(t, cluster.Client, collection.Name, "photo"))
+	require.EqualValues(t, 2, collection.ListShards()[0].Head)
+}
+
+func TestRequestIDSurvivesFailoverAndRestart(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	sendOlderRow := func() string {
+		result, err := cluster.NewClient(client.Config{}).Insert(t.Context(), collection.Name, []client.Row{olderRow}, client.WithRequestID("upload-1"))
+		require.NoError(t, err)
+		return result.Position
+	}
+	position := sendOlderRow()
+	insertRows(t, cluster.Client, collection.Name, newerRow)
+	collection.Flush()
+
+	cluster.KillNodes(collection.ListShards()[0].LogLeader)
+	require.Equal(t, position, sendOlderRow())
+	cluster.RestartNodes()
+	require.Equal(t, position, sendOlderRow())
+
+	_, err := cluster.Client.Insert(t.Context(), collection.Name, []client.Row{{Key: "photo", Vector: []float32{3}}}, client.WithRequestID("upload-1"))
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	require.Equal(t, []client.Row{newerRow}, getRows(t, cluster.Client, collection.Name, "photo"))
+	require.EqualValues(t, 2, collection.ListShards()[0].Head)
+}
+
+func TestDelayedAttemptOfAbandonedWriteIsRejected(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	stub := connectStub(t, cluster)
+	sendRow := func(row client.Row, sequence uint64) error {
+		_, err := stub.Insert(harness.NewContext(t), &veclogv1.InsertRequest{
+			Collection: collection.Name,
+			Rows:       []*veclogv1.Row{{Key: row.Key, Vector: row.Vector}},
+			Producer:   &veclogv1.Producer{Id: []byte("0123456789abcdef"), Sequence: sequence, LowestPendingSequence: sequence},
+		})
+		return err
+	}
+	require.NoError(t, sendRow(newerRow, 2))
+	cluster.KillNodes(collection.ListShards()[0].LogLeader)
+	require.Equal(t, codes.FailedPrecondition, status.Code(sendRow(olderRow, 1)))
+	require.Equal(t, []client.Row{newerRow}, getRows(t, cluster.Client, collection.Name, "photo"))
+}
+
+func TestClientFailsOverBetweenGateways(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{GatewayCount: 2})
+	background := cluster.CreateCollection(client.Collection{}).StartLoad(load.Config{KeyCount: 200, DeleteFraction: 0.1})
+	background.WaitForProgress()
+	// On resume the gateway forwards attempts that the client has since completed elsewhere.
+	for _, changeState := range []func(...string){cluster.PauseNodes, cluster.ResumeNodes, cluster.KillNodes, cluster.StartNodes} {
+		changeState("gateway-0")
+		background.WaitForProgress()
+	}
+	cluster.KillNodes("gateway-1")
+	background.WaitForProgress()
+	background.StopAndVerify()
+}
