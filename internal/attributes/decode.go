@@ -52,6 +52,19 @@ func Lookup(data []byte, name string) (Value, bool) {
 		return Value{}, false
 	}
 	for remaining := data[1:]; len(remaining) > 0; {
+		// Most fields have a one-byte name size and a one-byte value header.
+		if nameEnd := 1 + int(remaining[0]); nameEnd <= 0x80 && nameEnd < len(remaining) && remaining[nameEnd] < 0x80 {
+			header := remaining[nameEnd]
+			end := nameEnd + 1 + int(header>>kindBits)
+			if end > len(remaining) {
+				break
+			}
+			if string(remaining[1:nameEnd]) == name {
+				return Value{Kind(header & kindMask), remaining[nameEnd+1 : end]}, true
+			}
+			remaining = remaining[end:]
+			continue
+		}
 		fieldName, value, size := consumeField(remaining)
 		if size < 0 {
 			break
@@ -76,7 +89,7 @@ func consumeField(data []byte) (name []byte, value Value, size int) {
 		return nil, Value{}, -1
 	}
 	size = payloadStart + int(header>>kindBits)
-	return name, Value{Kind(header & (1<<kindBits - 1)), data[payloadStart:size]}, size
+	return name, Value{Kind(header & kindMask), data[payloadStart:size]}, size
 }
 
 // Decode returns the object that data encodes, which is empty but not nil for empty data. It does not alias data.

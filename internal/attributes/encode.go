@@ -18,6 +18,7 @@ const (
 	formatVersion = 1
 	// kindBits is the number of low bits of a value header that hold the Kind. The others hold the payload size.
 	kindBits = 2
+	kindMask = 1<<kindBits - 1
 
 	// MaxSize is the limit on the encoded attributes of one row, in bytes.
 	MaxSize = 16 << 10

@@ -1,0 +1,59 @@
+// Package filter evaluates CEL expressions on encoded attributes. Comparisons, membership tests and their
+// boolean combinations run directly on the bytes; cel-go parses every expression and evaluates the rest.
+package filter
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"cel.dev/cel-go/cel"
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+const (
+	// MaxSize is the limit on an expression, in bytes.
+	MaxSize = 16 << 10
+
+	cacheSize = 256
+)
+
+var cache, _ = lru.New[string, *Filter](cacheSize) // Fails only for a size below 1.
+
+// Filter is a compiled expression. It is safe for concurrent use.
+type Filter struct {
+	direct predicate
+	// program evaluates the rows for which direct returns outcomeUndecided.
+	program cel.Program
+}
+
+// Compile returns the filter of expression, from a cache if it was compiled recently.
+func Compile(expression string) (*Filter, error) {
+	if len(expression) > MaxSize {
+		return nil, fmt.Errorf("expression of %d bytes exceeds the limit of %d", len(expression), MaxSize)
+	}
+	if cached, exists := cache.Get(expression); exists {
+		return cached, nil
+	}
+	if !utf8.ValidString(expression) {
+		return nil, fmt.Errorf("expression %.80q is not valid UTF-8", expression)
+	}
+	// The cache must not retain the request buffer that expression may alias.
+	expression = strings.Clone(expression)
+	checked, program, err := compileProgram(expression)
+	if err != nil {
+		return nil, fmt.Errorf("expression %.80q: %w", expression, err)
+	}
+	compiled := &Filter{compilePredicate(checked.NativeRep().Expr()), program}
+	cache.Add(expression, compiled)
+	return compiled, nil
+}
+
+// Match reports whether the expression yields true for a row's encoded attributes. An evaluation error, such
+// as a missing attribute, is not a match. Match fails only if it cannot tell, as when the cost limit is exceeded.
+func (f *Filter) Match(encodedAttributes []byte) (bool, error) {
+	if result := f.direct(encodedAttributes); result != outcomeUndecided {
+		return result == outcomeTrue, nil
+	}
+	return evaluateProgram(f.program, encodedAttributes)
+}

@@ -1,0 +1,124 @@
+package filter
+
+import (
+	"bytes"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/overloads"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
+)
+
+// outcome is the result of a subexpression in a boolean context.
+type outcome uint8
+
+const (
+	outcomeFalse outcome = iota
+	outcomeTrue
+	// outcomeError is a CEL error value. Unlike false, it stays an error under negation.
+	outcomeError
+	// outcomeUndecided means that the result depends on a subexpression that only cel-go evaluates.
+	outcomeUndecided
+)
+
+func convertBool(value bool) outcome {
+	if value {
+		return outcomeTrue
+	}
+	return outcomeFalse
+}
+
+// predicate evaluates a subexpression on encoded attributes without allocating.
+type predicate func(encodedAttributes []byte) outcome
+
+func returnUndecided([]byte) outcome { return outcomeUndecided }
+
+var stringTests = map[string]func(text, argument []byte) bool{
+	overloads.StartsWith: bytes.HasPrefix,
+	overloads.EndsWith:   bytes.HasSuffix,
+	overloads.Contains:   bytes.Contains,
+}
+
+func compilePredicate(expression ast.Expr) predicate {
+	if name, isAttribute := getAttributeName(expression); isAttribute {
+		return buildTypedTest(name, attributes.KindBool, outcomeError, attributes.Value.Bool)
+	}
+	if selection := expression.AsSelect(); selection.IsTestOnly() && isVariable(selection.Operand()) {
+		return buildPresenceTest(selection.FieldName())
+	}
+	call := expression.AsCall()
+	switch function, arguments := call.FunctionName(), call.Args(); function {
+	case operators.LogicalAnd:
+		return buildLogicalOperator(outcomeFalse, compilePredicate(arguments[0]), compilePredicate(arguments[1]))
+	case operators.LogicalOr:
+		return buildLogicalOperator(outcomeTrue, compilePredicate(arguments[0]), compilePredicate(arguments[1]))
+	case operators.LogicalNot:
+		return buildNegation(compilePredicate(arguments[0]))
+	case operators.NotEquals:
+		return buildNegation(compileComparison(operators.Equals, arguments[0], arguments[1]))
+	case operators.Equals, operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals:
+		return compileComparison(function, arguments[0], arguments[1])
+	case operators.In:
+		return compileMembership(arguments[0], arguments[1])
+	case overloads.StartsWith, overloads.EndsWith, overloads.Contains:
+		return compileStringTest(stringTests[function], call.Target(), arguments[0])
+	default:
+		return returnUndecided
+	}
+}
+
+// buildLogicalOperator follows CEL: the deciding outcome of either operand wins, even over an error.
+func buildLogicalOperator(deciding outcome, left, right predicate) predicate {
+	return func(data []byte) outcome {
+		leftOutcome := left(data)
+		if leftOutcome == deciding {
+			return deciding
+		}
+		if rightOutcome := right(data); rightOutcome != deciding {
+			return max(leftOutcome, rightOutcome)
+		}
+		return deciding
+	}
+}
+
+func buildNegation(operand predicate) predicate {
+	return func(data []byte) outcome {
+		result := operand(data)
+		if result >= outcomeError {
+			return result
+		}
+		return convertBool(result == outcomeFalse)
+	}
+}
+
+func buildPresenceTest(name string) predicate {
+	return func(data []byte) outcome {
+		_, exists := attributes.Lookup(data, name)
+		return convertBool(exists)
+	}
+}
+
+// buildTypedTest applies test to an attribute of the given kind. An attribute of another kind yields mismatch.
+func buildTypedTest(name string, kind attributes.Kind, mismatch outcome, test func(attributes.Value) bool) predicate {
+	return func(data []byte) outcome {
+		switch value, exists := attributes.Lookup(data, name); {
+		case !exists:
+			return outcomeError
+		case value.Kind != kind:
+			return mismatch
+		default:
+			return convertBool(test(value))
+		}
+	}
+}
+
+func compileStringTest(test func(text, argument []byte) bool, target, argument ast.Expr) predicate {
+	name, isAttribute := getAttributeName(target)
+	text, isString := getConstant(argument).(string)
+	if !isAttribute || !isString {
+		return returnUndecided
+	}
+	constant := []byte(text)
+	return buildTypedTest(name, attributes.KindString, outcomeError, func(value attributes.Value) bool { return test(value.Bytes(), constant) })
+}
