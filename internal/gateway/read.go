@@ -12,6 +12,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/filter"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
@@ -145,12 +146,14 @@ func validateSearchOptions(request *veclogv1.SearchRequest) error {
 		return newInvalidError("top_k: value is %d, expected 1 to %d", *request.TopK, maxTopK)
 	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
 		return newInvalidError("max_distance: value is %v, expected a finite number", maxDistance)
-	case request.Filter != "":
-		return newInvalidError("filter: value is %.64q, but this version does not support filters", request.Filter)
 	case request.Key == "" && len(request.Vector) == 0:
 		return newInvalidError("vector and key are both empty, expected exactly one of them")
 	case request.Key != "" && len(request.Vector) > 0:
 		return newInvalidError("vector and key (%.64q) are both set, expected exactly one of them", request.Key)
+	case request.Filter != "":
+		if _, err := filter.Compile(request.Filter); err != nil {
+			return newInvalidError("filter: %v", err)
+		}
 	}
 	return nil
 }
