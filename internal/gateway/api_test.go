@@ -7,16 +7,19 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/token"
 )
 
@@ -160,4 +163,32 @@ func TestHealthAndReflection(t *testing.T) {
 	response, err := stream.Recv()
 	require.NoError(t, err)
 	require.NotEmpty(t, response.GetFileDescriptorResponse().GetFileDescriptorProto())
+}
+
+func TestShutdownFinishesRequestsInFlight(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	started, released := make(chan struct{}, 2), make(chan struct{})
+	var startedKeys sync.Map
+	gateway.setFaults(fakeFaults{interceptCall: func(_ context.Context, _ string, request any) error {
+		if get, isGet := request.(*querypb.GetRequest); isGet {
+			if _, isRepeated := startedKeys.LoadOrStore(get.Keys[0], true); !isRepeated {
+				started <- struct{}{}
+			}
+			<-released
+		}
+		return nil
+	}})
+	var calls sync.WaitGroup
+	calls.Go(func() { gateway.postJSON("/items/get", `{"keys":["a"]}`, http.StatusOK) })
+	var grpcErr error
+	calls.Go(func() {
+		_, grpcErr = gateway.client.Get(t.Context(), &veclogv1.GetRequest{Collection: "items", Keys: []string{"b"}})
+	})
+	<-started
+	<-started
+	calls.Go(gateway.stop)
+	gateway.connection.WaitForStateChange(t.Context(), connectivity.Ready)
+	close(released)
+	calls.Wait()
+	require.NoError(t, grpcErr)
 }

@@ -248,14 +248,18 @@ func newFakeCluster() *fakeCluster {
 	return &fakeCluster{cached: snapshot, latest: snapshot, logs: map[shard.ID][]record.Row{}, checkpoints: map[uint32]manifest.Manifest{}}
 }
 
-func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
-	cluster := newFakeCluster()
-	api := newService(dependencies{
+func newTestService(cluster *fakeCluster, maxInFlightBytes int64) *service {
+	return newService(dependencies{
 		catalog: cluster, store: cluster, log: cluster, logger: slog.New(slog.DiscardHandler),
 		connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			return fakeConnection{cluster: cluster, nodeName: nodeName}, nil
 		},
 	}, promauto.With(prometheus.NewRegistry()), maxInFlightBytes)
+}
+
+func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
+	cluster := newFakeCluster()
+	api := newTestService(cluster, maxInFlightBytes)
 	servers, err := newPublicServers(api)
 	require.NoError(t, err)
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -276,11 +280,15 @@ func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
 	t.Cleanup(func() { connection.Close() })
 
 	gateway := &testGateway{cluster, t, api, connection, veclogv1.NewVeclogClient(connection), "http://" + httpListener.Addr().String(), stop}
-	_, err = gateway.client.CreateCollection(t.Context(), &veclogv1.CreateCollectionRequest{
+	createTestCollection(t, api)
+	return gateway
+}
+
+func createTestCollection(t testing.TB, api *service) {
+	_, err := api.CreateCollection(t.Context(), &veclogv1.CreateCollectionRequest{
 		Name: "items", Dimension: 2, Metric: "l2", ShardCount: proto.Uint32(testShardCount),
 	})
 	require.NoError(t, err)
-	return gateway
 }
 
 type httpResult struct {

@@ -20,6 +20,8 @@ const (
 	viewWaitTimeout = 100 * time.Millisecond
 	// retryInterval separates two attempts on the same node.
 	retryInterval = 25 * time.Millisecond
+	// hedgeCheckInterval is how often a waiting read probes its nodes and looks for overdue calls.
+	hedgeCheckInterval = 20 * time.Millisecond
 )
 
 var (
@@ -77,14 +79,17 @@ func readShards[Response queryResponse](
 func (f *fanOut[Response]) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	f.service.health.recordRead()
+	hedgeChecks := time.NewTicker(hedgeCheckInterval)
+	defer hedgeChecks.Stop()
 	for f.tracker.uncoveredCount > 0 {
 		if err := f.service.collections.checkNotDropped(f.plan.collection); err != nil {
 			return err
 		}
-		for _, call := range f.tracker.planCalls(f.service.getRoutes(f.plan.collection)) {
-			go f.runCall(ctx, call)
-		}
+		f.startCalls(ctx, time.Now())
 		select {
+		case <-hedgeChecks.C:
+			f.markOverdueCalls(time.Now())
 		case result := <-f.results:
 			if err := f.handleResult(ctx, result); err != nil {
 				return err
@@ -100,6 +105,34 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	return nil
 }
 
+func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
+	for _, call := range f.tracker.planCalls(f.service.getRoutes(f.plan.collection), f.service.health.listSuspects(now), now) {
+		if call.isHedge {
+			f.service.metrics.hedges.Inc()
+		}
+		var callContext context.Context
+		callContext, call.cancel = context.WithCancel(ctx)
+		go f.runCall(callContext, call)
+	}
+}
+
+// markOverdueCalls stops relying on every call to an unresponsive node, and on slow calls within the hedge budget.
+func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
+	health := f.service.health
+	suspects := health.listSuspects(now)
+	for _, call := range f.tracker.activeCalls {
+		if call.isOverdue || call.nodeName == "" {
+			continue
+		}
+		health.checkNode(call.nodeName, now)
+		if slices.Contains(suspects, call.nodeName) || f.tracker.isSlow(call, now) && health.reserveHedge() {
+			f.tracker.markOverdue(call)
+			f.lastFailure = fmt.Errorf("query node %q has not answered", call.nodeName)
+		}
+	}
+}
+
+// runCall delivers no result after ctx ends, which happens only once the tracker has removed call or the read is over.
 func (f *fanOut[Response]) runCall(ctx context.Context, call *replicaCall) {
 	response, err := f.sendCall(ctx, call)
 	select {
@@ -132,12 +165,13 @@ func (f *fanOut[Response]) sendCall(ctx context.Context, call *replicaCall) (non
 // handleResult returns an error only if the whole read must fail.
 func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {
 	call, err := result.call, result.err
-	f.tracker.finishCall(call)
+	if !f.tracker.removeCall(call) {
+		return nil
+	}
+	call.cancel()
 	switch status.Code(err) {
 	case codes.OK:
-		if err = f.tracker.acceptCoverage(call, result.response.GetCoverage()); err == nil {
-			f.responses = append(f.responses, result.response)
-		}
+		err = f.acceptResponse(call, result.response)
 	case codes.InvalidArgument:
 		return newInvalidError("%s", status.Convert(err).Message())
 	case codes.ResourceExhausted:
@@ -149,6 +183,18 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 		f.service.metrics.readRetries.Inc()
 		f.lastFailure = fmt.Errorf("query node %q: %w", call.nodeName, cmp.Or(err, errNotFresh))
 		f.startTokenValidation(ctx)
+	}
+	return nil
+}
+
+func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) error {
+	overlapping, err := f.tracker.acceptCoverage(call, response.GetCoverage(), time.Now())
+	if err != nil {
+		return err
+	}
+	f.responses = append(f.responses, response)
+	for _, other := range overlapping {
+		other.cancel()
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ type metrics struct {
 	requestDuration                            *prometheus.HistogramVec
 	requestErrors                              *prometheus.CounterVec
 	acknowledgedRows, refusedRows, unknownRows prometheus.Counter
-	readRetries                                prometheus.Counter
+	readRetries, hedges                        prometheus.Counter
 }
 
 func newMetrics(factory promauto.Factory, limiters limiters) metrics {
@@ -33,6 +33,9 @@ func newMetrics(factory promauto.Factory, limiters limiters) metrics {
 		acknowledgedRows: rows.WithLabelValues("acknowledged"),
 		refusedRows:      rows.WithLabelValues("refused"),
 		unknownRows:      rows.WithLabelValues("unknown"),
+		hedges: factory.NewCounter(prometheus.CounterOpts{
+			Name: "veclog_gateway_hedges_total", Help: "Query node calls for shards that another call had not answered in time.",
+		}),
 		readRetries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "veclog_gateway_read_retries_total", Help: "Query node calls that failed or left shards uncovered.",
 		}),

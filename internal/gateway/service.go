@@ -65,6 +65,7 @@ type service struct {
 	collections *collectionCache
 	producer    *producer
 	requestIDs  *requestIDCache
+	health      *replicaHealth
 	limiters    limiters
 	metrics     metrics
 	methods     map[string]*methodPolicy
@@ -84,6 +85,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 		collections:  &collectionCache{catalog: dependencies.catalog},
 		producer:     newProducer(),
 		requestIDs:   newRequestIDCache(),
+		health:       newReplicaHealth(dependencies.connect),
 		limiters:     limiters,
 		metrics:      newMetrics(factory, limiters),
 		methods:      map[string]*methodPolicy{},
