@@ -19,8 +19,8 @@ const (
 	variableName = "attributes"
 	// maxRowCost is in CEL cost units, which are about one per operation. It allows one pass over the longest list.
 	maxRowCost = 200_000
-	// maxRowMemory is in the units of cel.MemoryLimit. It stops values that double in size at a constant cost.
-	maxRowMemory        = 8 << 20
+	// maxRowMemory is in list elements, or tens of string bytes. It stops values that double in size at a constant cost.
+	maxRowMemory        = 1 << 17
 	maxRegexProgramSize = 2000
 )
 
@@ -52,8 +52,11 @@ func compileProgram(expression string) (*cel.Ast, cel.Program, error) {
 		return nil, nil, errors.New("arithmetic on an attribute and an integer fails on every row, because numeric attributes are doubles; " +
 			"write 2.0 for 2, or convert with int(attributes.name)")
 	}
+	// By default, a list of over 10,000 elements counts as infinitely large.
+	sizes := types.NewSizeCalculator(types.SizeCalculatorMaxTraversal(maxRowMemory))
 	program, err := environment.Program(checked,
-		cel.CostLimit(maxRowCost), cel.MemoryLimit(maxRowMemory), cel.OptimizeRegex(interpreter.MatchesRegexOptimization))
+		cel.CostLimit(maxRowCost), cel.MemoryTracking(types.MemoryTrackerSizeCalculator(sizes)), cel.MemoryLimit(maxRowMemory),
+		cel.OptimizeRegex(interpreter.MatchesRegexOptimization))
 	return checked, program, err
 }
 
