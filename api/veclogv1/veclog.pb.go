@@ -1520,6 +1520,718 @@ func (x *ListShardsResponse) GetShards() []*Shard {
 	return nil
 }
 
+type ExplainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExplainRequest) Reset() {
+	*x = ExplainRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExplainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExplainRequest) ProtoMessage() {}
+
+func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
+func (*ExplainRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ExplainRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *ExplainRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type ExplainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         *ShardStatus           `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Replicas      []*KeyReplica          `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExplainResponse) Reset() {
+	*x = ExplainResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExplainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExplainResponse) ProtoMessage() {}
+
+func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
+func (*ExplainResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ExplainResponse) GetShard() *ShardStatus {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *ExplainResponse) GetReplicas() []*KeyReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// KeyReplica is one query replica's copy of a key.
+type KeyReplica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Why the node could not answer. If it is set, the fields below are zero.
+	Error   string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	IsFresh bool   `protobuf:"varint,3,opt,name=is_fresh,json=isFresh,proto3" json:"is_fresh,omitempty"`
+	// Position of the last write that the replica has applied.
+	Applied uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Position of the key's live row, or 0 if it has none.
+	RowPosition uint64 `protobuf:"varint,5,opt,name=row_position,json=rowPosition,proto3" json:"row_position,omitempty"`
+	// "growing" (in memory), "spilled" (growing, on the node's disk), "sealed", or empty without a live row.
+	Copy string `protobuf:"bytes,6,opt,name=copy,proto3" json:"copy,omitempty"`
+	// Object key of the segment of a sealed row.
+	Segment       string `protobuf:"bytes,7,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyReplica) Reset() {
+	*x = KeyReplica{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyReplica) ProtoMessage() {}
+
+func (x *KeyReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
+func (*KeyReplica) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *KeyReplica) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *KeyReplica) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *KeyReplica) GetIsFresh() bool {
+	if x != nil {
+		return x.IsFresh
+	}
+	return false
+}
+
+func (x *KeyReplica) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *KeyReplica) GetRowPosition() uint64 {
+	if x != nil {
+		return x.RowPosition
+	}
+	return 0
+}
+
+func (x *KeyReplica) GetCopy() string {
+	if x != nil {
+		return x.Copy
+	}
+	return ""
+}
+
+func (x *KeyReplica) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+type GetStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStatusRequest) Reset() {
+	*x = GetStatusRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStatusRequest) ProtoMessage() {}
+
+func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetStatusRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+}
+
+type GetStatusResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Failures found, as sentences. Empty for a healthy cluster.
+	Problems      []string            `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
+	Nodes         []*NodeStatus       `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Collections   []*CollectionStatus `protobuf:"bytes,4,rep,name=collections,proto3" json:"collections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStatusResponse) Reset() {
+	*x = GetStatusResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStatusResponse) ProtoMessage() {}
+
+func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
+func (*GetStatusResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *GetStatusResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCollections() []*CollectionStatus {
+	if x != nil {
+		return x.Collections
+	}
+	return nil
+}
+
+type NodeStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role    string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Address string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// Why the node could not answer. If it is set, the fields below are zero.
+	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// Anonymous memory, which excludes mapped segment files.
+	MemoryBytes         uint64 `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	ResidentMemoryBytes uint64 `protobuf:"varint,7,opt,name=resident_memory_bytes,json=residentMemoryBytes,proto3" json:"resident_memory_bytes,omitempty"`
+	MemoryLimitBytes    uint64 `protobuf:"varint,8,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	// The distance kernel of a query node.
+	SearchKernel string `protobuf:"bytes,9,opt,name=search_kernel,json=searchKernel,proto3" json:"search_kernel,omitempty"`
+	// Set for a gateway only.
+	Counters      *GatewayCounters `protobuf:"bytes,10,opt,name=counters,proto3" json:"counters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStatus) Reset() {
+	*x = NodeStatus{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatus) ProtoMessage() {}
+
+func (x *NodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
+func (*NodeStatus) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *NodeStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetResidentMemoryBytes() uint64 {
+	if x != nil {
+		return x.ResidentMemoryBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMemoryLimitBytes() uint64 {
+	if x != nil {
+		return x.MemoryLimitBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSearchKernel() string {
+	if x != nil {
+		return x.SearchKernel
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetCounters() *GatewayCounters {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+// GatewayCounters are totals since the process started.
+type GatewayCounters struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	AcknowledgedRowCount uint64                 `protobuf:"varint,1,opt,name=acknowledged_row_count,json=acknowledgedRowCount,proto3" json:"acknowledged_row_count,omitempty"`
+	RefusedRowCount      uint64                 `protobuf:"varint,2,opt,name=refused_row_count,json=refusedRowCount,proto3" json:"refused_row_count,omitempty"`
+	InsertLatency        []*LatencyBucket       `protobuf:"bytes,3,rep,name=insert_latency,json=insertLatency,proto3" json:"insert_latency,omitempty"`
+	SearchLatency        []*LatencyBucket       `protobuf:"bytes,4,rep,name=search_latency,json=searchLatency,proto3" json:"search_latency,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *GatewayCounters) Reset() {
+	*x = GatewayCounters{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayCounters) ProtoMessage() {}
+
+func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
+func (*GatewayCounters) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
+	if x != nil {
+		return x.AcknowledgedRowCount
+	}
+	return 0
+}
+
+func (x *GatewayCounters) GetRefusedRowCount() uint64 {
+	if x != nil {
+		return x.RefusedRowCount
+	}
+	return 0
+}
+
+func (x *GatewayCounters) GetInsertLatency() []*LatencyBucket {
+	if x != nil {
+		return x.InsertLatency
+	}
+	return nil
+}
+
+func (x *GatewayCounters) GetSearchLatency() []*LatencyBucket {
+	if x != nil {
+		return x.SearchLatency
+	}
+	return nil
+}
+
+type LatencyBucket struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	UpperBoundSeconds float64                `protobuf:"fixed64,1,opt,name=upper_bound_seconds,json=upperBoundSeconds,proto3" json:"upper_bound_seconds,omitempty"`
+	// Number of calls that took at most upper_bound_seconds.
+	CumulativeCount uint64 `protobuf:"varint,2,opt,name=cumulative_count,json=cumulativeCount,proto3" json:"cumulative_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LatencyBucket) Reset() {
+	*x = LatencyBucket{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyBucket) ProtoMessage() {}
+
+func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
+func (*LatencyBucket) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
+	if x != nil {
+		return x.UpperBoundSeconds
+	}
+	return 0
+}
+
+func (x *LatencyBucket) GetCumulativeCount() uint64 {
+	if x != nil {
+		return x.CumulativeCount
+	}
+	return 0
+}
+
+type CollectionStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Collection    *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Shards        []*ShardStatus         `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectionStatus) Reset() {
+	*x = CollectionStatus{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectionStatus) ProtoMessage() {}
+
+func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
+func (*CollectionStatus) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *CollectionStatus) GetCollection() *Collection {
+	if x != nil {
+		return x.Collection
+	}
+	return nil
+}
+
+func (x *CollectionStatus) GetShards() []*ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type ShardStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Empty if no leader confirmed the head.
+	LogLeader  string   `protobuf:"bytes,2,opt,name=log_leader,json=logLeader,proto3" json:"log_leader,omitempty"`
+	FlushNode  string   `protobuf:"bytes,3,opt,name=flush_node,json=flushNode,proto3" json:"flush_node,omitempty"`
+	QueryNodes []string `protobuf:"bytes,4,rep,name=query_nodes,json=queryNodes,proto3" json:"query_nodes,omitempty"`
+	// The highest head and checkpoint that any node reported.
+	Head       uint64 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
+	Checkpoint uint64 `protobuf:"varint,6,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Committed writes that the slowest answering query replica has not applied.
+	LagRowCount       uint64 `protobuf:"varint,7,opt,name=lag_row_count,json=lagRowCount,proto3" json:"lag_row_count,omitempty"`
+	FreshReplicaCount uint32 `protobuf:"varint,8,opt,name=fresh_replica_count,json=freshReplicaCount,proto3" json:"fresh_replica_count,omitempty"`
+	LiveRowCount      uint64 `protobuf:"varint,9,opt,name=live_row_count,json=liveRowCount,proto3" json:"live_row_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ShardStatus) Reset() {
+	*x = ShardStatus{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStatus) ProtoMessage() {}
+
+func (x *ShardStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
+func (*ShardStatus) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ShardStatus) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLogLeader() string {
+	if x != nil {
+		return x.LogLeader
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetFlushNode() string {
+	if x != nil {
+		return x.FlushNode
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetQueryNodes() []string {
+	if x != nil {
+		return x.QueryNodes
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLagRowCount() uint64 {
+	if x != nil {
+		return x.LagRowCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetFreshReplicaCount() uint32 {
+	if x != nil {
+		return x.FreshReplicaCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLiveRowCount() uint64 {
+	if x != nil {
+		return x.LiveRowCount
+	}
+	return 0
+}
+
 // ErrorDetail is a gRPC status detail and the body of an HTTP error.
 type ErrorDetail struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1537,7 +2249,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +2261,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +2274,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -1734,13 +2446,78 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"checkpoint\x12#\n" +
 	"\rsegment_count\x18\a \x01(\rR\fsegmentCount\">\n" +
 	"\x12ListShardsResponse\x12(\n" +
-	"\x06shards\x18\x01 \x03(\v2\x10.veclog.v1.ShardR\x06shards\"\xa7\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x10.veclog.v1.ShardR\x06shards\"B\n" +
+	"\x0eExplainRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"r\n" +
+	"\x0fExplainResponse\x12,\n" +
+	"\x05shard\x18\x01 \x01(\v2\x16.veclog.v1.ShardStatusR\x05shard\x121\n" +
+	"\breplicas\x18\x02 \x03(\v2\x15.veclog.v1.KeyReplicaR\breplicas\"\xbc\x01\n" +
+	"\n" +
+	"KeyReplica\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x19\n" +
+	"\bis_fresh\x18\x03 \x01(\bR\aisFresh\x12\x18\n" +
+	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12!\n" +
+	"\frow_position\x18\x05 \x01(\x04R\vrowPosition\x12\x12\n" +
+	"\x04copy\x18\x06 \x01(\tR\x04copy\x12\x18\n" +
+	"\asegment\x18\a \x01(\tR\asegment\"\x12\n" +
+	"\x10GetStatusRequest\"\xba\x01\n" +
+	"\x11GetStatusResponse\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
+	"\bproblems\x18\x02 \x03(\tR\bproblems\x12+\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x15.veclog.v1.NodeStatusR\x05nodes\x12=\n" +
+	"\vcollections\x18\x04 \x03(\v2\x1b.veclog.v1.CollectionStatusR\vcollections\"\xda\x02\n" +
+	"\n" +
+	"NodeStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12!\n" +
+	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\x122\n" +
+	"\x15resident_memory_bytes\x18\a \x01(\x04R\x13residentMemoryBytes\x12,\n" +
+	"\x12memory_limit_bytes\x18\b \x01(\x04R\x10memoryLimitBytes\x12#\n" +
+	"\rsearch_kernel\x18\t \x01(\tR\fsearchKernel\x126\n" +
+	"\bcounters\x18\n" +
+	" \x01(\v2\x1a.veclog.v1.GatewayCountersR\bcounters\"\xf5\x01\n" +
+	"\x0fGatewayCounters\x124\n" +
+	"\x16acknowledged_row_count\x18\x01 \x01(\x04R\x14acknowledgedRowCount\x12*\n" +
+	"\x11refused_row_count\x18\x02 \x01(\x04R\x0frefusedRowCount\x12?\n" +
+	"\x0einsert_latency\x18\x03 \x03(\v2\x18.veclog.v1.LatencyBucketR\rinsertLatency\x12?\n" +
+	"\x0esearch_latency\x18\x04 \x03(\v2\x18.veclog.v1.LatencyBucketR\rsearchLatency\"j\n" +
+	"\rLatencyBucket\x12.\n" +
+	"\x13upper_bound_seconds\x18\x01 \x01(\x01R\x11upperBoundSeconds\x12)\n" +
+	"\x10cumulative_count\x18\x02 \x01(\x04R\x0fcumulativeCount\"y\n" +
+	"\x10CollectionStatus\x125\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\v2\x15.veclog.v1.CollectionR\n" +
+	"collection\x12.\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.veclog.v1.ShardStatusR\x06shards\"\xb0\x02\n" +
+	"\vShardStatus\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"log_leader\x18\x02 \x01(\tR\tlogLeader\x12\x1d\n" +
+	"\n" +
+	"flush_node\x18\x03 \x01(\tR\tflushNode\x12\x1f\n" +
+	"\vquery_nodes\x18\x04 \x03(\tR\n" +
+	"queryNodes\x12\x12\n" +
+	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x06 \x01(\x04R\n" +
+	"checkpoint\x12\"\n" +
+	"\rlag_row_count\x18\a \x01(\x04R\vlagRowCount\x12.\n" +
+	"\x13fresh_replica_count\x18\b \x01(\rR\x11freshReplicaCount\x12$\n" +
+	"\x0elive_row_count\x18\t \x01(\x04R\fliveRowCount\"\xa7\x01\n" +
 	"\vErrorDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\x8f\x06\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\x99\a\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
@@ -1753,7 +2530,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12:\n" +
 	"\x05Flush\x12\x17.veclog.v1.FlushRequest\x1a\x18.veclog.v1.FlushResponse\x12I\n" +
 	"\n" +
-	"ListShards\x12\x1c.veclog.v1.ListShardsRequest\x1a\x1d.veclog.v1.ListShardsResponseB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
+	"ListShards\x12\x1c.veclog.v1.ListShardsRequest\x1a\x1d.veclog.v1.ListShardsResponse\x12@\n" +
+	"\aExplain\x12\x19.veclog.v1.ExplainRequest\x1a\x1a.veclog.v1.ExplainResponse\x12F\n" +
+	"\tGetStatus\x12\x1b.veclog.v1.GetStatusRequest\x1a\x1c.veclog.v1.GetStatusResponseB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
 
 var (
 	file_api_veclogv1_veclog_proto_rawDescOnce sync.Once
@@ -1767,7 +2546,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Collection)(nil),                // 0: veclog.v1.Collection
 	(*CreateCollectionRequest)(nil),   // 1: veclog.v1.CreateCollectionRequest
@@ -1794,50 +2573,73 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*ListShardsRequest)(nil),         // 22: veclog.v1.ListShardsRequest
 	(*Shard)(nil),                     // 23: veclog.v1.Shard
 	(*ListShardsResponse)(nil),        // 24: veclog.v1.ListShardsResponse
-	(*ErrorDetail)(nil),               // 25: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 26: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 27: google.protobuf.Struct
+	(*ExplainRequest)(nil),            // 25: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 26: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                // 27: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),          // 28: veclog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 29: veclog.v1.GetStatusResponse
+	(*NodeStatus)(nil),                // 30: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 31: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 32: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 33: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 34: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 35: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 36: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 37: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	26, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	26, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	36, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	36, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	0,  // 2: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	27, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	37, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
 	7,  // 4: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	8,  // 5: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
 	8,  // 6: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
 	11, // 7: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	27, // 8: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	37, // 8: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
 	14, // 9: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
 	7,  // 10: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
 	23, // 11: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	1,  // 12: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	2,  // 13: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	4,  // 14: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	5,  // 15: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	9,  // 16: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	10, // 17: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	13, // 18: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	16, // 19: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	18, // 20: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	20, // 21: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	22, // 22: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	0,  // 23: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	3,  // 24: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	0,  // 25: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	6,  // 26: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	12, // 27: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	12, // 28: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	15, // 29: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	17, // 30: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	19, // 31: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	21, // 32: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	24, // 33: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	23, // [23:34] is the sub-list for method output_type
-	12, // [12:23] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	34, // 12: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	27, // 13: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	30, // 14: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	33, // 15: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	31, // 16: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	32, // 17: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	32, // 18: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	0,  // 19: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	34, // 20: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	1,  // 21: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	2,  // 22: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	4,  // 23: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	5,  // 24: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	9,  // 25: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	10, // 26: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	13, // 27: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	16, // 28: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	18, // 29: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	20, // 30: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	22, // 31: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	25, // 32: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	28, // 33: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	0,  // 34: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	3,  // 35: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	0,  // 36: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	6,  // 37: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	12, // 38: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	12, // 39: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	15, // 40: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	17, // 41: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	19, // 42: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	21, // 43: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	24, // 44: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	26, // 45: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	29, // 46: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -1853,7 +2655,7 @@ func file_api_veclogv1_veclog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,8 @@ const (
 	Veclog_Count_FullMethodName              = "/veclog.v1.Veclog/Count"
 	Veclog_Flush_FullMethodName              = "/veclog.v1.Veclog/Flush"
 	Veclog_ListShards_FullMethodName         = "/veclog.v1.Veclog/ListShards"
+	Veclog_Explain_FullMethodName            = "/veclog.v1.Veclog/Explain"
+	Veclog_GetStatus_FullMethodName          = "/veclog.v1.Veclog/GetStatus"
 )
 
 // VeclogClient is the client API for Veclog service.
@@ -60,6 +62,10 @@ type VeclogClient interface {
 	Flush(ctx context.Context, in *FlushRequest, opts ...grpc.CallOption) (*FlushResponse, error)
 	// Returns the placement and progress of every shard.
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
+	// Returns a key's shard, and what each query replica holds for the key.
+	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*ExplainResponse, error)
+	// Returns the state of every node and shard. It reports failed nodes instead of waiting for them.
+	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 }
 
 type veclogClient struct {
@@ -180,6 +186,26 @@ func (c *veclogClient) ListShards(ctx context.Context, in *ListShardsRequest, op
 	return out, nil
 }
 
+func (c *veclogClient) Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*ExplainResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExplainResponse)
+	err := c.cc.Invoke(ctx, Veclog_Explain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetStatusResponse)
+	err := c.cc.Invoke(ctx, Veclog_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VeclogServer is the server API for Veclog service.
 // All implementations must embed UnimplementedVeclogServer
 // for forward compatibility.
@@ -208,6 +234,10 @@ type VeclogServer interface {
 	Flush(context.Context, *FlushRequest) (*FlushResponse, error)
 	// Returns the placement and progress of every shard.
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
+	// Returns a key's shard, and what each query replica holds for the key.
+	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
+	// Returns the state of every node and shard. It reports failed nodes instead of waiting for them.
+	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	mustEmbedUnimplementedVeclogServer()
 }
 
@@ -250,6 +280,12 @@ func (UnimplementedVeclogServer) Flush(context.Context, *FlushRequest) (*FlushRe
 }
 func (UnimplementedVeclogServer) ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListShards not implemented")
+}
+func (UnimplementedVeclogServer) Explain(context.Context, *ExplainRequest) (*ExplainResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Explain not implemented")
+}
+func (UnimplementedVeclogServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
 }
 func (UnimplementedVeclogServer) mustEmbedUnimplementedVeclogServer() {}
 func (UnimplementedVeclogServer) testEmbeddedByValue()                {}
@@ -470,6 +506,42 @@ func _Veclog_ListShards_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_Explain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExplainRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).Explain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_Explain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).Explain(ctx, req.(*ExplainRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).GetStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_GetStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).GetStatus(ctx, req.(*GetStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Veclog_ServiceDesc is the grpc.ServiceDesc for Veclog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -520,6 +592,14 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListShards",
 			Handler:    _Veclog_ListShards_Handler,
+		},
+		{
+			MethodName: "Explain",
+			Handler:    _Veclog_Explain_Handler,
+		},
+		{
+			MethodName: "GetStatus",
+			Handler:    _Veclog_GetStatus_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

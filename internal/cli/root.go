@@ -43,6 +43,8 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newNodeCommand(),
 		newBenchCommand(),
+		newStatusCommand(),
+		newExplainCommand(),
 		newBootstrapCommand(),
 		newCollectionCommand(),
 		newInsertCommand(),

@@ -154,7 +154,7 @@ func (s *service) syncGateways(ctx context.Context, snapshot *metastore.Snapshot
 	defer cancel()
 	var calls sync.WaitGroup
 	for name := range snapshot.LiveNodes {
-		if snapshot.Nodes[name].GetRole() != "gateway" {
+		if snapshot.Nodes[name].GetRole() != metapb.RoleGateway {
 			continue
 		}
 		calls.Go(func() {

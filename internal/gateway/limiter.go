@@ -29,9 +29,9 @@ func (l *byteLimiter) release(byteCount int) {
 	l.usedBytes.Add(-int64(byteCount))
 }
 
-// limiters keeps the classes apart, so that stalled inserts cause no refusal of a delete or a read.
+// limiters keeps the classes apart, so that stalled inserts cause no refusal of a delete, a read or a status call.
 type limiters struct {
-	insert, delete, read, httpBody *byteLimiter
+	insert, delete, read, control, httpBody *byteLimiter
 }
 
 func newLimiters(limit int64) limiters {
@@ -39,6 +39,7 @@ func newLimiters(limit int64) limiters {
 		insert:   &byteLimiter{class: "insert", limit: limit},
 		delete:   &byteLimiter{class: "delete", limit: limit},
 		read:     &byteLimiter{class: "read", limit: limit},
+		control:  &byteLimiter{class: "control", limit: limit},
 		httpBody: &byteLimiter{class: "http_body", limit: limit},
 	}
 }

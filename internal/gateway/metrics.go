@@ -5,6 +5,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
+const (
+	rowsMetricName     = "veclog_gateway_rows_total"
+	durationMetricName = "veclog_gateway_request_duration_seconds"
+)
+
 type metrics struct {
 	requestDuration                            *prometheus.HistogramVec
 	requestErrors                              *prometheus.CounterVec
@@ -13,18 +18,18 @@ type metrics struct {
 }
 
 func newMetrics(factory promauto.Factory, limiters limiters) metrics {
-	for _, limiter := range []*byteLimiter{limiters.insert, limiters.delete, limiters.read, limiters.httpBody} {
+	for _, limiter := range []*byteLimiter{limiters.insert, limiters.delete, limiters.read, limiters.control, limiters.httpBody} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "veclog_gateway_in_flight_bytes", Help: "Bytes reserved by requests in flight.",
 			ConstLabels: prometheus.Labels{"class": limiter.class},
 		}, func() float64 { return float64(limiter.usedBytes.Load()) })
 	}
 	rows := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "veclog_gateway_rows_total", Help: "Inserted and deleted rows by outcome.",
+		Name: rowsMetricName, Help: "Inserted and deleted rows by outcome.",
 	}, []string{"outcome"})
 	return metrics{
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "veclog_gateway_request_duration_seconds", Help: "Duration of public API calls, without decoding and encoding.",
+			Name: durationMetricName, Help: "Duration of public API calls, without decoding and encoding.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 18),
 		}, []string{"method"}),
 		requestErrors: factory.NewCounterVec(prometheus.CounterOpts{

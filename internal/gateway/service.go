@@ -97,8 +97,9 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 	}
 	addMethods(limiters.insert, defaultTimeout, maxWriteTimeout, "Insert")
 	addMethods(limiters.delete, defaultTimeout, maxWriteTimeout, "Delete")
-	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count", "ListShards", "ListCollections", "DescribeCollection", "DropCollection")
-	addMethods(limiters.read, longTimeout, maxTimeout, "CreateCollection", "Flush")
+	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count")
+	addMethods(limiters.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "Explain", "GetStatus")
+	addMethods(limiters.control, longTimeout, maxTimeout, "CreateCollection", "Flush")
 	return s
 }
 
@@ -196,4 +197,12 @@ func (s *service) Flush(ctx context.Context, request *veclogv1.FlushRequest) (*v
 
 func (s *service) ListShards(ctx context.Context, request *veclogv1.ListShardsRequest) (*veclogv1.ListShardsResponse, error) {
 	return serveCall(ctx, s, "ListShards", request, s.listShards)
+}
+
+func (s *service) Explain(ctx context.Context, request *veclogv1.ExplainRequest) (*veclogv1.ExplainResponse, error) {
+	return serveCall(ctx, s, "Explain", request, s.explainKey)
+}
+
+func (s *service) GetStatus(ctx context.Context, request *veclogv1.GetStatusRequest) (*veclogv1.GetStatusResponse, error) {
+	return serveCall(ctx, s, "GetStatus", request, s.getStatus)
 }

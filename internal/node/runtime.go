@@ -26,6 +26,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
 )
 
 const anyLoopbackPort = "127.0.0.1:0"
@@ -133,6 +134,7 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 
 // Serve starts Server in the background, registers the node and reports it ready.
 func (r *Runtime) Serve() error {
+	nodepb.RegisterMonitorServer(r.Server, &monitorService{registry: r.Registry})
 	listener, err := net.Listen("tcp", r.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen-address: %w", err)

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+func newStatusCommand() *cobra.Command {
+	return bindClientAction(&cobra.Command{
+		Use: "status", Short: "Print the state of the nodes and collections, and any problems", Args: requireArguments,
+	}, printStatus)
+}
+
+func newExplainCommand() *cobra.Command {
+	return bindClientAction(&cobra.Command{
+		Use: "explain COLLECTION KEY", Short: "Print a key's shard and position, and which copy holds it on each replica", Args: requireArguments,
+	}, explainKey)
+}
+
+func printStatus(ctx context.Context, c *client.Client, output *printer, _ []string) error {
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	table := [][]any{{"NODE", "ROLE", "ZONE", "ADDRESS", "STATE", "MEMORY", "SEARCH KERNEL"}}
+	for _, node := range status.Nodes {
+		state, memory := "up", humanize.IBytes(node.MemoryBytes)+" of "+humanize.IBytes(node.MemoryLimitBytes)
+		if node.Error != "" {
+			state, memory = "down", "-"
+		}
+		table = append(table, []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, state, memory, cmp.Or(node.SearchKernel, "-")})
+	}
+	table = append(table, nil, []any{"COLLECTION", "SHARDS", "LIVE ROWS", "UNSEALED WRITES", "UNAPPLIED WRITES"})
+	for _, collection := range status.Collections {
+		var liveCount, unsealedCount, lagCount uint64
+		for _, shard := range collection.Shards {
+			liveCount += shard.LiveRowCount
+			unsealedCount += shard.Head - shard.Checkpoint
+			lagCount += shard.LagRowCount
+		}
+		table = append(table, []any{collection.Collection.Name, len(collection.Shards), liveCount, unsealedCount, lagCount})
+	}
+	table = append(table, nil)
+	for _, problem := range status.Problems {
+		table = append(table, []any{"Problem: " + problem})
+	}
+	if len(status.Problems) == 0 {
+		table = append(table, []any{"Cluster " + status.ClusterId + " is healthy."})
+	}
+	return printResponse(output, status, table)
+}
+
+func explainKey(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+	response, err := c.ExplainKey(ctx, arguments[0], arguments[1])
+	if err != nil {
+		return err
+	}
+	shard := response.Shard
+	table := [][]any{
+		{"Key", arguments[1]}, {"Shard", shard.Shard}, {"Position", describeLatestPosition(response.Replicas)},
+		{"Head", shard.Head}, {"Checkpoint", shard.Checkpoint},
+		{"Log leader", cmp.Or(shard.LogLeader, "none")}, {"Flush node", cmp.Or(shard.FlushNode, "none")},
+		nil, {"REPLICA", "FRESH", "APPLIED", "ROW POSITION", "COPY", "DETAIL"},
+	}
+	for _, replica := range response.Replicas {
+		switch {
+		case replica.Error != "":
+			table = append(table, []any{replica.Node, "-", "-", "-", "-", replica.Error})
+		case replica.RowPosition == 0:
+			table = append(table, []any{replica.Node, replica.IsFresh, replica.Applied, "-", "-", "no live row"})
+		default:
+			table = append(table, []any{replica.Node, replica.IsFresh, replica.Applied, replica.RowPosition, replica.Copy, cmp.Or(replica.Segment, "-")})
+		}
+	}
+	return printResponse(output, response, table)
+}
+
+// describeLatestPosition returns the key's position on the replica that has applied the most.
+func describeLatestPosition(replicas []*veclogv1.KeyReplica) any {
+	var latest *veclogv1.KeyReplica
+	for _, replica := range replicas {
+		if replica.Error == "" && replica.Applied >= latest.GetApplied() {
+			latest = replica
+		}
+	}
+	switch {
+	case latest == nil:
+		return "unknown"
+	case latest.RowPosition == 0:
+		return "none (never written, or deleted)"
+	default:
+		return latest.RowPosition
+	}
+}
+
+// printResponse prints table, or with --json the form that response has over HTTP.
+func printResponse(output *printer, response proto.Message, table [][]any) error {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(response)
+	if err != nil {
+		return err
+	}
+	return output.printResult(json.RawMessage(encoded), table...)
+}
