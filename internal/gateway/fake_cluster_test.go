@@ -241,7 +241,7 @@ func newFakeCluster() *fakeCluster {
 		Collections: map[uint64]*metapb.Collection{}, CollectionsByName: map[string]*metapb.Collection{},
 		Placements: map[uint64]*metapb.Placement{}, Dropped: map[uint64]bool{},
 	}
-	for _, name := range []string{"gateway-1", "query-0", "query-1"} {
+	for _, name := range []string{"gateway-1", "log-0", "log-1", "query-0", "query-1"} {
 		role, _, _ := strings.Cut(name, "-")
 		snapshot.Nodes[name], snapshot.LiveNodes[name] = &metapb.Node{Name: name, Role: role}, true
 	}

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// Four classes of requests, each of which may occupy a few times its bytes once decoded, share the memory limit.
+	// Several classes of requests, each of which may occupy a few times its bytes once decoded, share the memory limit.
 	inFlightMemoryDivisor   = 16
 	defaultMaxInFlightBytes = 512 << 20
 	// shutdownTimeout lets a request with the default timeout finish.
@@ -45,7 +45,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.GRPCAddress, "grpc-address", c.GRPCAddress, "address of the public gRPC API")
 	flags.StringVar(&c.HTTPAddress, "http-address", c.HTTPAddress, "address of the public HTTP/JSON API")
 	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
-		"limit on the bytes in flight for each of inserts, deletes, reads and HTTP bodies (default: 1/16 of --memory-limit, at most 512MiB)")
+		"limit on the bytes in flight for each of inserts, deletes, reads, other calls and HTTP bodies (default: 1/16 of --memory-limit, at most 512MiB)")
 }
 
 // Run serves until ctx ends, then finishes the requests in flight.
@@ -78,6 +78,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
+	go api.monitorIsolation(ctx, servers.health)
 	runtime.Logger.Info("serving the public API", "grpc_address", grpcListener.Addr(), "http_address", httpListener.Addr())
 	defer context.AfterFunc(ctx, func() { runtime.SetReady(false) })()
 	return servers.serve(ctx, grpcListener, httpListener)
