@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	capacitySearchDuration = 48 * time.Second
 	// maxExtraTrials limits the trials added when none has been sustained.
 	maxExtraTrials = 4
 	// maxLagSlope is the growth of the median latency, in milliseconds per second, that still counts as flat.

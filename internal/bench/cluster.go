@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -9,22 +10,27 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
 // minFreeDiskBytes is the free space below which a run on a temporary cluster ends.
 const minFreeDiskBytes = 1 << 30
 
-var roles = []string{"gateway", "log", "query", "flush", "meta"}
+var roles = []string{metapb.RoleGateway, metapb.RoleLog, metapb.RoleQuery, metapb.RoleFlush, metapb.RoleMeta}
 
 // ClusterConfig selects an existing cluster or describes a temporary one. registerFlags describes the fields.
 type ClusterConfig struct {
 	Addresses, AdminAddresses []string
+	// TLS and APIKey authenticate to Addresses.
+	TLS    *tls.Config
+	APIKey string
 
 	// Binary is the veclog executable of the nodes. The default is the running one.
 	Binary                                   string
@@ -34,6 +40,7 @@ type ClusterConfig struct {
 	GatewayCount, LogNodeCount               int
 	QueryNodeCount, FlushNodeCount           int
 	MetaNodeCount                            int
+	faultInjection                           bool
 }
 
 func newClusterConfig() ClusterConfig {
@@ -98,6 +105,8 @@ type cluster struct {
 	local       *devcluster.Cluster
 	directory   string
 	keepData    bool
+	// toleratedExitCounts maps a node name to the int number of exits that injected faults explain.
+	toleratedExitCounts sync.Map
 }
 
 func openCluster(ctx context.Context, config ClusterConfig, progress io.Writer) (*cluster, error) {
@@ -126,7 +135,7 @@ func startTemporaryCluster(ctx context.Context, config ClusterConfig, progress i
 	localConfig := devcluster.Config{
 		Binary: config.Binary, DataDirectory: directory, ObjectStore: config.ObjectStore, ExtraFlags: extraFlags, NoRestart: true,
 		GatewayCount: config.GatewayCount, LogNodeCount: config.LogNodeCount, QueryNodeCount: config.QueryNodeCount,
-		FlushNodeCount: config.FlushNodeCount, MetaNodeCount: config.MetaNodeCount,
+		FlushNodeCount: config.FlushNodeCount, MetaNodeCount: config.MetaNodeCount, FaultInjection: config.faultInjection,
 	}
 	if config.ServerCPUs != "" {
 		localConfig.CommandPrefix = []string{"taskset", "-c", config.ServerCPUs}
@@ -154,7 +163,7 @@ func (c *cluster) checkHealth() error {
 		return nil
 	}
 	for _, node := range c.local.Nodes() {
-		if node.UnexpectedExitCount > 0 {
+		if tolerated, _ := c.toleratedExitCounts.LoadOrStore(node.Name, 0); node.UnexpectedExitCount > tolerated.(int) {
 			return fmt.Errorf("node %s exited unexpectedly", node.Name)
 		}
 	}

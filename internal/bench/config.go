@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -8,11 +9,11 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// Config holds every parameter of a workload. RegisterFlags describes the fields.
+// Config holds every parameter of a workload. The flag of each field describes it.
 type Config struct {
 	Seed                                 uint64
 	Dimension, ShardCount, LogGroupCount int
-	Metric                               string
+	Collection, Metric                   string
 	SealInterval                         time.Duration
 
 	Duration                                             time.Duration
@@ -22,13 +23,23 @@ type Config struct {
 	ZipfExponent                                         float64
 	KeyCount, PreloadRowCount                            uint64
 	ExactCheckInterval                                   time.Duration
+	StartUnixTime                                        int64
 
 	ConnectionCount, MaxPendingRequests int
 	RequestTimeout                      time.Duration
 	RetryWrites                         bool
 
-	TrialCount   int
-	LatencyLimit time.Duration
+	TrialCount                     int
+	LatencyLimit                   time.Duration
+	CeilingRowRate, OverloadFactor float64
+
+	// scenario, if set, injects faults during the load.
+	scenario                  func(context.Context, *faultRunner) error
+	FaultStart, FaultDuration time.Duration
+	FaultKinds, FaultRoles    []string
+
+	PartIndex, PartCount, SampledKeyCount, PlantedSearchCount int
+	AllowOtherRows                                            bool
 
 	Cluster ClusterConfig
 
@@ -45,20 +56,26 @@ func newPeakConfig() Config {
 	}
 }
 
-// RegisterFlags registers one flag per parameter, with the current values as defaults.
-func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+func (c *Config) registerCommonFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Collection, "collection", c.Collection, "create or share this collection, and keep it")
 	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the vectors, keys and schedule")
 	flags.IntVar(&c.Dimension, "dimension", c.Dimension, "vector dimension")
 	flags.IntVar(&c.ShardCount, "shard-count", c.ShardCount, "shards of the collection")
 	flags.IntVar(&c.LogGroupCount, "log-group-count", c.LogGroupCount, "Raft groups of the collection (0: server default)")
 	flags.StringVar(&c.Metric, "metric", c.Metric, "l2, cosine or dot")
 	flags.DurationVar(&c.SealInterval, "seal-interval", c.SealInterval, "seal interval of the collection")
+	flags.IntVar(&c.BatchSize, "batch-size", c.BatchSize, "rows of a multi-row request")
+	flags.IntVar(&c.ConnectionCount, "connections", c.ConnectionCount, "connections per gateway")
+	flags.IntVar(&c.MaxPendingRequests, "max-pending-requests", c.MaxPendingRequests, "requests of one kind in flight; later ones queue")
+	flags.DurationVar(&c.RequestTimeout, "request-timeout", c.RequestTimeout, "timeout of a request or probe, including retries")
+	c.Cluster.registerFlags(flags)
+}
 
+func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "total duration of the load")
 	flags.Float64Var(&c.RowRate, "rows-per-s", c.RowRate, "rows written per second")
 	flags.Float64Var(&c.SearchRate, "searches-per-s", c.SearchRate, "searches per second, besides the probes")
 	flags.Float64Var(&c.ProbeRate, "probes-per-s", c.ProbeRate, "findability probes per second")
-	flags.IntVar(&c.BatchSize, "batch-size", c.BatchSize, "rows of a multi-row request")
 	flags.IntVar(&c.TopK, "top-k", c.TopK, "hits per search")
 	flags.Float64Var(&c.SingleRowFraction, "single-row-fraction", c.SingleRowFraction, "fraction of rows sent in single-row requests")
 	flags.Float64Var(&c.OverwriteFraction, "overwrite-fraction", c.OverwriteFraction, "fraction of rows that overwrite a Zipf-distributed key")
@@ -67,24 +84,40 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.KeyCount, "key-count", c.KeyCount, "size of the key set, which is overwritten cyclically once full (0: unbounded)")
 	flags.Uint64Var(&c.PreloadRowCount, "preload-rows", c.PreloadRowCount, "rows inserted and flushed before the measurement")
 	flags.DurationVar(&c.ExactCheckInterval, "exact-check-interval", c.ExactCheckInterval, "interval between searches that are compared with every key")
-
-	flags.IntVar(&c.ConnectionCount, "connections", c.ConnectionCount, "connections per gateway")
-	flags.IntVar(&c.MaxPendingRequests, "max-pending-requests", c.MaxPendingRequests, "requests of one kind in flight; later ones queue, and their wait is measured")
-	flags.DurationVar(&c.RequestTimeout, "request-timeout", c.RequestTimeout, "timeout of a request or probe, including retries")
 	flags.BoolVar(&c.RetryWrites, "retry-writes", c.RetryWrites, "retry writes that are refused or time out")
-	if c.TrialCount > 0 {
-		flags.IntVar(&c.TrialCount, "trials", c.TrialCount, "trials that share --duration; a non-zero rate flag sets the rate of the first")
-		flags.DurationVar(&c.LatencyLimit, "latency-limit", c.LatencyLimit, "highest findable and search p99 of a sustained trial")
-	}
-
-	c.Cluster.registerFlags(flags)
+	flags.Int64Var(&c.StartUnixTime, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
 	flags.StringVar(&c.TimeSeriesFile, "time-series", c.TimeSeriesFile, "write one JSON object per second to this file")
 	flags.StringVar(&c.ProfileDirectory, "profile-dir", c.ProfileDirectory, "save a CPU profile of every node and of the generator in this directory")
+}
+
+func (c *Config) registerCapacityFlags(flags *pflag.FlagSet) {
+	c.registerLoadFlags(flags)
+	flags.IntVar(&c.TrialCount, "trials", c.TrialCount, "trials of the capacity search; a non-zero rate flag sets the rate of the first")
+	flags.DurationVar(&c.LatencyLimit, "latency-limit", c.LatencyLimit, "highest findable and search p99 of a sustained trial")
+}
+
+func (c *Config) registerOverloadFlags(flags *pflag.FlagSet) {
+	c.registerCapacityFlags(flags)
+	flags.Float64Var(&c.CeilingRowRate, "ceiling-rows-per-s", 0, "result of the ceiling workload (0: run it first)")
+	flags.Float64Var(&c.OverloadFactor, "overload-factor", c.OverloadFactor, "offered rate as a multiple of the ceiling")
+}
+
+func (c *Config) registerStallFlags(flags *pflag.FlagSet) {
+	c.registerLoadFlags(flags)
+	flags.DurationVar(&c.FaultStart, "fault-start", c.FaultStart, "load before the first fault")
+	flags.DurationVar(&c.FaultDuration, "fault-duration", c.FaultDuration, "longest duration of a fault")
+}
+
+func (c *Config) registerFaultFlags(flags *pflag.FlagSet) {
+	c.registerStallFlags(flags)
+	flags.StringSliceVar(&c.FaultKinds, "fault-kinds", c.FaultKinds, "kinds of fault to inject")
+	flags.StringSliceVar(&c.FaultRoles, "fault-roles", c.FaultRoles, "roles that receive faults")
 }
 
 func (c *Config) validate() error {
 	const maxRate = 1e9
 	return errors.Join(
+		c.validateScenario(),
 		checkRange("dimension", c.Dimension, 8, 4096),
 		checkRange("shard-count", c.ShardCount, 1, 4096),
 		checkRange("duration", c.Duration, 100*time.Millisecond, 1000*time.Hour),

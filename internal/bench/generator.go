@@ -43,6 +43,18 @@ type Counts struct {
 	FindableMissCount int `json:"findable_miss_count"`
 }
 
+func (c *Counts) add(other Counts) {
+	c.AcknowledgedRowCount += other.AcknowledgedRowCount
+	c.RefusedRowCount += other.RefusedRowCount
+	c.UnknownRowCount += other.UnknownRowCount
+	c.UnsentRowCount += other.UnsentRowCount
+	c.FailedWriteCount += other.FailedWriteCount
+	c.CompletedSearchCount += other.CompletedSearchCount
+	c.FailedSearchCount += other.FailedSearchCount
+	c.ExactCheckCount += other.ExactCheckCount
+	c.FindableMissCount += other.FindableMissCount
+}
+
 // generator sends the load of one trial. A request that fails or is never sent is recorded with a latency of
 // at least the request timeout, so that it cannot improve a percentile.
 type generator struct {
@@ -51,7 +63,7 @@ type generator struct {
 	keys         *keyChooser
 	writeOptions []client.WriteOption
 
-	ack, findable, search *latencyRecorder
+	ack, findable, search, refusal *latencyRecorder
 
 	mutex  sync.Mutex
 	counts Counts
@@ -63,7 +75,7 @@ type generator struct {
 func newGenerator(config Config, session *load.Session, keys *keyChooser) *generator {
 	g := &generator{
 		config: config, session: session, keys: keys,
-		ack: newLatencyRecorder(), findable: newLatencyRecorder(), search: newLatencyRecorder(),
+		ack: newLatencyRecorder(), findable: newLatencyRecorder(), search: newLatencyRecorder(), refusal: newLatencyRecorder(),
 	}
 	g.writeOptions = []client.WriteOption{client.WithFailureObserver(g.observeFailedAttempt)}
 	if !config.RetryWrites {
@@ -113,6 +125,9 @@ func (g *generator) sendWrite(ctx context.Context, scheduledAt time.Time, random
 		g.ack.recordLatency(now.Sub(scheduledAt))
 	} else {
 		g.recordFailure(g.ack, scheduledAt)
+	}
+	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == codes.ResourceExhausted {
+		g.refusal.recordLatency(now.Sub(scheduledAt))
 	}
 	g.updateCounts(err, func(counts *Counts) {
 		counts.AcknowledgedRowCount += result.AcknowledgedRowCount

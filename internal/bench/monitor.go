@@ -8,8 +8,6 @@ import (
 	"maps"
 	"math"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,11 +18,12 @@ import (
 )
 
 const (
-	cpuMetric       = "process_cpu_seconds_total"
-	startTimeMetric = "process_start_time_seconds"
-	handoffMetric   = "veclog_query_handoffs_total"
-	sealMetric      = "veclog_flush_seals_total"
-	electionMetric  = "veclog_log_elections_total"
+	cpuMetric         = "process_cpu_seconds_total"
+	startTimeMetric   = "process_start_time_seconds"
+	handoffMetric     = "veclog_query_handoffs_total"
+	sealMetric        = "veclog_flush_seals_total"
+	electionMetric    = "veclog_log_elections_total"
+	coordinatorMetric = "veclog_coordinator_active"
 	// scrapeTimeout keeps a paused node from delaying the next sample.
 	scrapeTimeout = sampleInterval * 8 / 10
 )
@@ -33,7 +32,6 @@ const (
 type NodeSample struct {
 	Role           string `json:"role"`
 	AnonymousBytes uint64 `json:"anonymous_bytes,omitempty"`
-	EtcdBytes      int64  `json:"etcd_bytes,omitempty"`
 	// Metrics holds the veclog_ and process_ counters and gauges, each summed over its labels.
 	Metrics map[string]float64 `json:"metrics,omitempty"`
 }
@@ -91,7 +89,7 @@ func (m *monitor) sampleNodes(ctx context.Context) map[string]NodeSample {
 	var group sync.WaitGroup
 	for _, node := range m.cluster.listNodes() {
 		group.Go(func() {
-			sample := NodeSample{node.Role, readProcessStatus(node.PID).RssAnon, readEtcdBytes(node.DataDirectory), scrapeMetrics(ctx, node.AdminAddress)}
+			sample := NodeSample{node.Role, readProcessStatus(node.PID).RssAnon, scrapeMetrics(ctx, node.AdminAddress)}
 			mutex.Lock()
 			defer mutex.Unlock()
 			samples[node.Name] = sample
@@ -169,15 +167,6 @@ func fetchAdminPath(ctx context.Context, adminAddress, path string) ([]byte, err
 		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
 	}
 	return io.ReadAll(response.Body)
-}
-
-// readEtcdBytes returns the size of the etcd database in a node's directory, or 0 if there is none.
-func readEtcdBytes(dataDirectory string) int64 {
-	info, err := os.Stat(filepath.Join(dataDirectory, "etcd", "member", "snap", "db"))
-	if dataDirectory == "" || err != nil {
-		return 0
-	}
-	return info.Size()
 }
 
 func getOwnCPUSeconds() float64 {

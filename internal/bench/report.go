@@ -23,7 +23,10 @@ type Report struct {
 	AckLatency
 	FindableLatency
 	SearchLatency
-	FlushMs float64 `json:"flush_ms"`
+	RefusalP99Ms        float64 `json:"refusal_p99_ms"`
+	FlushMs             float64 `json:"flush_ms"`
+	UnflushedRowCount   uint64  `json:"unflushed_row_count"`
+	MaxSegmentsPerShard int     `json:"max_segments_per_shard"`
 
 	// The server totals are nil if no node's admin address is known.
 	ServerCPUSeconds    *float64             `json:"server_cpu_seconds"`
@@ -33,7 +36,12 @@ type Report struct {
 	Roles               map[string]RoleUsage `json:"roles"`
 	GeneratorCPUSeconds float64              `json:"generator_cpu_seconds"`
 
-	Trials []TrialSummary `json:"trials,omitempty"`
+	Trials          []TrialSummary `json:"trials,omitempty"`
+	CeilingRowsPerS float64        `json:"ceiling_rows_per_s,omitempty"`
+	FaultCount      int            `json:"fault_count"`
+	Faults          []FaultEvent   `json:"faults,omitempty"`
+	// Histograms holds the encoded latency distributions of a run on a shared collection, for merging.
+	Histograms map[string]string `json:"histograms,omitempty"`
 
 	CheckedKeyCount   uint64   `json:"checked_key_count"`
 	ViolationCount    int      `json:"violation_count"`
@@ -81,6 +89,7 @@ func (r *trial) buildReport() *Report {
 		FindableLatency: FindableLatency(summarizeHistogram(g.findable.total)),
 		SearchLatency:   SearchLatency(summarizeHistogram(g.search.total)),
 		Roles:           r.monitor.getRoleUsages(), samples: r.samples,
+		RefusalP99Ms: g.refusal.endInterval().P99, FaultCount: len(r.faults), Faults: attributeDelays(r.faults, r.samples),
 	}
 	scheduledSeconds := min(config.Duration.Seconds(), report.DurationSeconds)
 	report.AcknowledgedRowsPerS = float64(g.counts.AcknowledgedRowCount) / max(scheduledSeconds, g.lastWriteAt.Sub(r.start).Seconds())
@@ -112,6 +121,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, trial := range r.Trials {
 		fmt.Fprintf(table, "trial\t%v\n", trial)
 	}
+	for index, fault := range r.Faults {
+		fmt.Fprintf(table, "fault %d\t%v\n", index+1, fault)
+	}
 	fmt.Fprintf(table, "rows/s\t%.0f acknowledged of %.0f offered; rows refused %d, unknown %d, unsent %d; writes failed %d\n",
 		r.AcknowledgedRowsPerS, r.OfferedRowsPerS, r.RefusedRowCount, r.UnknownRowCount, r.UnsentRowCount, r.FailedWriteCount)
 	fmt.Fprintf(table, "searches/s\t%.0f completed of %.0f offered; failed %d; probes missed %d\n",
@@ -119,7 +131,13 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeLatency(table, "acknowledged", Latency(r.AckLatency))
 	writeLatency(table, "findable", Latency(r.FindableLatency))
 	writeLatency(table, "search", Latency(r.SearchLatency))
-	fmt.Fprintf(table, "final flush\t%.0f ms\n", r.FlushMs)
+	if r.CeilingRowsPerS > 0 {
+		fmt.Fprintf(table, "overload\tgoodput is %.0f%% of %.0f rows/s; refusal p99 %.1f ms\n",
+			100*r.AcknowledgedRowsPerS/r.CeilingRowsPerS, r.CeilingRowsPerS, r.RefusalP99Ms)
+	}
+	if r.FlushMs > 0 {
+		fmt.Fprintf(table, "final flush\t%.0f ms for %d rows; at most %d segments per shard\n", r.FlushMs, r.UnflushedRowCount, r.MaxSegmentsPerShard)
+	}
 	r.writeResourceUse(table)
 	if r.FirstRequestError != "" {
 		fmt.Fprintf(table, "first error\t%s\n", r.FirstRequestError)

@@ -1,18 +1,19 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/checker"
 	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
 // setupTimeout limits each call outside the measurement.
@@ -30,7 +31,8 @@ type target struct {
 
 // useTarget creates a target, passes it to use, and removes it.
 func useTarget(ctx context.Context, config Config, progress io.Writer, use func(*target) (*Report, error)) (report *Report, err error) {
-	t := &target{collection: "bench-" + rand.Text(), keys: newKeyChooser(config), progress: progress}
+	t := &target{collection: cmp.Or(config.Collection, "bench-"+rand.Text()), keys: newKeyChooser(config), progress: progress}
+	config.Cluster.faultInjection = config.scenario != nil
 	if t.cluster, err = openCluster(ctx, config.Cluster, progress); err != nil {
 		return nil, err
 	}
@@ -38,7 +40,10 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 		hasFailed := err != nil && ctx.Err() == nil || report != nil && report.ViolationCount > 0
 		err = errors.Join(err, t.cluster.close(hasFailed, progress))
 	}()
-	t.client, err = client.New(client.Config{Addresses: t.cluster.addresses, ConnectionsPerGateway: config.ConnectionCount, Timeout: config.RequestTimeout})
+	t.client, err = client.New(client.Config{
+		Addresses: t.cluster.addresses, ConnectionsPerGateway: config.ConnectionCount, Timeout: config.RequestTimeout,
+		TLS: config.Cluster.TLS, APIKey: config.Cluster.APIKey,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -46,17 +51,24 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 	if err := t.createCollection(ctx, config); err != nil {
 		return nil, fmt.Errorf("create collection: %w", err)
 	}
-	if t.cluster.local == nil {
+	if t.cluster.local == nil && config.Collection == "" {
 		defer func() { err = errors.Join(err, t.client.DropCollection(context.WithoutCancel(ctx), t.collection)) }()
 	}
-	t.session = load.NewSession(t.client, t.collection, checker.Config{
-		Seed: config.Seed, Dimension: config.Dimension, ShardCount: config.ShardCount, Metric: config.Metric, KeyPrefix: "image-",
-	})
-	t.session.SingleGateway = t.cluster.local != nil && config.Cluster.GatewayCount == 1
+	model := config.getModelConfig()
+	if config.Collection != "" {
+		// A random prefix makes the keys disjoint from those of other generators and of earlier runs.
+		model.KeyPrefix, model.SharedCollection = rand.Text()[:8]+"-", true
+	}
+	t.session = load.NewSession(t.client, t.collection, model)
+	t.session.SingleGateway = t.cluster.local != nil && config.Cluster.GatewayCount == 1 && !slices.Contains(config.FaultRoles, metapb.RoleGateway)
 	if err := t.preloadRows(ctx, config); err != nil {
 		return nil, fmt.Errorf("preload: %w", err)
 	}
 	return use(t)
+}
+
+func (c *Config) getModelConfig() checker.Config {
+	return checker.Config{Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, KeyPrefix: "image-"}
 }
 
 func (t *target) createCollection(ctx context.Context, config Config) error {
@@ -74,24 +86,14 @@ func (t *target) preloadRows(ctx context.Context, config Config) error {
 	if config.PreloadRowCount == 0 {
 		return nil
 	}
-	batchSize := uint64(min(client.MaxRowCount, componentsPerRequest/config.Dimension))
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	var reportedAt time.Time
-	for sentCount := uint64(0); sentCount < config.PreloadRowCount && groupCtx.Err() == nil; sentCount += batchSize {
-		if time.Since(reportedAt) >= sampleInterval {
-			reportedAt = time.Now()
-			fmt.Fprintf(t.progress, "preloading: %d of %d rows\n", sentCount, config.PreloadRowCount)
-		}
-		keys := t.keys.appendSequentialKeys(nil, min(batchSize, config.PreloadRowCount-sentCount))
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(groupCtx, setupTimeout)
-			defer cancel()
-			_, err := t.session.Insert(ctx, keys)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	batchSize := min(client.MaxRowCount, componentsPerRequest/config.Dimension)
+	err := sendBatches(ctx, t.progress, 0, config.PreloadRowCount, batchSize, concurrency, func(ctx context.Context, first, end uint64) error {
+		ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+		defer cancel()
+		_, err := t.session.Insert(ctx, t.keys.appendSequentialKeys(nil, end-first))
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return t.flushCollection(ctx)

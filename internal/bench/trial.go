@@ -34,10 +34,20 @@ type trial struct {
 	// samples omits the node samples, which only timeSeries receives.
 	samples    []Sample
 	timeSeries *json.Encoder
+	faults     []FaultEvent
 }
 
 // runTrial sends the load of config, flushes the collection and checks every key.
 func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
+	if config.StartUnixTime != 0 {
+		startTime := time.Unix(config.StartUnixTime, 0)
+		if lateness := time.Since(startTime); lateness > time.Second {
+			return nil, fmt.Errorf("--start-at is %d, which passed %s ago", config.StartUnixTime, lateness.Round(time.Second))
+		}
+		if err := sleepUntil(ctx, startTime); err != nil {
+			return nil, err
+		}
+	}
 	r := &trial{target: t, config: config, generator: newGenerator(config, t.session, t.keys), monitor: newMonitor(ctx, t.cluster)}
 	if config.TimeSeriesFile != "" {
 		file, err := os.Create(config.TimeSeriesFile)
@@ -55,10 +65,23 @@ func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
 		err = t.runFinalChecks(ctx, report)
 	}
 	report.setViolations(t.session.Checker)
+	if config.Collection != "" {
+		err = errors.Join(err, report.setHistograms(r.generator))
+	}
 	return report, err
 }
 
 func (t *target) runFinalChecks(ctx context.Context, report *Report) error {
+	listCtx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	shards, err := t.client.ListShards(listCtx, t.collection)
+	if err != nil {
+		return fmt.Errorf("list shards: %w", err)
+	}
+	for _, shard := range shards {
+		report.UnflushedRowCount += max(shard.Head, shard.Checkpoint) - shard.Checkpoint
+		report.MaxSegmentsPerShard = max(report.MaxSegmentsPerShard, shard.SegmentCount)
+	}
 	flushStart := time.Now()
 	if err := t.flushCollection(ctx); err != nil {
 		return fmt.Errorf("final flush: %w", err)
@@ -93,6 +116,9 @@ func (r *trial) measureLoad(ctx context.Context) error {
 			r.printProgress()
 		}
 	})
+	if r.config.scenario != nil {
+		group.Go(func() error { return r.runScenario(groupCtx) })
+	}
 	if r.config.ProfileDirectory != "" {
 		group.Go(func() error {
 			return saveProfiles(groupCtx, r.cluster.listNodes(), r.config.ProfileDirectory, r.config.Duration)

@@ -6,12 +6,15 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"github.com/spf13/pflag"
 )
 
 // Workload is a named benchmark with its default parameters.
 type Workload struct {
 	Name, Summary string
 	Config        Config
+	registerFlags func(*Config, *pflag.FlagSet)
 	run           func(context.Context, Config, io.Writer) (*Report, error)
 }
 
@@ -24,7 +27,7 @@ func ListWorkloads() []Workload {
 
 	ceiling := peak
 	ceiling.RowRate, ceiling.SingleRowFraction, ceiling.RetryWrites = 0, 0, false
-	ceiling.Duration, ceiling.TrialCount, ceiling.LatencyLimit = 48*time.Second, 4, time.Second
+	ceiling.Duration, ceiling.TrialCount, ceiling.LatencyLimit = capacitySearchDuration, 4, time.Second
 
 	search := peak
 	search.SearchRate, search.PreloadRowCount, search.KeyCount, search.DeleteFraction = 3000, 4_000_000, 4_000_000, 0
@@ -33,13 +36,45 @@ func ListWorkloads() []Workload {
 	searchOnly.SearchRate, searchOnly.ProbeRate, searchOnly.PreloadRowCount = 0, 0, 1_000_000
 	searchOnly.Cluster.ServerCPUs = selectFirstCPUs(16)
 
+	failover := peak
+	failover.scenario, failover.Cluster.GatewayCount = runFailover, 2
+	failover.Duration, failover.FaultStart, failover.FaultDuration = 82*time.Second, 2*time.Second, 4*time.Second
+	failover.FaultKinds, failover.FaultRoles = []string{"kill", "pause"}, roles
+
+	chaos := failover
+	chaos.scenario, chaos.FaultKinds = runChaos, listFaultKinds()
+	chaos.Duration, chaos.RowRate, chaos.KeyCount, chaos.SealInterval = time.Minute, 4000, 50_000, 2*time.Second
+
+	stall := peak768
+	stall.scenario, stall.Duration, stall.FaultStart, stall.FaultDuration = runStall, 90*time.Second, 5*time.Second, time.Minute
+
+	overload := ceiling
+	overload.Duration, overload.OverloadFactor = 15*time.Second, 3
+
+	preload := peak
+	preload.Collection, preload.PreloadRowCount, preload.PartCount = "preloaded", 1_000_000, 1
+	preload.BatchSize, preload.MaxPendingRequests, preload.RequestTimeout = 4000, 16, 4*time.Minute
+	preload.SampledKeyCount, preload.PlantedSearchCount = 100_000, 20
+
 	return []Workload{
-		{"peak", "40,000 rows/s at 64 dimensions, with searches and findability probes", peak, runFixedRate},
-		{"peak-768", "40,000 rows/s at 768 dimensions", peak768, runFixedRate},
-		{"ceiling", "Find the highest sustained rate of 100-row requests", ceiling, writeCapacity.findRate},
-		{"search", "3,000 searches/s over 4 million rows during 40,000 overwrites/s", search, runFixedRate},
-		{"search-only", "Find the highest sustained search rate over 1 million rows", searchOnly, searchCapacity.findRate},
+		{"peak", "40,000 rows/s at 64 dimensions, with searches and findability probes", peak, (*Config).registerLoadFlags, runFixedRate},
+		{"peak-768", "40,000 rows/s at 768 dimensions", peak768, (*Config).registerLoadFlags, runFixedRate},
+		{"ceiling", "Find the highest sustained rate of 100-row requests", ceiling, (*Config).registerCapacityFlags, writeCapacity.findRate},
+		{"search", "3,000 searches/s over 4 million rows during 40,000 overwrites/s", search, (*Config).registerLoadFlags, runFixedRate},
+		{"search-only", "Find the highest sustained search rate over 1 million rows", searchOnly, (*Config).registerCapacityFlags, searchCapacity.findRate},
+		{"failover", "peak while one node of each role is killed and paused in turn", failover, (*Config).registerFaultFlags, runFixedRate},
+		{"chaos", "Random overlapping faults under load, with reads at every consistency level", chaos, (*Config).registerFaultFlags, runFixedRate},
+		{"stall", "peak-768 while object storage writes hang for 60 s", stall, (*Config).registerStallFlags, runFixedRate},
+		{"overload", "Three times the ceiling rate", overload, (*Config).registerOverloadFlags, runOverload},
+		{"preload", "Load a large collection with planted neighbors", preload, (*Config).registerPreloadFlags, runPreload},
+		{"verify", "Check the count, sampled keys and planted neighbors of a preloaded collection", preload, (*Config).registerVerifyFlags, runVerify},
 	}
+}
+
+// RegisterFlags registers one flag per parameter of the workload.
+func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
+	w.registerFlags(&w.Config, flags)
+	w.Config.registerCommonFlags(flags)
 }
 
 // Run runs the workload with w.Config and writes progress lines to progress.

@@ -38,10 +38,7 @@ func NewDataset(config Config) *Dataset {
 		for index := range center {
 			center[index] = float32(random.NormFloat64())
 		}
-		scale := float32(1 / math.Sqrt(computeDotProduct(center, center)))
-		for index := range center {
-			center[index] *= scale
-		}
+		normalizeVector(center)
 	}
 	return d
 }
@@ -151,4 +148,11 @@ func computeDotProduct(first, second []float32) float64 {
 		sum += float64(value) * float64(second[index])
 	}
 	return sum
+}
+
+func normalizeVector(vector []float32) {
+	scale := float32(1 / math.Sqrt(computeDotProduct(vector, vector)))
+	for index := range vector {
+		vector[index] *= scale
+	}
 }

@@ -154,6 +154,10 @@ func (r *Read) CheckGet(keys []uint64, rows []Row) {
 			r.reportKey(DuplicateKey, key, "repeated in a get", candidates)
 		}
 	}
+	c.reportUnexpectedRows(rows)
+}
+
+func (c *Checker) reportUnexpectedRows(rows []Row) {
 	for _, row := range rows {
 		c.ReportViolation(UnexpectedKey, "get returned key %q, which is out of order or was not requested", row.Key)
 	}

@@ -27,18 +27,32 @@ func newBenchCommand() *cobra.Command {
 	}
 	asJSON := command.PersistentFlags().Bool("json", false, "print the report as one line of JSON")
 	for _, workload := range bench.ListWorkloads() {
+		var connection clientFlags
 		subcommand := &cobra.Command{
 			Use: workload.Name, Short: workload.Summary, Args: cobra.NoArgs,
 			RunE: func(command *cobra.Command, _ []string) error {
+				clientConfig, err := connection.getConfig()
+				if err != nil {
+					return err
+				}
+				workload.Config.Cluster.TLS, workload.Config.Cluster.APIKey = clientConfig.TLS, clientConfig.APIKey
 				defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 				report, err := workload.Run(command.Context(), command.ErrOrStderr())
 				return errors.Join(err, printBenchReport(command.OutOrStdout(), report, *asJSON))
 			},
 		}
-		workload.Config.RegisterFlags(subcommand.Flags())
+		workload.RegisterFlags(subcommand.Flags())
+		connection.registerCredentials(subcommand.Flags())
 		subcommand.Flags().SortFlags = false
 		command.AddCommand(subcommand)
 	}
+	command.AddCommand(&cobra.Command{
+		Use: "merge FILE...", Short: "Combine the --json reports of generators that shared a --collection", Args: requireArguments,
+		RunE: func(command *cobra.Command, paths []string) error {
+			report, err := bench.MergeReportFiles(paths)
+			return errors.Join(err, printBenchReport(command.OutOrStdout(), report, *asJSON))
+		},
+	})
 	return command
 }
 

@@ -24,6 +24,10 @@ type clientFlags struct {
 func (f *clientFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.config.Addresses, "address", []string{"127.0.0.1:7401"}, "gRPC `host:port` of a gateway; repeat it or separate several with commas")
 	flags.DurationVar(&f.config.Timeout, "timeout", client.DefaultTimeout, "time limit of each call, including its retries")
+	f.registerCredentials(flags)
+}
+
+func (f *clientFlags) registerCredentials(flags *pflag.FlagSet) {
 	flags.StringVar(&f.config.APIKey, "api-key", "", "API `key`; prefer VECLOG_API_KEY, which other users cannot see")
 	flags.BoolVar(&f.useTLS, "tls", false, "connect with TLS and verify the gateway against the system's certificate authorities")
 	flags.StringVar(&f.tlsCAFile, "tls-ca", "", "connect with TLS and verify the gateway against the certificate authority in this PEM `file`")

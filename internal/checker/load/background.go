@@ -16,6 +16,8 @@ type Config struct {
 	Seed uint64
 	// KeyCount is the size of the key set that is overwritten (1,000).
 	KeyCount int
+	// FirstKey is the lowest index of that key set (0).
+	FirstKey uint64
 	// WriterCount (4) and ReaderCount (4) are numbers of closed-loop workers. A negative value means none.
 	WriterCount, ReaderCount int
 	// MaxBatchSize is the largest number of rows of a write (20). A write may repeat a key.
@@ -97,7 +99,7 @@ func (b *Background) runWorker(ctx context.Context, stream uint64, sendRequest f
 func (b *Background) sendWrite(ctx context.Context, random *rand.Rand) {
 	keys := make([]uint64, 1+random.IntN(b.config.MaxBatchSize))
 	for index := range keys {
-		keys[index] = uint64(random.IntN(b.config.KeyCount))
+		keys[index] = b.config.FirstKey + uint64(random.IntN(b.config.KeyCount))
 	}
 	send := b.session.Insert
 	if random.Float64() < b.config.DeleteFraction {
@@ -132,7 +134,7 @@ func (b *Background) sendRead(ctx context.Context, random *rand.Rand) {
 	case 0:
 		b.recordRead(ctx, b.session.Count(ctx, consistency))
 	case 1:
-		first := uint64(random.IntN(b.config.KeyCount))
+		first := b.config.FirstKey + uint64(random.IntN(b.config.KeyCount))
 		b.recordRead(ctx, b.session.Get(ctx, ListKeys(first, first+keysPerGet), consistency))
 	default:
 		query := b.session.NewQuery(random, b.config.TopK)

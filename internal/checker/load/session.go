@@ -129,10 +129,7 @@ func (s *Session) Search(ctx context.Context, query checker.Query, consistency C
 	if err != nil {
 		return err
 	}
-	hits := make([]checker.Hit, len(response.Hits))
-	for index, hit := range response.Hits {
-		hits[index] = checker.Hit{Key: hit.Key, Distance: hit.Distance}
-	}
+	hits := ConvertHits(response.Hits)
 	if onResponse != nil {
 		onResponse(hits)
 	}
@@ -148,11 +145,7 @@ func (s *Session) Get(ctx context.Context, keys []uint64, consistency Consistenc
 	if err != nil {
 		return err
 	}
-	rows := make([]checker.Row, len(response.Rows))
-	for index, row := range response.Rows {
-		rows[index] = checker.Row{Key: row.Key, Vector: row.Vector}
-	}
-	read.CheckGet(keys, rows)
+	read.CheckGet(keys, ConvertRows(response.Rows))
 	return nil
 }
 
@@ -203,4 +196,22 @@ func ListKeys(first, end uint64) []uint64 {
 		keys = append(keys, key)
 	}
 	return keys
+}
+
+// ConvertHits converts a search result for the checker.
+func ConvertHits(result []client.Hit) []checker.Hit {
+	hits := make([]checker.Hit, len(result))
+	for index, hit := range result {
+		hits[index] = checker.Hit{Key: hit.Key, Distance: hit.Distance}
+	}
+	return hits
+}
+
+// ConvertRows converts a get result for the checker.
+func ConvertRows(result []client.Row) []checker.Row {
+	rows := make([]checker.Row, len(result))
+	for index, row := range result {
+		rows[index] = checker.Row{Key: row.Key, Vector: row.Vector}
+	}
+	return rows
 }

@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/wal"
+)
+
+// fault is one fault of one node.
+type fault struct {
+	*faultRunner
+	node   devcluster.Node
+	random *rand.Rand
+	// hold records the fault and returns when it should be healed.
+	hold func() error
+}
+
+// faultKind injects a fault, calls hold, and returns once the node has recovered.
+type faultKind struct {
+	roles []string
+	run   func(fault, context.Context) error
+}
+
+var (
+	logRole      = []string{metapb.RoleLog}
+	flushRole    = []string{metapb.RoleFlush}
+	storageRoles = []string{metapb.RoleQuery, metapb.RoleFlush}
+	diskRoles    = []string{metapb.RoleLog, metapb.RoleMeta, metapb.RoleQuery}
+)
+
+var faultKinds = map[string]faultKind{
+	"kill":              {roles, fault.killNode},
+	"kill-all":          {storageRoles, fault.killRole},
+	"terminate":         {roles, fault.terminateNode},
+	"pause":             {roles, fault.pauseNode},
+	"partition":         {roles, func(f fault, ctx context.Context) error { return f.partitionNode(ctx, 1, true, true) }},
+	"partial-partition": {roles, func(f fault, ctx context.Context) error { return f.partitionNode(ctx, 0.5, true, true) }},
+	"block-outbound":    {roles, func(f fault, ctx context.Context) error { return f.partitionNode(ctx, 1, true, false) }},
+	"block-inbound":     {roles, func(f fault, ctx context.Context) error { return f.partitionNode(ctx, 1, false, true) }},
+	"slow-disk":         {logRole, injectRule(faults.Rule{Point: wal.FaultPointSync, Action: faults.Delay, Delay: 500 * time.Millisecond})},
+	"failing-disk":      {logRole, injectFatalRule(faults.Rule{Point: wal.FaultPointSync, Action: faults.Fail})},
+	"full-disk":         {logRole, injectFatalRule(faults.Rule{Point: wal.FaultPointWrite, Action: faults.NoSpace})},
+	"empty-disk":        {diskRoles, fault.emptyDisk},
+	"old-disk":          {diskRoles, fault.restoreOldDisk},
+	"storage-hang":      {storageRoles, injectRule(faults.Rule{Point: "objectstore.", Action: faults.Hang})},
+	"storage-error":     {storageRoles, injectRule(faults.Rule{Point: "objectstore.", Action: faults.Fail, Probability: 0.5})},
+	"storage-lost-ack":  {flushRole, injectRule(faults.Rule{Point: objectstore.FaultAfterPut, Action: faults.Fail})},
+}
+
+func listFaultKinds() []string { return slices.Sorted(maps.Keys(faultKinds)) }
+
+func (f fault) killNode(ctx context.Context) error {
+	return errors.Join(f.local.KillNode(f.node.Name), f.hold(), f.local.StartNode(ctx, f.node.Name))
+}
+
+func (f fault) killRole(ctx context.Context) (err error) {
+	var names []string
+	for _, node := range f.local.Nodes(f.node.Role) {
+		names, err = append(names, node.Name), errors.Join(err, f.local.KillNode(node.Name))
+	}
+	return errors.Join(err, f.hold(), f.local.StartNode(ctx, names...))
+}
+
+func (f fault) terminateNode(ctx context.Context) error {
+	return errors.Join(f.local.StopNode(f.node.Name), f.hold(), f.local.StartNode(ctx, f.node.Name))
+}
+
+func (f fault) pauseNode(context.Context) error {
+	return errors.Join(f.local.PauseNode(f.node.Name), f.hold(), f.local.ResumeNode(f.node.Name))
+}
+
+func (f fault) emptyDisk(ctx context.Context) error {
+	return errors.Join(f.local.KillNode(f.node.Name), os.RemoveAll(f.node.DataDirectory), f.hold(), f.local.StartNode(ctx, f.node.Name))
+}
+
+// restoreOldDisk copies the node's directory, lets the node run on, and restarts it from the copy.
+func (f fault) restoreOldDisk(ctx context.Context) error {
+	name, directory, backup := f.node.Name, f.node.DataDirectory, f.node.DataDirectory+".old"
+	err := errors.Join(f.local.KillNode(name), os.CopyFS(backup, os.DirFS(directory)), f.local.StartNode(ctx, name), f.hold())
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.local.KillNode(name), os.RemoveAll(directory), os.Rename(backup, directory), f.local.StartNode(ctx, name))
+}
+
+// partitionNode blocks the node's traffic with a fraction of the other nodes. Only the dialing side of a
+// connection has fault points, so each direction needs a rule on both nodes.
+func (f fault) partitionNode(ctx context.Context, peerFraction float64, blockOutbound, blockInbound bool) error {
+	rules := rulesByNode{}
+	addRules := func(dialer devcluster.Node, point string, listener devcluster.Node) {
+		for _, address := range []string{listener.Address, listener.EtcdClientAddress} {
+			if address != "" {
+				rules[dialer.Name] = append(rules[dialer.Name], faults.Rule{Point: point, Subject: address, Action: faults.Hang})
+			}
+		}
+	}
+	blockTraffic := func(sender, receiver devcluster.Node) {
+		addRules(sender, faults.NetworkSend, receiver)
+		addRules(receiver, faults.NetworkReceive, sender)
+	}
+	peers := slices.DeleteFunc(f.local.Nodes(), func(node devcluster.Node) bool { return node.Name == f.node.Name })
+	for _, index := range f.random.Perm(len(peers))[:int(math.Ceil(peerFraction*float64(len(peers))))] {
+		if blockOutbound {
+			blockTraffic(f.node, peers[index])
+		}
+		if blockInbound {
+			blockTraffic(peers[index], f.node)
+		}
+	}
+	return f.rules.applyDuring(ctx, rules, f.hold)
+}
+
+func injectRule(rule faults.Rule) func(fault, context.Context) error {
+	return func(f fault, ctx context.Context) error {
+		return f.rules.applyDuring(ctx, rulesByNode{f.node.Name: {rule}}, f.hold)
+	}
+}
+
+// injectFatalRule injects a rule to which the node may respond by exiting, and restarts the node afterwards.
+func injectFatalRule(rule faults.Rule) func(fault, context.Context) error {
+	return func(f fault, ctx context.Context) error {
+		f.cluster.toleratedExitCounts.Store(f.node.Name, f.node.UnexpectedExitCount+1)
+		if err := errors.Join(injectRule(rule)(f, ctx), f.local.KillNode(f.node.Name)); err != nil {
+			return err
+		}
+		stopped, err := f.local.GetNode(f.node.Name)
+		f.cluster.toleratedExitCounts.Store(f.node.Name, stopped.UnexpectedExitCount)
+		return errors.Join(err, f.local.StartNode(ctx, f.node.Name))
+	}
+}

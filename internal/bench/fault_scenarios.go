@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// runFailover injects each kind of fault into each role, one at a time and at equal intervals.
+func runFailover(ctx context.Context, r *faultRunner) error {
+	type step struct{ role, kind string }
+	var steps []step
+	for _, role := range roles {
+		for _, kind := range r.listKinds(role) {
+			steps = append(steps, step{role, kind})
+		}
+	}
+	random := rand.New(rand.NewPCG(r.config.Seed, 0))
+	for index, step := range steps {
+		interval := (r.config.Duration - r.config.FaultStart) / time.Duration(len(steps))
+		if err := sleepUntil(ctx, r.start.Add(r.config.FaultStart+time.Duration(index)*interval)); err != nil {
+			return err
+		}
+		if time.Now().After(r.getEndTime()) {
+			return fmt.Errorf("the load ended after %d of %d faults; use a longer --duration", index, len(steps))
+		}
+		node, err := r.findBusiestNode(ctx, step.role)
+		if err != nil {
+			return err
+		}
+		if err := r.runNodeFault(ctx, step.kind, node, min(r.config.FaultDuration, interval/2), random); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findBusiestNode returns the node of role whose loss matters most: the one that leads, flushes or serves the most
+// shards, or the coordinator.
+func (r *faultRunner) findBusiestNode(ctx context.Context, role string) (devcluster.Node, error) {
+	shards, err := r.client.ListShards(ctx, r.collection)
+	if err != nil {
+		return devcluster.Node{}, fmt.Errorf("list shards: %w", err)
+	}
+	weights := map[string]int{}
+	for _, shard := range shards {
+		for _, name := range append(shard.QueryNodes, shard.LogLeader, shard.FlushNode) {
+			weights[name]++
+		}
+	}
+	for _, node := range r.local.Nodes(metapb.RoleMeta) {
+		weights[node.Name] = int(scrapeMetrics(ctx, node.AdminAddress)[coordinatorMetric])
+	}
+	return slices.MaxFunc(r.local.Nodes(role), func(a, b devcluster.Node) int { return weights[a.Name] - weights[b.Name] }), nil
+}
+
+// runChaos runs one seeded sequence of faults per role. Faults of different roles overlap, and those of one role
+// do not, so that every quorum survives.
+func runChaos(ctx context.Context, r *faultRunner) error {
+	background := r.session.Start(ctx, load.Config{Seed: r.config.Seed, FirstKey: r.keys.probeKeyCount, DeleteFraction: 0.1, Interval: 20 * time.Millisecond})
+	defer background.Stop()
+	group, ctx := errgroup.WithContext(ctx)
+	for index, role := range roles {
+		if kinds := r.listKinds(role); len(kinds) > 0 {
+			group.Go(func() error {
+				return r.runRandomFaults(ctx, role, kinds, rand.New(rand.NewPCG(r.config.Seed, uint64(index))))
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (r *faultRunner) runRandomFaults(ctx context.Context, role string, kinds []string, random *rand.Rand) error {
+	drawDuration := func() time.Duration { return time.Duration(random.Int64N(int64(r.config.FaultDuration))) }
+	for next := r.start.Add(r.config.FaultStart + drawDuration()); next.Before(r.getEndTime()); next = time.Now().Add(drawDuration()) {
+		if err := sleepUntil(ctx, next); err != nil {
+			return err
+		}
+		nodes := r.local.Nodes(role)
+		if err := r.runNodeFault(ctx, kinds[random.IntN(len(kinds))], nodes[random.IntN(len(nodes))], drawDuration(), random); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runStall hangs every object storage write.
+func runStall(ctx context.Context, r *faultRunner) error {
+	if err := sleepUntil(ctx, r.start.Add(r.config.FaultStart)); err != nil {
+		return err
+	}
+	rules := rulesByNode{}
+	for _, node := range r.local.Nodes(metapb.RoleFlush) {
+		rules[node.Name] = []faults.Rule{{Point: objectstore.FaultPut, Action: faults.Hang}}
+	}
+	return r.recordFault(ctx, "stall", "object-store", r.config.FaultDuration, func(ctx context.Context, hold func() error) error {
+		return r.rules.applyDuring(ctx, rules, hold)
+	})
+}

@@ -1,0 +1,167 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/checker"
+	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+)
+
+func (c *Config) registerVerifyFlags(flags *pflag.FlagSet) {
+	flags.Uint64Var(&c.PreloadRowCount, "rows", c.PreloadRowCount, "preloaded rows of all parts together")
+	flags.IntVar(&c.SampledKeyCount, "sampled-keys", c.SampledKeyCount, "random keys whose vectors are checked")
+	flags.IntVar(&c.PlantedSearchCount, "planted-searches", c.PlantedSearchCount, "searches for planted neighbors")
+	flags.BoolVar(&c.AllowOtherRows, "allow-other-rows", false, "accept a count above --rows, as after another workload on the collection")
+}
+
+func (c *Config) registerPreloadFlags(flags *pflag.FlagSet) {
+	c.registerVerifyFlags(flags)
+	flags.IntVar(&c.PartCount, "parts", c.PartCount, "number of generators; with more than one, run `veclog bench verify` afterwards")
+	flags.IntVar(&c.PartIndex, "part", 0, "index of this generator, from 0")
+}
+
+func runPreload(ctx context.Context, config Config, progress io.Writer) (*Report, error) {
+	return usePreloader(ctx, config, progress, func(p *preloader) error {
+		if err := p.insertPart(ctx); err != nil || config.PartCount > 1 {
+			return err
+		}
+		return p.verifyRows(ctx)
+	})
+}
+
+func runVerify(ctx context.Context, config Config, progress io.Writer) (*Report, error) {
+	return usePreloader(ctx, config, progress, func(p *preloader) error { return p.verifyRows(ctx) })
+}
+
+// preloader writes and checks a checker.PlantedSet in constant memory.
+type preloader struct {
+	*target
+	config Config
+	// model holds no keys. It names the rows and collects the violations.
+	model  *checker.Checker
+	set    *checker.PlantedSet
+	report *Report
+}
+
+func usePreloader(ctx context.Context, config Config, progress io.Writer, use func(*preloader) error) (*Report, error) {
+	if err := errors.Join(
+		checkRange("rows", float64(config.PreloadRowCount), checker.PlantedQueryCount*checker.PlantedNeighborCount, 1e12),
+		checkRange("dimension", config.Dimension, checker.MinPlantedDimension, 4096),
+		checkRange("parts", config.PartCount, 1, 10_000),
+		checkRange("part", config.PartIndex, 0, config.PartCount-1),
+		checkRange("sampled-keys", config.SampledKeyCount, 0, 100_000_000),
+		checkRange("planted-searches", config.PlantedSearchCount, 0, checker.PlantedQueryCount),
+	); err != nil {
+		return nil, err
+	}
+	modelConfig, targetConfig := config.getModelConfig(), config
+	modelConfig.KeyPrefix, targetConfig.PreloadRowCount = "p", 0
+	model := checker.New(modelConfig)
+	return useTarget(ctx, targetConfig, progress, func(t *target) (*Report, error) {
+		report := &Report{Dimension: config.Dimension}
+		start, cpuSecondsBefore := time.Now(), getOwnCPUSeconds()
+		err := use(&preloader{t, config, model, model.NewPlantedSet(config.PreloadRowCount), report})
+		report.DurationSeconds, report.GeneratorCPUSeconds = time.Since(start).Seconds(), getOwnCPUSeconds()-cpuSecondsBefore
+		report.setViolations(model)
+		return report, err
+	})
+}
+
+// sendBatches calls send concurrently for consecutive ranges of [first, end), and prints the progress.
+func sendBatches(ctx context.Context, progress io.Writer, first, end uint64, batchSize, concurrency int, send func(ctx context.Context, first, end uint64) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	reportedAt, reportedIndex := time.Now(), first
+	for index := first; index < end && groupCtx.Err() == nil; index += uint64(batchSize) {
+		if elapsed := time.Since(reportedAt); elapsed >= sampleInterval {
+			fmt.Fprintf(progress, "preloading: %d of %d rows, %.0f rows/s\n", index-first, end-first, float64(index-reportedIndex)/elapsed.Seconds())
+			reportedAt, reportedIndex = time.Now(), index
+		}
+		group.Go(func() error { return send(groupCtx, index, min(end, index+uint64(batchSize))) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (p *preloader) insertPart(ctx context.Context) error {
+	config, start := p.config, time.Now()
+	first := config.PreloadRowCount * uint64(config.PartIndex) / uint64(config.PartCount)
+	end := config.PreloadRowCount * uint64(config.PartIndex+1) / uint64(config.PartCount)
+	if err := sendBatches(ctx, p.progress, first, end, config.BatchSize, config.MaxPendingRequests, p.insertRows); err != nil {
+		return err
+	}
+	p.report.AcknowledgedRowCount, p.report.AcknowledgedRowsPerS = int(end-first), float64(end-first)/time.Since(start).Seconds()
+	return p.flushCollection(ctx)
+}
+
+func (p *preloader) insertRows(ctx context.Context, first, end uint64) error {
+	dimension := p.config.Dimension
+	rows := make([]client.Row, end-first)
+	vectors := make([]float32, len(rows)*dimension)
+	for index, name := range p.model.FormatKeys(load.ListKeys(first, end)) {
+		rows[index] = client.Row{Key: name, Vector: vectors[index*dimension:][:dimension]}
+		p.set.FillVector(rows[index].Vector, first+uint64(index))
+	}
+	_, err := p.client.Insert(ctx, p.collection, rows)
+	return err
+}
+
+func (p *preloader) verifyRows(ctx context.Context) error {
+	count, err := p.client.Count(ctx, p.collection, client.WithStrongConsistency())
+	if err != nil {
+		return fmt.Errorf("count: %w", err)
+	}
+	if expected := p.config.PreloadRowCount; count.RowCount < expected || count.RowCount > expected && !p.config.AllowOtherRows {
+		p.model.ReportViolation(checker.WrongCount, "row_count is %d, expected %d", count.RowCount, expected)
+	}
+	return errors.Join(p.verifySampledKeys(ctx), p.verifyPlantedNeighbors(ctx))
+}
+
+func (p *preloader) verifySampledKeys(ctx context.Context) error {
+	const keysPerRequest = 1000
+	keys := make([]uint64, p.config.SampledKeyCount)
+	for index := range keys {
+		keys[index] = rand.Uint64N(p.config.PreloadRowCount)
+	}
+	slices.Sort(keys)
+	for batch := range slices.Chunk(slices.Compact(keys), keysPerRequest) {
+		response, err := p.client.Get(ctx, p.collection, p.model.FormatKeys(batch))
+		if err != nil {
+			return fmt.Errorf("get: %w", err)
+		}
+		p.set.CheckGet(batch, load.ConvertRows(response.Rows))
+		p.report.CheckedKeyCount += uint64(len(batch))
+	}
+	return nil
+}
+
+// verifyPlantedNeighbors searches one query at a time, so that the latency is that of a lone search.
+func (p *preloader) verifyPlantedNeighbors(ctx context.Context) error {
+	latencies := newLatencyRecorder()
+	defer func() { p.report.SearchLatency = SearchLatency(latencies.endInterval()) }()
+	for index := range uint64(p.config.PlantedSearchCount) {
+		start := time.Now()
+		response, err := p.client.Search(ctx, p.collection, client.Query{Vector: p.set.GetQueryVector(index), TopK: checker.PlantedNeighborCount})
+		if err != nil {
+			p.report.FailedSearchCount++
+			return fmt.Errorf("search: %w", err)
+		}
+		latencies.recordLatency(time.Since(start))
+		p.set.CheckSearch(index, load.ConvertHits(response.Hits))
+		p.report.CompletedSearchCount++
+		p.report.ExactCheckCount++
+	}
+	return nil
+}
