@@ -17,12 +17,11 @@ func newExpiringContext(t *testing.T) context.Context {
 	return ctx
 }
 
-func requireRetryable(t *testing.T, err error) *client.Error {
+func requireRetryable(t *testing.T, err error) {
 	t.Helper()
 	var failure *client.Error
 	require.ErrorAs(t, err, &failure)
 	require.True(t, failure.Retryable, "error %q with code %s is not retryable", failure, failure.Code)
-	return failure
 }
 
 func insertRows(t *testing.T, c *client.Client, collection string, rows ...client.Row) client.WriteResult {

@@ -61,7 +61,9 @@ func TestRefusalOfHotShardListsItsRows(t *testing.T) {
 
 	rows := []client.Row{newRow("accepted-", 1), newRow("refused-", 0)}
 	_, err := cluster.Client.Insert(t.Context(), collection.Name, rows, client.WithoutRetries(), client.WithRequestID("upload-1"))
-	failure := requireRetryable(t, err)
+	var failure *client.Error
+	require.ErrorAs(t, err, &failure)
+	require.True(t, failure.Retryable)
 	require.Contains(t, failure.Message, "backlog")
 	require.Positive(t, failure.RetryDelay)
 	require.Equal(t, []int{1}, failure.RefusedRows)
