@@ -260,7 +260,7 @@ func newTestService(cluster *fakeCluster, maxInFlightBytes int64) *service {
 func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
 	cluster := newFakeCluster()
 	api := newTestService(cluster, maxInFlightBytes)
-	servers, err := newPublicServers(api)
+	servers, err := newPublicServers(api, []string{"listed.example"})
 	require.NoError(t, err)
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -31,6 +31,8 @@ const (
 // Config holds the settings of a gateway.
 type Config struct {
 	GRPCAddress, HTTPAddress string
+	// HTTPAllowedHosts lists the public DNS names under which the HTTP API may be reached without TLS.
+	HTTPAllowedHosts []string
 	// MaxInFlightBytes applies to each class of requests. Zero derives it from the memory limit.
 	MaxInFlightBytes node.ByteSize
 }
@@ -44,6 +46,8 @@ func DefaultConfig() Config {
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.GRPCAddress, "grpc-address", c.GRPCAddress, "address of the public gRPC API")
 	flags.StringVar(&c.HTTPAddress, "http-address", c.HTTPAddress, "address of the public HTTP/JSON API")
+	flags.StringSliceVar(&c.HTTPAllowedHosts, "http-allowed-hosts", c.HTTPAllowedHosts,
+		"public DNS names to accept in the Host header without TLS; others are refused to prevent DNS rebinding")
 	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
 		"limit on the bytes in flight for each of inserts, deletes, reads, other calls and HTTP bodies (default: 1/16 of --memory-limit, at most 512MiB)")
 }
@@ -70,7 +74,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		catalog: runtime.Catalog, store: runtime.Meta, log: log, logger: runtime.Logger,
 		connect: func(nodeName string) (grpc.ClientConnInterface, error) { return runtime.Connect(nodeName) },
 	}, runtime.Metrics, int64(maxInFlightBytes))
-	servers, err := newPublicServers(api)
+	servers, err := newPublicServers(api, config.HTTPAllowedHosts)
 	if err != nil {
 		return err
 	}
@@ -91,13 +95,13 @@ type publicServers struct {
 	health *health.Server
 }
 
-func newPublicServers(api *service) (*publicServers, error) {
+func newPublicServers(api *service, allowedHosts []string) (*publicServers, error) {
 	handler, err := newAPIHandler(api, api.limiters.httpBody)
 	if err != nil {
 		return nil, err
 	}
 	healthServer := health.NewServer()
-	return &publicServers{newGRPCServer(api, healthServer), newHTTPServer(handler), healthServer}, nil
+	return &publicServers{newGRPCServer(api, healthServer), newHTTPServer(protectOrigin(addStaticRoutes(handler), allowedHosts)), healthServer}, nil
 }
 
 // serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+func TestOtherOriginsCannotWrite(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	for name, test := range map[string]struct {
+		host, origin, fetchSite string
+		isAllowed               bool
+	}{
+		"curl":                {isAllowed: true},
+		"localhost":           {host: "localhost:7400", isAllowed: true},
+		"IPv6":                {host: "[::1]:7400", isAllowed: true},
+		"Kubernetes service":  {host: "gateway.veclog.svc.cluster.local", isAllowed: true},
+		"listed host":         {host: "Listed.example.:7400", isAllowed: true},
+		"same origin":         {origin: gateway.baseURL, fetchSite: "same-origin", isAllowed: true},
+		"other site":          {origin: "http://other.example", fetchSite: "cross-site"},
+		"other port":          {origin: "http://127.0.0.1:3000", fetchSite: "same-site"},
+		"no fetch metadata":   {origin: "http://other.example"},
+		"sandboxed page":      {origin: "null"},
+		"DNS rebinding":       {host: "other.example:7400", origin: "http://other.example:7400", fetchSite: "same-origin"},
+		"private name prefix": {host: "localhost.other.example"},
+	} {
+		request, err := http.NewRequest(http.MethodPost, gateway.baseURL+"/v1/collections/items/delete", strings.NewReader(`{"keys":["a"]}`))
+		require.NoError(t, err)
+		request.Host = cmp.Or(test.host, request.Host)
+		request.Header.Set("Origin", test.origin)
+		request.Header.Set("Sec-Fetch-Site", test.fetchSite)
+		expectedStatus, expectedWriteCount := http.StatusForbidden, len(gateway.getHeaders())
+		if test.isAllowed {
+			expectedStatus, expectedWriteCount = http.StatusOK, expectedWriteCount+1
+		}
+		require.Equal(t, expectedStatus, gateway.sendRequest(request).status, name)
+		require.Len(t, gateway.getHeaders(), expectedWriteCount, name)
+	}
+}
+
+func TestOpenAPIListsEveryCall(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	request, err := http.NewRequest(http.MethodGet, gateway.baseURL+"/openapi.json", nil)
+	require.NoError(t, err)
+	var operationIDs []any
+	for _, operations := range gateway.sendRequest(request).fields["paths"].(map[string]any) {
+		for _, operation := range operations.(map[string]any) {
+			operationIDs = append(operationIDs, operation.(map[string]any)["operationId"])
+		}
+	}
+	for _, method := range veclogv1.Veclog_ServiceDesc.Methods {
+		require.Contains(t, operationIDs, method.MethodName)
+	}
+}
