@@ -1,4 +1,10 @@
 // Package placement decides which nodes hold each log group and shard. It has no clock and does no I/O.
+//
+// Placement is sticky. A replica moves only off a dead or draining node, to a zone that holds fewer of its
+// copies, or to a node that stays less loaded than the source was. Each such move lowers a bounded
+// quantity, so moves end once the nodes stop changing.
+//
+// One Plan call costs O(replicas x nodes of their role).
 package placement
 
 import (
@@ -12,14 +18,39 @@ import (
 type Policy struct {
 	// LogReplicaCount is exact: a collection is not placed until that many log nodes are registered.
 	LogReplicaCount int
-	// QueryReplicaCount is reduced to the number of query nodes.
+	// QueryReplicaCount is reduced to the number of query nodes that are not draining.
 	QueryReplicaCount int
+	// MaxMovesPerNode limits the replicas that a node builds at once. It also limits the leaderships and
+	// flush shards that a node takes from live nodes in one Plan call.
+	MaxMovesPerNode int
 }
+
+// Liveness is what the coordinator concludes from a node's lease.
+type Liveness int
+
+const (
+	// Live nodes hold a lease.
+	Live Liveness = iota
+	// Suspect nodes lost their lease recently. They keep their replicas and receive no others.
+	Suspect
+	// Dead nodes have their replicas rebuilt elsewhere.
+	Dead
+)
 
 // Node is a registered node.
 type Node struct {
-	Name string
-	Live bool
+	Name, Zone string
+	// Capacity is a relative weight. Zero means 1.
+	Capacity int
+	Liveness Liveness
+	Draining bool
+}
+
+// Replica identifies the copy on Node of a collection's log group or shard with the given Index.
+type Replica struct {
+	Collection uint64
+	Index      uint32
+	Node       string
 }
 
 // State is the input of Plan, which does not modify it.
@@ -28,37 +59,46 @@ type State struct {
 	LogNodes, QueryNodes, FlushNodes []Node
 	Collections                      map[uint64]*metapb.Collection
 	Placements                       map[uint64]*metapb.Placement
+	// ReadyShards holds the query replicas that are loaded and fresh. It matters only for moving shards.
+	ReadyShards map[Replica]bool
+	// GroupReports holds the reports of log leaders. It matters only for moving groups.
+	GroupReports map[Replica]*metapb.GroupReport
+}
+
+// draft is the modifiable copy of one collection's placement.
+type draft struct {
+	collectionID uint64
+	*metapb.Placement
 }
 
 // Plan returns the next placement of each collection whose placement should change.
 func Plan(state State, policy Policy) map[uint64]*metapb.Placement {
-	placements := maps.Collect(maps.All(state.Placements))
-	changes := map[uint64]*metapb.Placement{}
+	var drafts []draft
 	for _, id := range slices.Sorted(maps.Keys(state.Collections)) {
-		next := placements[id].CloneVT()
-		if next == nil {
-			if len(state.LogNodes) < policy.LogReplicaCount {
-				continue
-			}
-			next = createPlacement(state.Collections[id], newBalancer(state.LogNodes, placements, id, listLogNodes), policy)
+		if current := state.Placements[id]; current != nil {
+			drafts = append(drafts, draft{id, current.CloneVT()})
+		} else if len(state.LogNodes) >= policy.LogReplicaCount {
+			drafts = append(drafts, draft{id, newEmptyPlacement(state.Collections[id])})
 		}
-		addQueryReplicas(next, newBalancer(state.QueryNodes, placements, id, listQueryNodes), policy)
-		assignFlushOwners(next, newBalancer(state.FlushNodes, placements, id, listFlushNodes))
-		if !next.EqualVT(placements[id]) {
-			placements[id], changes[id] = next, next
+	}
+	planLogReplicas(drafts, state, policy)
+	planLogLeaders(drafts, state, policy)
+	planQueryReplicas(drafts, state, policy)
+	planFlushOwners(drafts, state, policy)
+
+	changes := map[uint64]*metapb.Placement{}
+	for _, draft := range drafts {
+		if !draft.EqualVT(state.Placements[draft.collectionID]) {
+			changes[draft.collectionID] = draft.Placement
 		}
 	}
 	return changes
 }
 
-func createPlacement(collection *metapb.Collection, logNodes *balancer, policy Policy) *metapb.Placement {
+func newEmptyPlacement(collection *metapb.Collection) *metapb.Placement {
 	placement := &metapb.Placement{}
-	leaderCounts := map[string]int{}
 	for range collection.LogGroupCount {
-		replicas := logNodes.addReplicas(nil, policy.LogReplicaCount)
-		slices.SortStableFunc(replicas, func(a, b string) int { return leaderCounts[a] - leaderCounts[b] })
-		leaderCounts[replicas[0]]++
-		placement.Groups = append(placement.Groups, &metapb.GroupPlacement{InitialNodes: replicas, Nodes: slices.Clone(replicas)})
+		placement.Groups = append(placement.Groups, &metapb.GroupPlacement{})
 	}
 	for range collection.ShardCount {
 		placement.Shards = append(placement.Shards, &metapb.ShardPlacement{})
@@ -66,22 +106,47 @@ func createPlacement(collection *metapb.Collection, logNodes *balancer, policy P
 	return placement
 }
 
-func addQueryReplicas(placement *metapb.Placement, queryNodes *balancer, policy Policy) {
-	for _, shard := range placement.Shards {
-		shard.QueryNodes = queryNodes.addReplicas(shard.QueryNodes, policy.QueryReplicaCount)
+// CountAssignments returns, by node name, the log groups and shards that still depend on the node.
+func CountAssignments(placements map[uint64]*metapb.Placement) map[string]int {
+	counts := map[string]int{}
+	addNames := func(names ...string) {
+		for _, name := range names {
+			counts[name]++
+		}
 	}
+	for _, placement := range placements {
+		for _, group := range placement.Groups {
+			addNames(group.Nodes...)
+			addNames(group.Move.GetSource())
+		}
+		for _, shard := range placement.Shards {
+			addNames(shard.FlushNode)
+			addNames(shard.QueryNodes...)
+			addNames(shard.LoadingQueryNodes...)
+		}
+	}
+	delete(counts, "")
+	return counts
 }
 
-func assignFlushOwners(placement *metapb.Placement, flushNodes *balancer) {
-	live := map[string]bool{}
-	for _, node := range flushNodes.nodes {
-		if node.Live {
-			live[node.Name] = true
+// CountMoves returns how many of a placement's log groups and query shards are moving.
+func CountMoves(placement *metapb.Placement) (logMoveCount, queryMoveCount int) {
+	for _, group := range placement.Groups {
+		if group.Move != nil {
+			logMoveCount++
 		}
 	}
 	for _, shard := range placement.Shards {
-		if len(live) > 0 && !live[shard.FlushNode] {
-			shard.FlushNode = flushNodes.addReplicas(nil, 1)[0]
+		if shard.QueryMove != nil {
+			queryMoveCount++
 		}
 	}
+	return logMoveCount, queryMoveCount
+}
+
+// applyMove returns a copy of names without the move's source and with its target last.
+func applyMove(names []string, move *metapb.Move) []string {
+	return slices.DeleteFunc(append(slices.Clone(names), move.GetTarget()), func(name string) bool {
+		return name == "" || name == move.GetSource()
+	})
 }

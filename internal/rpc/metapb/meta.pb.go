@@ -135,8 +135,10 @@ type Node struct {
 	// Internal gRPC address.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// HTTP address of metrics, health checks and pprof.
-	AdminAddress  string `protobuf:"bytes,4,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
-	Zone          string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	AdminAddress string `protobuf:"bytes,4,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
+	Zone         string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The node's share of its role's replicas, relative to the other nodes. Zero means 1.
+	Capacity      uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *Node) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Node) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
 }
 
 // Collection is an immutable schema.
@@ -361,7 +370,9 @@ type GroupPlacement struct {
 	// The founding voters; initial_nodes[i] has Raft replica ID i+1. It never changes.
 	InitialNodes []string `protobuf:"bytes,1,rep,name=initial_nodes,json=initialNodes,proto3" json:"initial_nodes,omitempty"`
 	// The nodes that should hold a replica. The first is the preferred leader.
-	Nodes         []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Set while the Raft configuration may differ from nodes, which already has the target in place of the source.
+	Move          *Move `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +421,13 @@ func (x *GroupPlacement) GetNodes() []string {
 	return nil
 }
 
+func (x *GroupPlacement) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
 type ShardPlacement struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	FlushNode string                 `protobuf:"bytes,1,opt,name=flush_node,json=flushNode,proto3" json:"flush_node,omitempty"`
@@ -417,8 +435,10 @@ type ShardPlacement struct {
 	QueryNodes []string `protobuf:"bytes,2,rep,name=query_nodes,json=queryNodes,proto3" json:"query_nodes,omitempty"`
 	// Replicas that are loading the shard before they enter query_nodes.
 	LoadingQueryNodes []string `protobuf:"bytes,3,rep,name=loading_query_nodes,json=loadingQueryNodes,proto3" json:"loading_query_nodes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set while its target is in loading_query_nodes and its source is still in query_nodes.
+	QueryMove     *Move `protobuf:"bytes,4,opt,name=query_move,json=queryMove,proto3" json:"query_move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardPlacement) Reset() {
@@ -472,6 +492,66 @@ func (x *ShardPlacement) GetLoadingQueryNodes() []string {
 	return nil
 }
 
+func (x *ShardPlacement) GetQueryMove() *Move {
+	if x != nil {
+		return x.QueryMove
+	}
+	return nil
+}
+
+// Move replaces the replica on source by one on target. An empty source adds a replica; an empty target removes one.
+type Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target        string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Move) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Move) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
 var File_internal_rpc_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
@@ -479,13 +559,14 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x1einternal/rpc/metapb/meta.proto\x12\vveclog.meta\"@\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x81\x01\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x9d\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
 	"\radmin_address\x18\x04 \x01(\tR\fadminAddress\x12\x12\n" +
-	"\x04zone\x18\x05 \x01(\tR\x04zone\"\xee\x01\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1a\n" +
+	"\bcapacity\x18\x06 \x01(\rR\bcapacity\"\xee\x01\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -498,16 +579,22 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\"u\n" +
 	"\tPlacement\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.veclog.meta.GroupPlacementR\x06groups\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.veclog.meta.ShardPlacementR\x06shards\"K\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.veclog.meta.ShardPlacementR\x06shards\"r\n" +
 	"\x0eGroupPlacement\x12#\n" +
 	"\rinitial_nodes\x18\x01 \x03(\tR\finitialNodes\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x80\x01\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12%\n" +
+	"\x04move\x18\x03 \x01(\v2\x11.veclog.meta.MoveR\x04move\"\xb2\x01\n" +
 	"\x0eShardPlacement\x12\x1d\n" +
 	"\n" +
 	"flush_node\x18\x01 \x01(\tR\tflushNode\x12\x1f\n" +
 	"\vquery_nodes\x18\x02 \x03(\tR\n" +
 	"queryNodes\x12.\n" +
-	"\x13loading_query_nodes\x18\x03 \x03(\tR\x11loadingQueryNodes*R\n" +
+	"\x13loading_query_nodes\x18\x03 \x03(\tR\x11loadingQueryNodes\x120\n" +
+	"\n" +
+	"query_move\x18\x04 \x01(\v2\x11.veclog.meta.MoveR\tqueryMove\"6\n" +
+	"\x04Move\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target*R\n" +
 	"\x06Metric\x12\x16\n" +
 	"\x12METRIC_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMETRIC_L2\x10\x01\x12\x11\n" +
@@ -528,7 +615,7 @@ func file_internal_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_rpc_metapb_meta_proto_goTypes = []any{
 	(Metric)(0),            // 0: veclog.meta.Metric
 	(*Cluster)(nil),        // 1: veclog.meta.Cluster
@@ -537,16 +624,19 @@ var file_internal_rpc_metapb_meta_proto_goTypes = []any{
 	(*Placement)(nil),      // 4: veclog.meta.Placement
 	(*GroupPlacement)(nil), // 5: veclog.meta.GroupPlacement
 	(*ShardPlacement)(nil), // 6: veclog.meta.ShardPlacement
+	(*Move)(nil),           // 7: veclog.meta.Move
 }
 var file_internal_rpc_metapb_meta_proto_depIdxs = []int32{
 	0, // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
 	5, // 1: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
 	6, // 2: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 3: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
+	7, // 4: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_metapb_meta_proto_init() }
@@ -560,7 +650,7 @@ func file_internal_rpc_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_metapb_meta_proto_rawDesc), len(file_internal_rpc_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
