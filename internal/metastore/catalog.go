@@ -95,7 +95,7 @@ func (c *Catalog) applyEvents(events []*clientv3.Event, revision int64) {
 
 func (c *Catalog) putEntry(pair *mvccpb.KeyValue) {
 	key := string(pair.Key)
-	entry, err := decodeCatalogEntry(key, pair.Value)
+	entry, err := decodeCatalogEntry(key, pair.Value, pair.ModRevision)
 	if err != nil {
 		c.store.logger.Error("ignoring an undecodable catalog key", "key", key, "error", err)
 		entry = ignoreEntry

@@ -9,12 +9,17 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
+// maxTombstoneCount bounds the catalog. A node that is away for more drops than this keeps the data of the oldest.
+const maxTombstoneCount = 10_000
+
 // commitDecision applies a write that was decided from the snapshot basis. It returns ErrConflict if a
-// condition fails or if an election followed basis, so a deposed coordinator changes nothing.
+// condition fails or if an election or a drain followed basis. A deposed coordinator therefore changes
+// nothing, and a node that was reported as drained receives nothing.
 func (s *Store) commitDecision(ctx context.Context, basis *Snapshot, conditions []clientv3.Cmp, writes ...clientv3.Op) error {
 	response, err := s.commitTransaction(ctx, transaction{
-		conditions: append(conditions, requireNoWriteAfter(coordinatorKey, basis.Revision)),
-		onSuccess:  writes,
+		conditions: append(conditions,
+			requireNoWriteAfter(coordinatorKey, basis.Revision), requireNoWriteAfter(drainPrefix, basis.Revision).WithPrefix()),
+		onSuccess: writes,
 	})
 	if err == nil && !response.Succeeded {
 		return fmt.Errorf("%w: the catalog changed after revision %d", ErrConflict, basis.Revision)
@@ -44,6 +49,16 @@ func (s *Store) PutPlacement(ctx context.Context, basis *Snapshot, collectionID 
 // CompleteDrop frees the name and deletes the placement of a collection in basis.PendingDrops.
 func (s *Store) CompleteDrop(ctx context.Context, basis *Snapshot, collection *metapb.Collection) error {
 	nameKey := collectionPrefix + collection.Name
-	return s.commitDecision(ctx, basis, []clientv3.Cmp{requireNoWriteAfter(nameKey, basis.Revision)},
-		clientv3.OpDelete(nameKey), clientv3.OpDelete(formatCollectionKey(placementPrefix, collection.Id)))
+	deletions := []clientv3.Op{clientv3.OpDelete(nameKey), clientv3.OpDelete(formatCollectionKey(placementPrefix, collection.Id))}
+	if len(basis.Dropped) > maxTombstoneCount {
+		deletions = append(deletions, clientv3.OpDelete(formatCollectionKey(tombstonePrefix, basis.findOldestCompletedDrop())))
+	}
+	return s.commitDecision(ctx, basis, []clientv3.Cmp{requireNoWriteAfter(nameKey, basis.Revision)}, deletions...)
+}
+
+// DeleteNode deletes the record of a drained node. It returns ErrConflict if the node has registered
+// again or is no longer marked as draining.
+func (s *Store) DeleteNode(ctx context.Context, basis *Snapshot, name string) error {
+	conditions := []clientv3.Cmp{requireAbsent(livenessPrefix + name), clientv3.Compare(clientv3.CreateRevision(drainPrefix+name), ">", 0)}
+	return s.commitDecision(ctx, basis, conditions, clientv3.OpDelete(nodePrefix+name))
 }

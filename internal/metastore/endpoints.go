@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,10 +28,17 @@ const (
 // reads. etcd's own client balances over every open connection, including one to a paused or
 // partitioned member, and leaves watches on such a member.
 type endpointSelector struct {
-	logger   *slog.Logger
-	clients  []*clientv3.Client // one per endpoint
-	selected atomic.Pointer[selection]
+	logger      *slog.Logger
+	dialOptions []grpc.DialOption
+	// clients has one client per endpoint, and belongs to monitorHealth. The first configuredCount come
+	// from Config, the others from etcd's member list.
+	clients         []*clientv3.Client
+	configuredCount int
+	selected        atomic.Pointer[selection]
+	reachable       atomic.Bool
 }
+
+type probeFunc func(context.Context, *clientv3.Client) error
 
 type selection struct {
 	client *clientv3.Client
@@ -63,7 +71,7 @@ func newEndpointSelector(config Config) (*endpointSelector, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("the list of meta endpoints is empty")
 	}
-	selector := &endpointSelector{logger: config.Logger}
+	selector := &endpointSelector{logger: config.Logger, dialOptions: config.DialOptions, configuredCount: len(config.Endpoints)}
 	for _, endpoint := range config.Endpoints {
 		client, err := NewEtcdClient(endpoint, config.DialOptions)
 		if err != nil {
@@ -72,7 +80,7 @@ func newEndpointSelector(config Config) (*endpointSelector, error) {
 		}
 		selector.clients = append(selector.clients, client)
 	}
-	selector.selectClient(selector.clients[rand.IntN(len(selector.clients))])
+	selector.selected.Store(newSelection(selector.clients[rand.IntN(len(selector.clients))]))
 	return selector, nil
 }
 
@@ -89,35 +97,82 @@ func (e *endpointSelector) acquireClient(ctx context.Context) (context.Context, 
 	return clientv3.WithRequireLeader(ctx), selected.client, release
 }
 
-func (e *endpointSelector) selectClient(client *clientv3.Client) {
-	next := &selection{client: client}
-	next.lifetime, next.cancel = context.WithCancel(context.Background())
-	if previous := e.selected.Swap(next); previous != nil {
-		previous.cancel()
-		e.logger.Info("changed meta endpoint", "from", previous.client.Endpoints()[0], "to", client.Endpoints()[0])
+func newSelection(client *clientv3.Client) *selection {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &selection{client, lifetime, cancel}
+}
+
+// cancelCalls ends the calls and watches that are using client.
+func (e *endpointSelector) cancelCalls(client *clientv3.Client) {
+	if current := e.selected.Load(); current.client == client && e.selected.CompareAndSwap(current, newSelection(client)) {
+		current.cancel()
 	}
 }
 
-func (e *endpointSelector) monitorHealth(ctx context.Context) {
-	for {
+func (e *endpointSelector) monitorHealth(ctx context.Context, probe probeFunc) {
+	for delay := time.Duration(0); sleepContext(ctx, delay); {
 		current := e.selected.Load().client
-		healthy := e.findHealthyClient(ctx, current)
-		if healthy != nil && healthy != current {
-			e.selectClient(healthy)
+		healthy := e.findHealthyClient(ctx, current, probe)
+		if wasReachable := e.reachable.Swap(healthy != nil); healthy == nil {
+			if wasReachable {
+				delay = 0
+			}
+			delay = min(delay+retryDelay/2, probeInterval)
+			continue
 		}
-		delay := probeInterval
-		if healthy == nil {
-			delay = retryDelay
+		if healthy != current {
+			e.selected.Swap(newSelection(healthy)).cancel()
+			e.logger.Info("changed meta endpoint", "from", current.Endpoints()[0], "to", healthy.Endpoints()[0])
 		}
-		if !sleepContext(ctx, delay) {
-			return
+		e.discoverEndpoints(ctx, healthy)
+		delay = probeInterval
+	}
+}
+
+// discoverEndpoints follows the member list, so that meta nodes can be replaced under a running node.
+func (e *endpointSelector) discoverEndpoints(ctx context.Context, selected *clientv3.Client) {
+	ctx, cancel := context.WithTimeout(ctx, probeHedgeDelay)
+	defer cancel()
+	list, err := selected.MemberList(ctx, clientv3.WithSerializable())
+	if err != nil {
+		return
+	}
+	unknownEndpoints := map[string]bool{}
+	for _, member := range list.Members {
+		if endpoint := GetMemberEndpoint(member.ClientURLs); endpoint != "" {
+			unknownEndpoints[endpoint] = true
 		}
 	}
+	var kept []*clientv3.Client
+	for index, client := range e.clients {
+		if endpoint := client.Endpoints()[0]; index < e.configuredCount || client == selected || unknownEndpoints[endpoint] {
+			kept = append(kept, client)
+			delete(unknownEndpoints, endpoint)
+		} else {
+			client.Close()
+		}
+	}
+	for endpoint := range unknownEndpoints {
+		if client, err := NewEtcdClient(endpoint, e.dialOptions); err == nil {
+			kept = append(kept, client)
+		}
+	}
+	e.clients = kept
+}
+
+// GetMemberEndpoint returns the host:port in an etcd member's client URLs, or "" if it has published none.
+func GetMemberEndpoint(clientURLs []string) string {
+	for _, clientURL := range clientURLs {
+		if parsed, err := url.Parse(clientURL); err == nil {
+			return parsed.Host
+		}
+	}
+	return ""
 }
 
 // findHealthyClient returns the first client that answers a probe, or nil. The others are probed only
 // once preferred has failed or taken probeHedgeDelay.
-func (e *endpointSelector) findHealthyClient(ctx context.Context, preferred *clientv3.Client) *clientv3.Client {
+func (e *endpointSelector) findHealthyClient(ctx context.Context, preferred *clientv3.Client, probe probeFunc) *clientv3.Client {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	hedge, startHedge := context.WithTimeout(ctx, probeHedgeDelay)
@@ -128,7 +183,7 @@ func (e *endpointSelector) findHealthyClient(ctx context.Context, preferred *cli
 			if client != preferred {
 				<-hedge.Done()
 			}
-			if ctx.Err() != nil || e.probeClient(ctx, client) != nil {
+			if ctx.Err() != nil || probe(ctx, client) != nil {
 				startHedge()
 				results <- nil
 				return
@@ -143,9 +198,4 @@ func (e *endpointSelector) findHealthyClient(ctx context.Context, preferred *cli
 		}
 	}
 	return nil
-}
-
-func (e *endpointSelector) probeClient(ctx context.Context, client *clientv3.Client) error {
-	_, err := client.Get(clientv3.WithRequireLeader(ctx), clusterKey)
-	return err
 }

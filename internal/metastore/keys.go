@@ -15,6 +15,7 @@ const (
 	coordinatorKey   = catalogPrefix + "coordinator"
 	nodePrefix       = catalogPrefix + "nodes/"
 	livenessPrefix   = catalogPrefix + "live/"
+	drainPrefix      = catalogPrefix + "draining/"
 	collectionPrefix = catalogPrefix + "collections/"
 	placementPrefix  = catalogPrefix + "placements/"
 	tombstonePrefix  = catalogPrefix + "dropped/"

@@ -16,6 +16,8 @@ type Snapshot struct {
 	Nodes map[string]*metapb.Node
 	// LiveNodes holds the nodes with a lease. A node without one may still be serving.
 	LiveNodes map[string]bool
+	// Draining holds the names that `veclog drain` marked, including nodes that are no longer registered.
+	Draining map[string]bool
 	// Collections, CollectionsByName and Placements exclude dropped collections.
 	Collections       map[uint64]*metapb.Collection
 	CollectionsByName map[string]*metapb.Collection
@@ -28,6 +30,8 @@ type Snapshot struct {
 
 	formatVersion uint32
 	keyCount      int64
+	// dropRevisions holds the revision of each tombstone.
+	dropRevisions map[uint64]int64
 	changed       chan struct{}
 }
 
@@ -43,6 +47,16 @@ func (s *Snapshot) Changed() <-chan struct{} {
 	return s.changed
 }
 
+// findOldestCompletedDrop returns zero if every drop is pending.
+func (s *Snapshot) findOldestCompletedDrop() (oldestID uint64) {
+	for id, revision := range s.dropRevisions {
+		if _, isPending := s.PendingDrops[id]; !isPending && (oldestID == 0 || revision < s.dropRevisions[oldestID]) {
+			oldestID = id
+		}
+	}
+	return oldestID
+}
+
 // catalogEntry adds one decoded key to a snapshot under construction. Keeping entries between
 // snapshots means that a change decodes only the keys it wrote.
 type catalogEntry func(*Snapshot)
@@ -54,11 +68,13 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 		Revision:          revision,
 		Nodes:             map[string]*metapb.Node{},
 		LiveNodes:         map[string]bool{},
+		Draining:          map[string]bool{},
 		Collections:       map[uint64]*metapb.Collection{},
 		CollectionsByName: map[string]*metapb.Collection{},
 		Placements:        map[uint64]*metapb.Placement{},
 		Dropped:           map[uint64]bool{},
 		PendingDrops:      map[uint64]PendingDrop{},
+		dropRevisions:     map[uint64]int64{},
 		keyCount:          int64(len(entries)),
 		changed:           make(chan struct{}),
 	}
@@ -78,7 +94,7 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 }
 
 // decodeCatalogEntry ignores unknown keys, which a later release may add.
-func decodeCatalogEntry(key string, value []byte) (catalogEntry, error) {
+func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry, error) {
 	_, name, _ := strings.Cut(strings.TrimPrefix(key, catalogPrefix), "/")
 	switch strings.TrimSuffix(key, name) {
 	case clusterKey:
@@ -92,6 +108,8 @@ func decodeCatalogEntry(key string, value []byte) (catalogEntry, error) {
 		return func(s *Snapshot) { s.Nodes[name] = node }, node.UnmarshalVT(value)
 	case livenessPrefix:
 		return func(s *Snapshot) { s.LiveNodes[name] = true }, nil
+	case drainPrefix:
+		return func(s *Snapshot) { s.Draining[name] = true }, nil
 	case collectionPrefix:
 		collection := &metapb.Collection{}
 		return func(s *Snapshot) { s.Collections[collection.Id] = collection }, collection.UnmarshalVT(value)
@@ -104,7 +122,7 @@ func decodeCatalogEntry(key string, value []byte) (catalogEntry, error) {
 		return func(s *Snapshot) { s.Placements[id] = placement }, err
 	case tombstonePrefix:
 		id, err := parseCollectionID(name)
-		return func(s *Snapshot) { s.Dropped[id] = true }, err
+		return func(s *Snapshot) { s.Dropped[id], s.dropRevisions[id] = true, revision }, err
 	}
 	return ignoreEntry, nil
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,7 @@ type Config struct {
 type Store struct {
 	logger    *slog.Logger
 	endpoints *endpointSelector
+	history   historyGuard
 
 	// lifetime ends when Close is called; Close then waits for background.
 	lifetime   context.Context
@@ -62,9 +64,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{logger: config.Logger, endpoints: endpoints}
+	store := &Store{logger: config.Logger, endpoints: endpoints, history: historyGuard{logger: config.Logger}}
 	store.lifetime, store.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	store.background.Go(func() { endpoints.monitorHealth(store.lifetime) })
+	store.background.Go(func() { endpoints.monitorHealth(store.lifetime, store.probeClient) })
 	return store, nil
 }
 
@@ -111,10 +113,39 @@ type transaction struct {
 func (s *Store) commitTransaction(ctx context.Context, txn transaction) (*clientv3.TxnResponse, error) {
 	var response *clientv3.TxnResponse
 	err := s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
-		response, err = client.Txn(ctx).If(txn.conditions...).Then(txn.onSuccess...).Else(txn.onFailure...).Commit()
+		response, err = s.attemptTransaction(ctx, client, txn)
 		return err
 	})
 	return response, err
+}
+
+// attemptTransaction adds a check of the cluster ID to txn, so that it has no effect on another cluster.
+func (s *Store) attemptTransaction(ctx context.Context, client *clientv3.Client, txn transaction) (*clientv3.TxnResponse, error) {
+	before, err := s.history.getHistory()
+	if err != nil {
+		return nil, err
+	}
+	if before.clusterValue != "" {
+		txn.conditions = append(slices.Clip(txn.conditions), clientv3.Compare(clientv3.Value(clusterKey), "=", before.clusterValue))
+	}
+	getCluster := []clientv3.Op{clientv3.OpGet(clusterKey)}
+	response, err := client.Txn(ctx).If(txn.conditions...).
+		Then(slices.Concat(getCluster, txn.onSuccess)...).Else(slices.Concat(getCluster, txn.onFailure)...).Commit()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.history.checkAnswer(before, history{string(getFirstValue(response)), response.Header.Revision}); err != nil {
+		// etcd's client resumes a watch on whichever server answers at the address.
+		s.endpoints.cancelCalls(client)
+		return nil, err
+	}
+	response.Responses = response.Responses[1:]
+	return response, nil
+}
+
+func (s *Store) probeClient(ctx context.Context, client *clientv3.Client) error {
+	_, err := s.attemptTransaction(clientv3.WithRequireLeader(ctx), client, transaction{})
+	return err
 }
 
 // readRange is a linearizable read.

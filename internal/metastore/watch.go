@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -23,7 +24,7 @@ func (s *Store) followPrefix(ctx context.Context, prefix string, observer prefix
 	for {
 		if listing, err := s.readRange(ctx, prefix, clientv3.WithPrefix()); err == nil {
 			observer.applyListing(listing.Kvs, listing.Header.Revision)
-			s.watchPrefix(ctx, prefix, listing.Header.Revision, observer)
+			s.watchPrefix(ctx, prefix, listing.Header, observer)
 		}
 		if !sleepContext(ctx, retryDelay) {
 			return
@@ -31,11 +32,11 @@ func (s *Store) followPrefix(ctx context.Context, prefix string, observer prefix
 	}
 }
 
-func (s *Store) watchPrefix(ctx context.Context, prefix string, afterRevision int64, observer prefixObserver) {
+func (s *Store) watchPrefix(ctx context.Context, prefix string, listing *etcdserverpb.ResponseHeader, observer prefixObserver) {
 	ctx, client, release := s.endpoints.acquireClient(ctx)
 	defer release()
-	for response := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(afterRevision+1)) {
-		if err := response.Err(); err != nil {
+	for response := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(listing.Revision+1)) {
+		if err := response.Err(); err != nil || response.Header.GetClusterId() != listing.ClusterId {
 			s.logger.Debug("metadata watch ended", "prefix", prefix, "error", err)
 			return
 		}

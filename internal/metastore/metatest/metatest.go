@@ -34,6 +34,7 @@ func Start(t testing.TB) *Server {
 	require.NoError(t, err)
 	t.Cleanup(member.Close)
 	require.NoError(t, member.WaitUntilReady(t.Context()))
+	member.AcceptClients()
 
 	server := &Server{Endpoints: []string{member.ClientAddress}}
 	server.Store = server.OpenStore(t)

@@ -1,0 +1,76 @@
+package metastore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+)
+
+var errForeignCluster = errors.New("the meta node belongs to another cluster or is not bootstrapped")
+
+// historyGuard detects meta nodes whose state does not continue the history that this process has seen.
+type historyGuard struct {
+	logger *slog.Logger
+
+	mutex sync.Mutex
+	seen  history
+	// regression is never cleared: a cluster that lost revisions reuses their numbers, and then looks current.
+	regression error
+	// foreign is set from an answer of another cluster until the next answer of this one.
+	foreign bool
+}
+
+type history struct {
+	// clusterValue is the value of clusterKey. It is empty until the first listing of a bootstrapped cluster.
+	clusterValue string
+	// revision is the highest revision that this cluster has reported.
+	revision int64
+}
+
+// getHistory returns what the answer to a linearizable request that starts now must continue.
+func (g *historyGuard) getHistory() (history, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.seen, g.regression
+}
+
+// checkAnswer accepts or refuses the answer to a request that started after getHistory returned before.
+func (g *historyGuard) checkAnswer(before, answer history) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.seen.clusterValue != "" && answer.clusterValue != g.seen.clusterValue {
+		// An answer that was sent just before bootstrap is only late.
+		if !g.foreign && before.clusterValue != "" {
+			g.foreign = true
+			g.logger.Error("ignoring metadata with another cluster ID")
+		}
+		return errForeignCluster
+	}
+	g.foreign = false
+	if answer.revision < before.revision && g.regression == nil {
+		g.regression = fmt.Errorf("the metadata revision regressed from %d to %d", before.revision, answer.revision)
+		g.logger.Error("ignoring metadata until this node is restarted", "error", g.regression)
+	}
+	if answer.clusterValue != "" {
+		g.seen = history{answer.clusterValue, max(g.seen.revision, answer.revision)}
+	}
+	return g.regression
+}
+
+// Health is the state of a Store's connection to the meta nodes.
+type Health struct {
+	// Reachable means that the latest probe was answered by a quorum of this cluster.
+	Reachable bool
+	// ForeignCluster means that the latest answer had another cluster ID, and was ignored.
+	ForeignCluster bool
+	// RevisionRegressed means that the meta nodes lost committed state. The Store ignores them for good.
+	RevisionRegressed bool
+}
+
+// GetHealth returns the current Health.
+func (s *Store) GetHealth() Health {
+	s.history.mutex.Lock()
+	defer s.history.mutex.Unlock()
+	return Health{s.endpoints.reachable.Load(), s.history.foreign, s.history.regression != nil}
+}
