@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +13,7 @@ import (
 )
 
 func newBootstrapCommand() *cobra.Command {
-	var config metastore.Config
+	config := metastore.Config{Logger: slog.New(slog.DiscardHandler)}
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "bootstrap",

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -21,6 +22,8 @@ type Config struct {
 	EtcdClientAddress string
 	EtcdPeerAddress   string
 	Policy            placement.Policy
+	// ReplacementDelay is how long a log or query node may be without a lease before it is replaced.
+	ReplacementDelay time.Duration
 }
 
 // DefaultConfig returns the default settings.
@@ -28,7 +31,8 @@ func DefaultConfig() Config {
 	return Config{
 		EtcdClientAddress: "127.0.0.1:7410",
 		EtcdPeerAddress:   "127.0.0.1:7411",
-		Policy:            placement.Policy{LogReplicaCount: 3, QueryReplicaCount: 2},
+		Policy:            placement.Policy{LogReplicaCount: 3, QueryReplicaCount: 2, MaxMovesPerNode: 16},
+		ReplacementDelay:  10 * time.Second,
 	}
 }
 
@@ -38,6 +42,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.EtcdPeerAddress, "etcd-peer-address", c.EtcdPeerAddress, "address of etcd replication between meta nodes")
 	flags.IntVar(&c.Policy.LogReplicaCount, "log-replicas", c.Policy.LogReplicaCount, "replicas of each log group of a new collection")
 	flags.IntVar(&c.Policy.QueryReplicaCount, "query-replicas", c.Policy.QueryReplicaCount, "query nodes that hold each shard")
+	flags.IntVar(&c.Policy.MaxMovesPerNode, "max-moves-per-node", c.Policy.MaxMovesPerNode, "replicas that one node builds at the same time")
+	flags.DurationVar(&c.ReplacementDelay, "replacement-delay", c.ReplacementDelay, "time without a lease after which a log or query node's replicas are rebuilt elsewhere")
 }
 
 func (c Config) validate() error {
@@ -46,6 +52,12 @@ func (c Config) validate() error {
 	}
 	if c.Policy.QueryReplicaCount < 1 {
 		return fmt.Errorf("--query-replicas is %d, expected at least 1", c.Policy.QueryReplicaCount)
+	}
+	if c.Policy.MaxMovesPerNode < 1 {
+		return fmt.Errorf("--max-moves-per-node is %d, expected at least 1", c.Policy.MaxMovesPerNode)
+	}
+	if c.ReplacementDelay < 0 {
+		return fmt.Errorf("--replacement-delay is %s, expected at least 0s", c.ReplacementDelay)
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/placement"
@@ -17,21 +19,32 @@ import (
 const (
 	reconcileInterval = 250 * time.Millisecond
 	reconcileTimeout  = 10 * time.Second
-	// electionGracePeriod lets nodes renew their leases after an outage of the meta nodes.
-	electionGracePeriod = metastore.LeaseTTL
 )
 
-// coordinator belongs to the goroutine that calls run.
+// coordinator runs on every meta node, and acts while the catalog names this node.
 type coordinator struct {
-	runtime *node.Runtime
-	config  Config
-	metrics metrics
-	// electionTime is zero unless this node is the coordinator.
-	electionTime time.Time
+	runtime         *node.Runtime
+	config          Config
+	placementWrites prometheus.Counter
+	// term is nil unless this node is the coordinator. Only reconcile uses it.
+	term *term
+}
+
+// term is what a coordinator remembers from its election until it is deposed.
+type term struct {
+	liveness *livenessTracker
+	// lastWriteTime paces placement writes, each of which every node receives and decodes.
+	lastWriteTime time.Time
+	// The inputs of the last plan that changed nothing and had no move to wait for.
+	stableRevision int64
+	stableNodes    map[string][]placement.Node
 }
 
 func newCoordinator(runtime *node.Runtime, config Config) *coordinator {
-	return &coordinator{runtime: runtime, config: config, metrics: newMetrics(runtime.Metrics)}
+	runtime.Registry.MustRegister(catalogCollector{runtime})
+	return &coordinator{runtime: runtime, config: config, placementWrites: runtime.Metrics.NewCounter(prometheus.CounterOpts{
+		Name: "veclog_coordinator_placement_writes_total", Help: "Placements that this node has stored.",
+	})}
 }
 
 func (c *coordinator) run(ctx context.Context) {
@@ -60,37 +73,65 @@ func (c *coordinator) repeatStep(ctx context.Context, step func(context.Context,
 }
 
 func (c *coordinator) reconcile(ctx context.Context, snapshot *metastore.Snapshot) error {
-	if snapshot.Coordinator != c.runtime.Name {
-		c.electionTime = time.Time{}
-		c.metrics.active.Set(0)
-		if snapshot.LiveNodes[c.runtime.Name] && !snapshot.LiveNodes[snapshot.Coordinator] {
-			return c.runtime.Meta.ElectCoordinator(ctx, snapshot, c.runtime.Name)
+	name := c.runtime.Name
+	if snapshot.Coordinator != name {
+		c.term = nil
+		if snapshot.LiveNodes[name] && !snapshot.Draining[name] && !snapshot.LiveNodes[snapshot.Coordinator] {
+			return c.runtime.Meta.ElectCoordinator(ctx, snapshot, name)
 		}
 		return nil
 	}
-	if c.electionTime.IsZero() {
-		c.electionTime = time.Now()
-		c.metrics.active.Set(1)
+	if c.term == nil {
+		c.term = &term{liveness: newLivenessTracker(time.Now(), c.config.ReplacementDelay)}
 		c.runtime.Logger.Info("elected coordinator", "revision", snapshot.Revision)
 	}
-	for id, next := range placement.Plan(c.buildState(snapshot), c.config.Policy) {
+	// While the catalog cannot change, the absence of a lease says nothing about a node.
+	if !snapshot.LiveNodes[name] || !c.runtime.Meta.GetHealth().Reachable {
+		c.term.liveness.startGracePeriod(time.Now())
+	}
+	if err := c.deleteDrainedNodes(ctx, snapshot); err != nil {
+		return err
+	}
+	return c.updatePlacements(ctx, snapshot)
+}
+
+func (c *coordinator) updatePlacements(ctx context.Context, snapshot *metastore.Snapshot) error {
+	nodes := c.term.liveness.classifyNodes(snapshot, time.Now())
+	if snapshot.Revision == c.term.stableRevision && maps.EqualFunc(nodes, c.term.stableNodes, slices.Equal) {
+		return nil
+	}
+	hasNewCollection := len(snapshot.Placements) < len(snapshot.Collections)
+	if !hasNewCollection && time.Since(c.term.lastWriteTime) < reconcileInterval {
+		return nil
+	}
+	state := placement.State{
+		LogNodes: nodes[metapb.RoleLog], QueryNodes: nodes[metapb.RoleQuery], FlushNodes: nodes[metapb.RoleFlush],
+		Collections: snapshot.Collections, Placements: snapshot.Placements,
+	}
+	hasMoves := c.collectReports(ctx, snapshot, &state)
+	changes := placement.Plan(state, c.config.Policy)
+	if len(changes) == 0 && !hasMoves {
+		c.term.stableRevision, c.term.stableNodes = snapshot.Revision, nodes
+	}
+	for id, next := range changes {
 		if err := c.runtime.Meta.PutPlacement(ctx, snapshot, id, next); err != nil {
 			return err
 		}
-		c.metrics.placementWrites.Inc()
+		c.term.lastWriteTime = time.Now()
+		c.placementWrites.Inc()
 	}
 	return nil
 }
 
-func (c *coordinator) buildState(snapshot *metastore.Snapshot) placement.State {
-	inGracePeriod := time.Since(c.electionTime) < electionGracePeriod
-	nodes := map[string][]placement.Node{}
-	for _, name := range slices.Sorted(maps.Keys(snapshot.Nodes)) {
-		role := snapshot.Nodes[name].Role
-		nodes[role] = append(nodes[role], placement.Node{Name: name, Live: snapshot.LiveNodes[name] || inGracePeriod})
+// deleteDrainedNodes deletes the record of each drained node that has stopped.
+func (c *coordinator) deleteDrainedNodes(ctx context.Context, snapshot *metastore.Snapshot) error {
+	for name := range snapshot.Draining {
+		if snapshot.Nodes[name] == nil || snapshot.LiveNodes[name] || placement.CountAssignments(snapshot.Placements)[name] > 0 {
+			continue
+		}
+		if err := c.runtime.Meta.DeleteNode(ctx, snapshot, name); err != nil {
+			return err
+		}
 	}
-	return placement.State{
-		LogNodes: nodes[metapb.RoleLog], QueryNodes: nodes[metapb.RoleQuery], FlushNodes: nodes[metapb.RoleFlush],
-		Collections: snapshot.Collections, Placements: snapshot.Placements,
-	}
+	return nil
 }

@@ -53,12 +53,13 @@ func confirmDrop(ctx context.Context, connection *grpc.ClientConn, collectionID 
 	}
 }
 
-// hasConfirmedMajorities reports whether every group has more confirmed replicas than others.
+// hasConfirmedMajorities reports whether every group has more confirmed replicas than others. A moving
+// group may still have the configuration from before the move.
 func hasConfirmedMajorities(placement *metapb.Placement, confirmed map[string]bool) bool {
 	for _, group := range placement.GetGroups() {
 		confirmedCount := 0
 		for _, name := range group.Nodes {
-			if confirmed[name] {
+			if confirmed[name] && (name != group.Move.GetTarget() || confirmed[group.Move.Source]) {
 				confirmedCount++
 			}
 		}

@@ -4,7 +4,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,30 +25,23 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	defer member.Close()
-	registerEtcdMetrics(runtime.Metrics, member.Member)
+	registerEtcdMetrics(runtime.Metrics, member.GetEtcd)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return member.Maintain(ctx, runtime.SetReady) })
+	tasks.Go(func() error { return runCoordinator(ctx, runtime, config) })
+	return tasks.Wait()
+}
+
+func runCoordinator(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err := runtime.ConnectMeta(ctx); err != nil {
 		return err
 	}
+	// Revoking the lease while the local etcd member still runs lets another coordinator start at once.
+	defer runtime.Meta.Close()
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
-
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error {
-		newCoordinator(runtime, config).run(ctx)
-		return nil
-	})
-	tasks.Go(func() error {
-		member.DefragmentPeriodically(ctx, runtime.Logger)
-		return nil
-	})
-	tasks.Go(func() error {
-		select {
-		case <-member.Server.StopNotify():
-			return errors.New("the etcd member stopped")
-		case <-ctx.Done():
-			return nil
-		}
-	})
-	return tasks.Wait()
+	newCoordinator(runtime, config).run(ctx)
+	return nil
 }

@@ -9,18 +9,21 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 )
 
 const (
@@ -58,9 +61,11 @@ type Member struct {
 
 	etcd         *embed.Etcd
 	clientServer *grpc.Server
+	// acceptsClients opens the key-value and watch services.
+	acceptsClients atomic.Bool
 }
 
-// Start starts a member without waiting for a quorum.
+// Start starts a member without waiting for a quorum. It refuses reads and writes until AcceptClients.
 //
 // The client listener is ours, not embed's, which answers nothing until there is a quorum and waits
 // seconds for open watches at shutdown.
@@ -74,12 +79,26 @@ func Start(config Config) (*Member, error) {
 		listener.Close()
 		return nil, fmt.Errorf("start etcd in %s: %w", config.Directory, err)
 	}
-	clientServer := v3rpc.Server(etcd.Server, nil, nil, config.GetServerOptions()...)
+	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), etcd: etcd}
+	member.clientServer = v3rpc.Server(etcd.Server, nil, nil, append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall))...)
 	if config.RegisterServices != nil {
-		config.RegisterServices(clientServer)
+		config.RegisterServices(member.clientServer)
 	}
-	go func() { _ = clientServer.Serve(listener) }()
-	return &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), etcd: etcd, clientServer: clientServer}, nil
+	go func() { _ = member.clientServer.Serve(listener) }()
+	return member, nil
+}
+
+// AcceptClients makes the member serve reads and writes.
+func (m *Member) AcceptClients() {
+	m.acceptsClients.Store(true)
+}
+
+func (m *Member) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	service := path.Dir(call.FullMethodName)
+	if !m.acceptsClients.Load() && (service == "/etcdserverpb.KV" || service == "/etcdserverpb.Watch") {
+		return nil, status.Error(codes.Unavailable, "the meta node has not verified its data yet")
+	}
+	return ctx, nil
 }
 
 // Close transfers etcd leadership, if the member has it, and stops the member.
@@ -97,11 +116,6 @@ func (m *Member) Close() {
 	m.clientServer.Stop()
 	m.Server.HardStop()
 	m.etcd.Close()
-}
-
-// HasData reports whether directory holds the log of a member.
-func HasData(directory string) bool {
-	return wal.Exist(datadir.ToWALDir(directory))
 }
 
 // GetServerOptions returns the options of any gRPC server on the client address.

@@ -14,32 +14,29 @@ import (
 // It creates an etcd cluster only if every endpoint answers and none has data, so repeating it completes
 // an interrupted call and changes nothing in an existing cluster.
 func Bootstrap(ctx context.Context, config metastore.Config) (string, error) {
-	peers, err := dialPeers(config.Endpoints, config.DialOptions)
-	if err != nil {
-		return "", err
-	}
-	defer peers.close()
-	if err := pollUntilSuccess(ctx, func() error { return formEtcdCluster(ctx, peers) }); err != nil {
-		return "", err
-	}
 	store, err := metastore.Open(ctx, config)
 	if err != nil {
 		return "", err
 	}
 	defer store.Close()
+	peers := newPeerPool(config.DialOptions)
+	defer peers.close()
+	if err := pollUntilSuccess(ctx, func() error { return formEtcdCluster(ctx, peers, config.Endpoints) }); err != nil {
+		return "", err
+	}
 	return store.InitializeCluster(ctx)
 }
 
 // formEtcdCluster succeeds once every peer is a voter.
-func formEtcdCluster(ctx context.Context, peers peerSet) error {
-	statuses, err := peers.getStatuses(ctx)
+func formEtcdCluster(ctx context.Context, peers *peerPool, endpoints []string) error {
+	statuses, err := peers.getStatuses(ctx, endpoints)
 	if err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(statuses, (*metapb.MemberStatus).GetInitialized) {
 		// Concurrent calls choose the same node, whatever the order of their endpoints.
 		first := slices.MinFunc(statuses, func(a, b *metapb.MemberStatus) int { return strings.Compare(a.Name, b.Name) })
-		client := metapb.NewMembershipClient(peers[slices.Index(statuses, first)].ActiveConnection())
+		client := metapb.NewMembershipClient(peers.clients[endpoints[slices.Index(statuses, first)]].ActiveConnection())
 		if _, err := client.CreateCluster(ctx, &metapb.CreateClusterRequest{}); err != nil {
 			return fmt.Errorf("create the etcd cluster on %s: %w", first.Name, err)
 		}

@@ -1,14 +1,19 @@
 // Package metamember manages a meta node's membership of the etcd cluster.
 //
 // A node without etcd data never creates a cluster by itself. Bootstrap tells one node to create a
-// single-member cluster. Every other node, then and later, joins as a learner and votes once caught up.
+// single-member cluster. Every other node joins as a learner and votes once it has caught up. So does a
+// node whose disk is empty, old or corrupt: it takes a new member ID, because Raft relies on the votes and
+// entries that the old ID acknowledged.
 package metamember
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,6 +30,12 @@ const (
 	waitLogInterval = 10 * time.Second
 )
 
+var (
+	// errMustRejoin marks evidence, found while etcd ran, that its data must not be used again.
+	errMustRejoin  = errors.New("the etcd member is unusable")
+	errEtcdStopped = fmt.Errorf("%w: it stopped, as it does when it is removed from the cluster", errMustRejoin)
+)
+
 // Config configures a Member.
 type Config struct {
 	Etcd etcdserver.Config
@@ -34,84 +45,168 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
-// Member is a voting etcd member.
+// Member keeps this node a voting etcd member. Only GetEtcd may be called concurrently.
 type Member struct {
-	*etcdserver.Member
-
-	config        Config
-	peers         peerSet
-	service       *service
+	config  Config
+	peers   *peerPool
+	state   *stateFile
+	service *service
+	// etcd is nil while no member runs.
+	etcd          atomic.Pointer[etcdserver.Member]
 	waitLog       rate.Sometimes
 	changeTimeout time.Duration
+	// confirmedCounter is the last sync counter that every peer has recorded.
+	confirmedCounter *metapb.SyncCounter
 }
 
-// Start returns once this node is a voting member of an etcd cluster that has a quorum.
+// Start returns once this node is a caught-up, voting member of an etcd cluster that has a quorum.
 func Start(ctx context.Context, config Config) (*Member, error) {
-	peers, err := dialPeers(config.Endpoints, config.DialOptions)
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("--meta-endpoints is required")
+	}
+	state := &stateFile{directory: config.Etcd.Directory}
+	m := &Member{config: config, peers: newPeerPool(config.DialOptions), state: state, service: &service{name: config.Etcd.Name, state: state}}
+	m.waitLog.Interval = waitLogInterval
+	m.config.Etcd.RegisterServices = func(server *grpc.Server) { metapb.RegisterMembershipServer(server, m.service) }
+	err := state.load()
+	if err == nil {
+		err = m.rejoinAfterFault(ctx, m.startVoter(ctx, m.inspectDisk))
+	}
 	if err != nil {
+		m.Close()
 		return nil, err
 	}
-	member := &Member{config: config, peers: peers, service: &service{name: config.Etcd.Name}}
-	member.waitLog.Interval = waitLogInterval
-	member.config.Etcd.RegisterServices = func(server *grpc.Server) { metapb.RegisterMembershipServer(server, member.service) }
-	if err := member.startVoter(ctx); err != nil {
-		member.Close()
-		return nil, err
+	return m, nil
+}
+
+// Maintain announces sync counters, defragments, and rejoins after a removal or a corruption, until ctx ends.
+// It calls setReady with false before each rejoin and with true after it.
+func (m *Member) Maintain(ctx context.Context, setReady func(bool)) (err error) {
+	for err == nil {
+		err = m.runWhileEtcdRuns(ctx, m.monitorVoter)
+		setReady(false)
+		err = m.rejoinAfterFault(ctx, err)
+		setReady(err == nil)
 	}
-	return member, nil
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// GetEtcd returns the running etcd member, or nil.
+func (m *Member) GetEtcd() *etcdserver.Member {
+	return m.etcd.Load()
 }
 
 // Close stops the member.
 func (m *Member) Close() {
-	if m.Member != nil {
-		m.Member.Close()
-	}
+	m.stopEtcd()
 	m.peers.close()
 }
 
-func (m *Member) startVoter(ctx context.Context) (err error) {
-	if etcdserver.HasData(m.config.Etcd.Directory) {
-		m.service.markInitialized()
-		m.Member, err = etcdserver.Start(m.config.Etcd)
-	} else {
-		m.Member, err = m.startWithoutData(ctx)
+func (m *Member) stopEtcd() {
+	m.service.phase.Store(phaseStarting)
+	if etcd := m.etcd.Swap(nil); etcd != nil {
+		etcd.Close()
 	}
+}
+
+// rejoinAfterFault restarts the member for as long as err is errMustRejoin, and returns any other result.
+func (m *Member) rejoinAfterFault(ctx context.Context, err error) error {
+	for errors.Is(err, errMustRejoin) {
+		m.stopEtcd()
+		err = m.startVoter(ctx, func(context.Context) (diskCondition, error) { return diskUnusable, err })
+	}
+	return err
+}
+
+func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (diskCondition, error)) error {
+	stopServing, err := m.serveWithoutEtcd()
 	if err != nil {
 		return err
 	}
-	if err := m.WaitUntilReady(ctx); err != nil {
+	condition, reason := inspect(ctx)
+	learnerID, err := m.joinIfNeeded(ctx, condition, reason)
+	stopServing()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
-	if err := m.retryUntilSuccess(ctx, "waiting for promotion to a voting etcd member", m.promoteLearner); err != nil {
+	etcd, err := m.startEtcd(ctx, condition, learnerID)
+	if err != nil {
 		return err
 	}
-	m.service.markVoter()
+	m.etcd.Store(etcd)
+	return m.runWhileEtcdRuns(ctx, m.completeStart)
+}
+
+func (m *Member) startEtcd(ctx context.Context, condition diskCondition, learnerID uint64) (*etcdserver.Member, error) {
+	config := m.config.Etcd
+	switch {
+	case learnerID != 0:
+		return m.startLearner(ctx, learnerID)
+	case condition == diskEmpty:
+		config.NewCluster = true
+	default:
+		if _, err := m.state.updateState(func(state *memberState) { state.UnfinishedStartCount++ }); err != nil {
+			return nil, err
+		}
+	}
+	return etcdserver.Start(config)
+}
+
+func (m *Member) completeStart(ctx context.Context) error {
+	for _, step := range []struct {
+		message string
+		attempt func(context.Context) error
+	}{
+		{"waiting for an etcd quorum", m.checkReady},
+		{"waiting for promotion to a voting etcd member", m.promoteLearner},
+		{"waiting to catch up with the etcd leader", m.checkCaughtUp},
+	} {
+		if err := m.retryUntilSuccess(ctx, step.message, step.attempt); err != nil {
+			return err
+		}
+	}
+	if err := m.recordProgress(); err != nil {
+		return err
+	}
+	m.announceCounter(ctx)
+	if err := m.compareHashes(ctx); err != nil {
+		return err
+	}
+	m.GetEtcd().AcceptClients()
+	m.service.phase.Store(phaseVoter)
 	return nil
 }
 
-func (m *Member) startWithoutData(ctx context.Context) (*etcdserver.Member, error) {
-	stopServing, err := m.serveWithoutEtcd()
-	if err != nil {
-		return nil, err
-	}
-	var learnerID uint64
-	err = m.retryUntilSuccess(ctx, "no etcd data: waiting for `veclog bootstrap` or for a cluster to join", func(ctx context.Context) (err error) {
-		if !m.service.isCreateRequested() {
-			learnerID, err = m.addLearner(ctx)
+func (m *Member) checkReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return m.GetEtcd().WaitUntilReady(ctx)
+}
+
+func (m *Member) checkCaughtUp(ctx context.Context) error {
+	return m.GetEtcd().Server.LinearizableReadNotify(ctx)
+}
+
+// runWhileEtcdRuns cancels task if etcd stops by itself, and then returns errEtcdStopped.
+func (m *Member) runWhileEtcdRuns(ctx context.Context, task func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stopping := m.GetEtcd().Server.StoppingNotify()
+	go func() {
+		select {
+		case <-stopping:
+			cancel(errEtcdStopped)
+		case <-ctx.Done():
 		}
-		return err
-	})
-	stopServing()
-	if err != nil {
-		return nil, err
+	}()
+	err := task(ctx)
+	if errors.Is(context.Cause(ctx), errEtcdStopped) {
+		return errEtcdStopped
 	}
-	m.service.markInitialized()
-	if learnerID != 0 {
-		return m.startLearner(ctx, learnerID)
-	}
-	config := m.config.Etcd
-	config.NewCluster = true
-	return etcdserver.Start(config)
+	return err
 }
 
 // serveWithoutEtcd serves the Membership service on the client address until stop is called.

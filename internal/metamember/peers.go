@@ -1,6 +1,7 @@
 package metamember
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,74 +15,99 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
-// peerSet holds one client per meta endpoint.
-type peerSet []*clientv3.Client
-
-func dialPeers(endpoints []string, dialOptions []grpc.DialOption) (peerSet, error) {
-	if len(endpoints) == 0 {
-		return nil, errors.New("the list of meta endpoints is empty")
-	}
-	var peers peerSet
-	for _, endpoint := range endpoints {
-		client, err := metastore.NewEtcdClient(endpoint, dialOptions)
-		if err != nil {
-			peers.close()
-			return nil, err
-		}
-		peers = append(peers, client)
-	}
-	return peers, nil
+// peerPool holds one client per meta endpoint. Calls use the clients' connections directly, because the
+// clients' own methods wait for a stopped peer.
+type peerPool struct {
+	dialOptions []grpc.DialOption
+	clients     map[string]*clientv3.Client
 }
 
-func (p peerSet) close() {
-	for _, client := range p {
+func newPeerPool(dialOptions []grpc.DialOption) *peerPool {
+	return &peerPool{dialOptions: dialOptions, clients: map[string]*clientv3.Client{}}
+}
+
+func (p *peerPool) getClient(endpoint string) (*clientv3.Client, error) {
+	if client := p.clients[endpoint]; client != nil {
+		return client, nil
+	}
+	client, err := metastore.NewEtcdClient(endpoint, p.dialOptions)
+	if err == nil {
+		p.clients[endpoint] = client
+	}
+	return client, err
+}
+
+func (p *peerPool) close() {
+	for _, client := range p.clients {
 		client.Close()
 	}
 }
 
-// getStatuses returns one status per peer, with nil for each peer that the error names.
-func (p peerSet) getStatuses(ctx context.Context) ([]*metapb.MemberStatus, error) {
+// callPeers calls all endpoints concurrently. It returns one result per endpoint, with nil for each
+// endpoint that the error names.
+func callPeers[T any](ctx context.Context, pool *peerPool, endpoints []string, call func(context.Context, *clientv3.Client) (*T, error)) ([]*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	statuses := make([]*metapb.MemberStatus, len(p))
-	failures := make([]error, len(p))
-	var requests sync.WaitGroup
-	for i, client := range p {
-		requests.Go(func() {
-			var err error
-			statuses[i], err = metapb.NewMembershipClient(client.ActiveConnection()).GetMemberStatus(ctx, &metapb.GetMemberStatusRequest{})
+	results := make([]*T, len(endpoints))
+	failures := make([]error, len(endpoints))
+	var calls sync.WaitGroup
+	for i, endpoint := range endpoints {
+		client, err := pool.getClient(endpoint)
+		calls.Go(func() {
+			if err == nil {
+				results[i], err = call(ctx, client)
+			}
 			if err != nil {
-				failures[i] = fmt.Errorf("meta endpoint %s: %w", client.Endpoints()[0], err)
+				failures[i] = fmt.Errorf("meta endpoint %s: %w", endpoint, err)
 			}
 		})
 	}
-	requests.Wait()
-	return statuses, errors.Join(failures...)
+	calls.Wait()
+	return results, errors.Join(failures...)
 }
 
-// listMembers returns the first peer that answers a linearizable read of the member list, and that list.
-func (p peerSet) listMembers(ctx context.Context) (*clientv3.Client, []*etcdserverpb.Member, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	type result struct {
-		client  *clientv3.Client
-		members []*etcdserverpb.Member
-		err     error
+func (p *peerPool) getStatuses(ctx context.Context, endpoints []string) ([]*metapb.MemberStatus, error) {
+	return callPeers(ctx, p, endpoints, func(ctx context.Context, client *clientv3.Client) (*metapb.MemberStatus, error) {
+		return metapb.NewMembershipClient(client.ActiveConnection()).GetMemberStatus(ctx, &metapb.GetMemberStatusRequest{})
+	})
+}
+
+// exchangeCounter announces counter and returns the highest value that the peers which answered hold.
+func (p *peerPool) exchangeCounter(ctx context.Context, endpoints []string, counter *metapb.SyncCounter) (highest uint64, err error) {
+	recorded, err := callPeers(ctx, p, endpoints, func(ctx context.Context, client *clientv3.Client) (*metapb.SyncCounter, error) {
+		return metapb.NewMembershipClient(client.ActiveConnection()).ExchangeSyncCounter(ctx, counter)
+	})
+	for _, counter := range recorded {
+		highest = max(highest, counter.GetValue())
 	}
-	results := make(chan result, len(p))
-	for _, client := range p {
-		go func() {
-			// client.MemberList would wait for a connection to a stopped peer.
-			response, err := etcdserverpb.NewClusterClient(client.ActiveConnection()).
-				MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
-			results <- result{client, response.GetMembers(), err}
-		}()
-	}
-	var last result
-	for range p {
-		if last = <-results; last.err == nil {
-			return last.client, last.members, nil
+	return highest, err
+}
+
+// quorum is a linearizable member list and the client that returned it.
+type quorum struct {
+	*etcdserverpb.MemberListResponse
+	client *clientv3.Client
+}
+
+// findQuorum returns as soon as one endpoint answers.
+func (p *peerPool) findQuorum(ctx context.Context, endpoints []string) (*quorum, error) {
+	ctx, cancelOthers := context.WithCancel(ctx)
+	defer cancelOthers()
+	results, err := callPeers(ctx, p, endpoints, func(ctx context.Context, client *clientv3.Client) (*quorum, error) {
+		list, err := readMemberList(ctx, client)
+		if err != nil {
+			return nil, err
 		}
+		cancelOthers()
+		return &quorum{list, client}, nil
+	})
+	if found := cmp.Or(results...); found != nil {
+		return found, nil
 	}
-	return nil, nil, fmt.Errorf("no meta endpoint has an etcd quorum: %w", last.err)
+	return nil, fmt.Errorf("the other meta nodes have no etcd quorum: %w", err)
+}
+
+func readMemberList(ctx context.Context, client *clientv3.Client) (*etcdserverpb.MemberListResponse, error) {
+	return etcdserverpb.NewClusterClient(client.ActiveConnection()).
+		MemberList(clientv3.WithRequireLeader(ctx), &etcdserverpb.MemberListRequest{Linearizable: true})
 }

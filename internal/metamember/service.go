@@ -2,7 +2,7 @@ package metamember
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,47 +10,44 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
+// The phases of a service. Only CreateCluster leads from phaseEmpty to phaseCreating.
+const (
+	phaseStarting int32 = iota
+	phaseEmpty
+	phaseCreating
+	phaseVoter
+)
+
 // service implements the Membership RPCs.
 type service struct {
 	metapb.UnimplementedMembershipServer
-	name string
-
-	mutex           sync.Mutex
-	createRequested bool // implies initialized
-	initialized     bool
-	voter           bool
+	name  string
+	state *stateFile
+	phase atomic.Int32
 }
 
 func (s *service) GetMemberStatus(context.Context, *metapb.GetMemberStatusRequest) (*metapb.MemberStatus, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return &metapb.MemberStatus{Name: s.name, Initialized: s.initialized, Voter: s.voter}, nil
+	phase := s.phase.Load()
+	return &metapb.MemberStatus{Name: s.name, Initialized: phase != phaseEmpty, Voter: phase == phaseVoter}, nil
 }
 
 func (s *service) CreateCluster(context.Context, *metapb.CreateClusterRequest) (*metapb.CreateClusterResponse, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.initialized {
+	if !s.phase.CompareAndSwap(phaseEmpty, phaseCreating) {
 		return nil, status.Errorf(codes.FailedPrecondition, "meta node %s already has etcd data", s.name)
 	}
-	s.createRequested, s.initialized = true, true
 	return &metapb.CreateClusterResponse{}, nil
 }
 
-func (s *service) isCreateRequested() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.createRequested
-}
-
-func (s *service) markInitialized() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.initialized = true
-}
-
-func (s *service) markVoter() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.voter = true
+func (s *service) ExchangeSyncCounter(_ context.Context, counter *metapb.SyncCounter) (*metapb.SyncCounter, error) {
+	state := s.state.getState()
+	if counter.Value > state.PeerCounters[counter.MemberId] {
+		var err error
+		state, err = s.state.updateState(func(state *memberState) {
+			state.PeerCounters[counter.MemberId] = max(state.PeerCounters[counter.MemberId], counter.Value)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &metapb.SyncCounter{MemberId: counter.MemberId, Value: state.PeerCounters[counter.MemberId]}, nil
 }

@@ -191,6 +191,59 @@ func (*CreateClusterResponse) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_metapb_membership_proto_rawDescGZIP(), []int{3}
 }
 
+type SyncCounter struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MemberId uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// Zero in a request only reads.
+	Value         uint64 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncCounter) Reset() {
+	*x = SyncCounter{}
+	mi := &file_internal_rpc_metapb_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncCounter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncCounter) ProtoMessage() {}
+
+func (x *SyncCounter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_metapb_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncCounter.ProtoReflect.Descriptor instead.
+func (*SyncCounter) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_metapb_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SyncCounter) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *SyncCounter) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 var File_internal_rpc_metapb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_metapb_membership_proto_rawDesc = "" +
@@ -202,11 +255,15 @@ const file_internal_rpc_metapb_membership_proto_rawDesc = "" +
 	"\vinitialized\x18\x02 \x01(\bR\vinitialized\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\"\x16\n" +
 	"\x14CreateClusterRequest\"\x17\n" +
-	"\x15CreateClusterResponse2\xb7\x01\n" +
+	"\x15CreateClusterResponse\"@\n" +
+	"\vSyncCounter\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value2\x82\x02\n" +
 	"\n" +
 	"Membership\x12Q\n" +
 	"\x0fGetMemberStatus\x12#.veclog.meta.GetMemberStatusRequest\x1a\x19.veclog.meta.MemberStatus\x12V\n" +
-	"\rCreateCluster\x12!.veclog.meta.CreateClusterRequest\x1a\".veclog.meta.CreateClusterResponseB8Z6github.com/gunnarsen-visual/veclog/internal/rpc/metapbb\x06proto3"
+	"\rCreateCluster\x12!.veclog.meta.CreateClusterRequest\x1a\".veclog.meta.CreateClusterResponse\x12I\n" +
+	"\x13ExchangeSyncCounter\x12\x18.veclog.meta.SyncCounter\x1a\x18.veclog.meta.SyncCounterB8Z6github.com/gunnarsen-visual/veclog/internal/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_rpc_metapb_membership_proto_rawDescOnce sync.Once
@@ -220,20 +277,23 @@ func file_internal_rpc_metapb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_metapb_membership_proto_rawDescData
 }
 
-var file_internal_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_rpc_metapb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_rpc_metapb_membership_proto_goTypes = []any{
 	(*GetMemberStatusRequest)(nil), // 0: veclog.meta.GetMemberStatusRequest
 	(*MemberStatus)(nil),           // 1: veclog.meta.MemberStatus
 	(*CreateClusterRequest)(nil),   // 2: veclog.meta.CreateClusterRequest
 	(*CreateClusterResponse)(nil),  // 3: veclog.meta.CreateClusterResponse
+	(*SyncCounter)(nil),            // 4: veclog.meta.SyncCounter
 }
 var file_internal_rpc_metapb_membership_proto_depIdxs = []int32{
 	0, // 0: veclog.meta.Membership.GetMemberStatus:input_type -> veclog.meta.GetMemberStatusRequest
 	2, // 1: veclog.meta.Membership.CreateCluster:input_type -> veclog.meta.CreateClusterRequest
-	1, // 2: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
-	3, // 3: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	4, // 2: veclog.meta.Membership.ExchangeSyncCounter:input_type -> veclog.meta.SyncCounter
+	1, // 3: veclog.meta.Membership.GetMemberStatus:output_type -> veclog.meta.MemberStatus
+	3, // 4: veclog.meta.Membership.CreateCluster:output_type -> veclog.meta.CreateClusterResponse
+	4, // 5: veclog.meta.Membership.ExchangeSyncCounter:output_type -> veclog.meta.SyncCounter
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -250,7 +310,7 @@ func file_internal_rpc_metapb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_metapb_membership_proto_rawDesc), len(file_internal_rpc_metapb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

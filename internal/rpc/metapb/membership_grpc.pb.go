@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Membership_GetMemberStatus_FullMethodName = "/veclog.meta.Membership/GetMemberStatus"
-	Membership_CreateCluster_FullMethodName   = "/veclog.meta.Membership/CreateCluster"
+	Membership_GetMemberStatus_FullMethodName     = "/veclog.meta.Membership/GetMemberStatus"
+	Membership_CreateCluster_FullMethodName       = "/veclog.meta.Membership/CreateCluster"
+	Membership_ExchangeSyncCounter_FullMethodName = "/veclog.meta.Membership/ExchangeSyncCounter"
 )
 
 // MembershipClient is the client API for Membership service.
@@ -32,6 +33,8 @@ type MembershipClient interface {
 	GetMemberStatus(ctx context.Context, in *GetMemberStatusRequest, opts ...grpc.CallOption) (*MemberStatus, error)
 	// Makes a node without etcd data the only member of a new etcd cluster.
 	CreateCluster(ctx context.Context, in *CreateClusterRequest, opts ...grpc.CallOption) (*CreateClusterResponse, error)
+	// Durably records a member's sync counter and returns the highest one recorded for that member.
+	ExchangeSyncCounter(ctx context.Context, in *SyncCounter, opts ...grpc.CallOption) (*SyncCounter, error)
 }
 
 type membershipClient struct {
@@ -62,6 +65,16 @@ func (c *membershipClient) CreateCluster(ctx context.Context, in *CreateClusterR
 	return out, nil
 }
 
+func (c *membershipClient) ExchangeSyncCounter(ctx context.Context, in *SyncCounter, opts ...grpc.CallOption) (*SyncCounter, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SyncCounter)
+	err := c.cc.Invoke(ctx, Membership_ExchangeSyncCounter_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServer is the server API for Membership service.
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
@@ -71,6 +84,8 @@ type MembershipServer interface {
 	GetMemberStatus(context.Context, *GetMemberStatusRequest) (*MemberStatus, error)
 	// Makes a node without etcd data the only member of a new etcd cluster.
 	CreateCluster(context.Context, *CreateClusterRequest) (*CreateClusterResponse, error)
+	// Durably records a member's sync counter and returns the highest one recorded for that member.
+	ExchangeSyncCounter(context.Context, *SyncCounter) (*SyncCounter, error)
 	mustEmbedUnimplementedMembershipServer()
 }
 
@@ -86,6 +101,9 @@ func (UnimplementedMembershipServer) GetMemberStatus(context.Context, *GetMember
 }
 func (UnimplementedMembershipServer) CreateCluster(context.Context, *CreateClusterRequest) (*CreateClusterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateCluster not implemented")
+}
+func (UnimplementedMembershipServer) ExchangeSyncCounter(context.Context, *SyncCounter) (*SyncCounter, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeSyncCounter not implemented")
 }
 func (UnimplementedMembershipServer) mustEmbedUnimplementedMembershipServer() {}
 func (UnimplementedMembershipServer) testEmbeddedByValue()                    {}
@@ -144,6 +162,24 @@ func _Membership_CreateCluster_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_ExchangeSyncCounter_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SyncCounter)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).ExchangeSyncCounter(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_ExchangeSyncCounter_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).ExchangeSyncCounter(ctx, req.(*SyncCounter))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Membership_ServiceDesc is the grpc.ServiceDesc for Membership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +194,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateCluster",
 			Handler:    _Membership_CreateCluster_Handler,
+		},
+		{
+			MethodName: "ExchangeSyncCounter",
+			Handler:    _Membership_ExchangeSyncCounter_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,79 @@
+package etcdserver
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+)
+
+// HasData reports whether directory holds the log of a member.
+func HasData(directory string) bool {
+	return wal.Exist(datadir.ToWALDir(directory))
+}
+
+// VerifyData reads a stopped member's log and database, on which etcd would panic if they were damaged,
+// and returns the index of the last log entry. The database has no checksums, so a damaged value passes.
+func VerifyData(directory string) (lastIndex uint64, err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("etcd data in %s: %v", directory, cause)
+		}
+	}()
+	if err := verifyDatabase(datadir.ToBackendFileName(directory)); err != nil {
+		return 0, fmt.Errorf("etcd database in %s: %w", directory, err)
+	}
+	if lastIndex, err = readLastIndex(datadir.ToWALDir(directory)); err != nil {
+		return 0, fmt.Errorf("etcd log in %s: %w", directory, err)
+	}
+	return lastIndex, nil
+}
+
+func readLastIndex(walDirectory string) (uint64, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDirectory)
+	if err != nil {
+		return 0, err
+	}
+	if len(snapshots) == 0 {
+		return 0, errors.New("no snapshot record")
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), walDirectory, snapshot)
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	_, _, entries, err := log.ReadAll()
+	if len(entries) == 0 {
+		return snapshot.GetIndex(), err
+	}
+	return entries[len(entries)-1].GetIndex(), err
+}
+
+// verifyDatabase visits every page on the calling goroutine. bbolt's own check panics on another one.
+func verifyDatabase(path string) error {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: 10 * time.Second})
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	return database.View(func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			var previousKey []byte
+			return bucket.ForEach(func(key, _ []byte) error {
+				if bytes.Compare(previousKey, key) >= 0 {
+					return fmt.Errorf("the keys of bucket %.64q are out of order", name)
+				}
+				previousKey = key
+				return nil
+			})
+		})
+	})
+}
