@@ -14,7 +14,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 )
 
-const pollInterval = 20 * time.Millisecond
+const (
+	pollInterval   = 20 * time.Millisecond
+	slowStartDelay = 15 * time.Second
+)
 
 // readinessClient ignores proxy settings and keeps no connection to a node that may be killed.
 var readinessClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
@@ -25,14 +28,14 @@ func (c *Cluster) completeStart(ctx context.Context) error {
 	for _, node := range c.Nodes() {
 		names = append(names, node.Name)
 	}
+	defer time.AfterFunc(slowStartDelay, func() {
+		c.config.Logger.Warn("the nodes are still starting", "log_directory", c.getPath(logDirectoryName))
+	}).Stop()
 	err := c.runUntilExit(ctx, names, func(ctx context.Context) error {
 		if err := c.bootstrapOnce(ctx); err != nil {
 			return err
 		}
-		if err := c.pollReadiness(ctx, names); err != nil {
-			return err
-		}
-		return c.waitUntilRegistered(ctx, names)
+		return c.waitUntilServing(ctx, names)
 	})
 	if err != nil {
 		return err
@@ -65,8 +68,9 @@ func (c *Cluster) bootstrapOnce(ctx context.Context) error {
 	return c.writeLayout()
 }
 
-// waitUntilRegistered makes sure that the first collection is placed on all nodes.
-func (c *Cluster) waitUntilRegistered(ctx context.Context, names []string) error {
+// waitUntilServing waits until the named nodes, except drained ones, are ready and also registered, so that
+// the first collection is placed on all of them.
+func (c *Cluster) waitUntilServing(ctx context.Context, names []string) error {
 	store, err := metastore.Open(ctx, c.getMetaConfig())
 	if err != nil {
 		return err
@@ -76,10 +80,13 @@ func (c *Cluster) waitUntilRegistered(ctx context.Context, names []string) error
 	if err != nil {
 		return err
 	}
-	_, err = catalog.WaitUntil(ctx, func(snapshot *metastore.Snapshot) bool {
-		return !slices.ContainsFunc(names, func(name string) bool { return !snapshot.LiveNodes[name] })
+	snapshot, err := catalog.WaitUntil(ctx, func(snapshot *metastore.Snapshot) bool {
+		return !slices.ContainsFunc(names, func(name string) bool { return !snapshot.LiveNodes[name] && !snapshot.Draining[name] })
 	})
-	return err
+	if err != nil {
+		return fmt.Errorf("wait for all nodes to register: %w", err)
+	}
+	return c.pollReadiness(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return snapshot.Draining[name] }))
 }
 
 // WaitUntilReady waits until each named node passes /readyz. It fails if one of them is not running.
