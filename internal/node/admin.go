@@ -39,7 +39,7 @@ func (r *Runtime) serveAdmin() error {
 }
 
 func (r *Runtime) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	if !r.ready.Load() {
+	if !r.ready.Load() || r.isDrainedGateway() {
 		http.Error(writer, "not ready", http.StatusServiceUnavailable)
 		return
 	}

@@ -21,6 +21,8 @@ type Config struct {
 	AdminAddress     string
 	Zone             string
 	MetaEndpoints    []string
+	// Capacity is the node's weight in placement. Zero means 1.
+	Capacity uint16
 	// MemoryLimit bounds the process's anonymous memory. Open replaces zero with the default.
 	MemoryLimit    ByteSize
 	FaultInjection bool
@@ -34,6 +36,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.AdvertiseAddress, "advertise-address", "", "host:port at which other nodes reach --listen-address (default: that address)")
 	flags.StringVar(&c.AdminAddress, "admin-address", "127.0.0.1:0", "HTTP address of /metrics, /healthz, /readyz and /debug/pprof")
 	flags.StringVar(&c.Zone, "zone", "", "failure domain; replicas are spread over zones")
+	flags.Uint16Var(&c.Capacity, "capacity", 1, "share of its role's replicas that the node holds, relative to the other nodes")
 	flags.StringSliceVar(&c.MetaEndpoints, "meta-endpoints", nil, "client addresses of the meta nodes")
 	flags.Var(&c.MemoryLimit, "memory-limit", "memory limit, such as 8GiB (default: 70% of the cgroup limit or of the machine's memory)")
 	flags.BoolVar(&c.FaultInjection, "fault-injection", false, "accept fault rules on the admin address; for tests only")

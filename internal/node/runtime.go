@@ -128,6 +128,7 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 	}
 	r.addCleanup(func() { store.Close() })
 	r.Meta = store
+	r.registerMetadataMetrics()
 	r.Catalog, err = store.OpenCatalog(ctx)
 	return err
 }
@@ -155,7 +156,7 @@ func (r *Runtime) Serve() error {
 	registration, cancel := context.WithCancel(context.Background())
 	r.addCleanup(cancel)
 	r.Meta.RegisterNode(registration, &metapb.Node{
-		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone,
+		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 	})
 	r.SetReady(true)
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)
