@@ -13,6 +13,7 @@ http:
     - {selector: veclog.v1.Veclog.Get, post: "/v1/collections/{collection}/get", body: "*"}
     - {selector: veclog.v1.Veclog.Count, post: "/v1/collections/{collection}/count", body: "*"}
     - {selector: veclog.v1.Veclog.Flush, post: "/v1/collections/{collection}/flush", body: "*"}
+    - {selector: veclog.v1.Veclog.DrainNode, post: "/v1/nodes/{node}/drain", body: "*"}
     - {selector: veclog.v1.Veclog.ListShards, get: "/v1/collections/{collection}/shards"}
     - {selector: veclog.v1.Veclog.Explain, post: "/v1/collections/{collection}/explain", body: "*"}
     - {selector: veclog.v1.Veclog.GetStatus, get: /v1/status}

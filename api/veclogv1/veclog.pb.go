@@ -23,6 +23,104 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DrainNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Returns the node to service instead.
+	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeRequest) Reset() {
+	*x = DrainNodeRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeRequest) ProtoMessage() {}
+
+func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
+func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *DrainNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DrainNodeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type DrainNodeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log groups or shards that still depend on the node. At zero it can be stopped.
+	RemainingCount uint32 `protobuf:"varint,1,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DrainNodeResponse) Reset() {
+	*x = DrainNodeResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeResponse) ProtoMessage() {}
+
+func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
+func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DrainNodeResponse) GetRemainingCount() uint32 {
+	if x != nil {
+		return x.RemainingCount
+	}
+	return 0
+}
+
 type Collection struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -39,7 +137,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +149,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +162,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{0}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Collection) GetName() string {
@@ -136,7 +234,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +246,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +259,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{1}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -214,7 +312,7 @@ type ListCollectionsRequest struct {
 
 func (x *ListCollectionsRequest) Reset() {
 	*x = ListCollectionsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +324,7 @@ func (x *ListCollectionsRequest) String() string {
 func (*ListCollectionsRequest) ProtoMessage() {}
 
 func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +337,7 @@ func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCollectionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{2}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{4}
 }
 
 type ListCollectionsResponse struct {
@@ -251,7 +349,7 @@ type ListCollectionsResponse struct {
 
 func (x *ListCollectionsResponse) Reset() {
 	*x = ListCollectionsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +361,7 @@ func (x *ListCollectionsResponse) String() string {
 func (*ListCollectionsResponse) ProtoMessage() {}
 
 func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +374,7 @@ func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCollectionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{3}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListCollectionsResponse) GetCollections() []*Collection {
@@ -295,7 +393,7 @@ type DescribeCollectionRequest struct {
 
 func (x *DescribeCollectionRequest) Reset() {
 	*x = DescribeCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +405,7 @@ func (x *DescribeCollectionRequest) String() string {
 func (*DescribeCollectionRequest) ProtoMessage() {}
 
 func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +418,7 @@ func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{4}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DescribeCollectionRequest) GetName() string {
@@ -339,7 +437,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +449,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +462,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{5}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -382,7 +480,7 @@ type DropCollectionResponse struct {
 
 func (x *DropCollectionResponse) Reset() {
 	*x = DropCollectionResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +492,7 @@ func (x *DropCollectionResponse) String() string {
 func (*DropCollectionResponse) ProtoMessage() {}
 
 func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +505,7 @@ func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionResponse.ProtoReflect.Descriptor instead.
 func (*DropCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{6}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{8}
 }
 
 type Row struct {
@@ -423,7 +521,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +533,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +546,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{7}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Row) GetKey() string {
@@ -489,7 +587,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +599,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +612,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{8}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Producer) GetId() []byte {
@@ -560,7 +658,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +670,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +683,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{9}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -636,7 +734,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +746,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +759,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{10}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -702,7 +800,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +812,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +825,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{11}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -756,7 +854,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +866,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +879,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{12}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -820,7 +918,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +930,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +943,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{13}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -915,7 +1013,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1025,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1038,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{14}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hit) GetKey() string {
@@ -975,7 +1073,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1085,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1098,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -1029,7 +1127,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1139,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1152,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -1096,7 +1194,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1206,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1219,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -1149,7 +1247,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1259,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1272,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -1208,7 +1306,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1318,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1331,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -1259,7 +1357,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1369,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1382,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -1303,7 +1401,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1413,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1426,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -1347,7 +1445,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1457,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1470,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -1399,7 +1497,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1509,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1522,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -1485,7 +1583,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1595,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1608,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -1530,7 +1628,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1640,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1653,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -1582,7 +1680,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1692,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1705,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -1645,7 +1743,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1755,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1768,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -1730,7 +1828,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1840,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1853,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
 }
 
 type GetStatusResponse struct {
@@ -1771,7 +1869,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1881,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1894,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -1849,7 +1947,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1959,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1972,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1960,7 +2058,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2070,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2083,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -2027,7 +2125,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2137,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2150,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -2079,7 +2177,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2189,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2202,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -2141,7 +2239,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2251,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2264,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2249,7 +2347,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2359,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2372,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -2316,7 +2414,12 @@ var File_api_veclogv1_veclog_proto protoreflect.FileDescriptor
 
 const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/veclogv1/veclog.proto\x12\tveclog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xef\x01\n" +
+	"\x19api/veclogv1/veclog.proto\x12\tveclog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\">\n" +
+	"\x10DrainNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"<\n" +
+	"\x11DrainNodeResponse\x12'\n" +
+	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xef\x01\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -2517,7 +2620,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\x99\a\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\xe1\a\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
@@ -2532,7 +2635,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
 	"ListShards\x12\x1c.veclog.v1.ListShardsRequest\x1a\x1d.veclog.v1.ListShardsResponse\x12@\n" +
 	"\aExplain\x12\x19.veclog.v1.ExplainRequest\x1a\x1a.veclog.v1.ExplainResponse\x12F\n" +
-	"\tGetStatus\x12\x1b.veclog.v1.GetStatusRequest\x1a\x1c.veclog.v1.GetStatusResponseB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
+	"\tGetStatus\x12\x1b.veclog.v1.GetStatusRequest\x1a\x1c.veclog.v1.GetStatusResponse\x12F\n" +
+	"\tDrainNode\x12\x1b.veclog.v1.DrainNodeRequest\x1a\x1c.veclog.v1.DrainNodeResponseB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
 
 var (
 	file_api_veclogv1_veclog_proto_rawDescOnce sync.Once
@@ -2546,97 +2650,101 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
-	(*Collection)(nil),                // 0: veclog.v1.Collection
-	(*CreateCollectionRequest)(nil),   // 1: veclog.v1.CreateCollectionRequest
-	(*ListCollectionsRequest)(nil),    // 2: veclog.v1.ListCollectionsRequest
-	(*ListCollectionsResponse)(nil),   // 3: veclog.v1.ListCollectionsResponse
-	(*DescribeCollectionRequest)(nil), // 4: veclog.v1.DescribeCollectionRequest
-	(*DropCollectionRequest)(nil),     // 5: veclog.v1.DropCollectionRequest
-	(*DropCollectionResponse)(nil),    // 6: veclog.v1.DropCollectionResponse
-	(*Row)(nil),                       // 7: veclog.v1.Row
-	(*Producer)(nil),                  // 8: veclog.v1.Producer
-	(*InsertRequest)(nil),             // 9: veclog.v1.InsertRequest
-	(*DeleteRequest)(nil),             // 10: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),             // 11: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),             // 12: veclog.v1.WriteResponse
-	(*SearchRequest)(nil),             // 13: veclog.v1.SearchRequest
-	(*Hit)(nil),                       // 14: veclog.v1.Hit
-	(*SearchResponse)(nil),            // 15: veclog.v1.SearchResponse
-	(*GetRequest)(nil),                // 16: veclog.v1.GetRequest
-	(*GetResponse)(nil),               // 17: veclog.v1.GetResponse
-	(*CountRequest)(nil),              // 18: veclog.v1.CountRequest
-	(*CountResponse)(nil),             // 19: veclog.v1.CountResponse
-	(*FlushRequest)(nil),              // 20: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),             // 21: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),         // 22: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                     // 23: veclog.v1.Shard
-	(*ListShardsResponse)(nil),        // 24: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),            // 25: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 26: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                // 27: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),          // 28: veclog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 29: veclog.v1.GetStatusResponse
-	(*NodeStatus)(nil),                // 30: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),           // 31: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),             // 32: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),          // 33: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),               // 34: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),               // 35: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 36: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 37: google.protobuf.Struct
+	(*DrainNodeRequest)(nil),          // 0: veclog.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 1: veclog.v1.DrainNodeResponse
+	(*Collection)(nil),                // 2: veclog.v1.Collection
+	(*CreateCollectionRequest)(nil),   // 3: veclog.v1.CreateCollectionRequest
+	(*ListCollectionsRequest)(nil),    // 4: veclog.v1.ListCollectionsRequest
+	(*ListCollectionsResponse)(nil),   // 5: veclog.v1.ListCollectionsResponse
+	(*DescribeCollectionRequest)(nil), // 6: veclog.v1.DescribeCollectionRequest
+	(*DropCollectionRequest)(nil),     // 7: veclog.v1.DropCollectionRequest
+	(*DropCollectionResponse)(nil),    // 8: veclog.v1.DropCollectionResponse
+	(*Row)(nil),                       // 9: veclog.v1.Row
+	(*Producer)(nil),                  // 10: veclog.v1.Producer
+	(*InsertRequest)(nil),             // 11: veclog.v1.InsertRequest
+	(*DeleteRequest)(nil),             // 12: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),             // 13: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),             // 14: veclog.v1.WriteResponse
+	(*SearchRequest)(nil),             // 15: veclog.v1.SearchRequest
+	(*Hit)(nil),                       // 16: veclog.v1.Hit
+	(*SearchResponse)(nil),            // 17: veclog.v1.SearchResponse
+	(*GetRequest)(nil),                // 18: veclog.v1.GetRequest
+	(*GetResponse)(nil),               // 19: veclog.v1.GetResponse
+	(*CountRequest)(nil),              // 20: veclog.v1.CountRequest
+	(*CountResponse)(nil),             // 21: veclog.v1.CountResponse
+	(*FlushRequest)(nil),              // 22: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),             // 23: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),         // 24: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                     // 25: veclog.v1.Shard
+	(*ListShardsResponse)(nil),        // 26: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),            // 27: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 28: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                // 29: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),          // 30: veclog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 31: veclog.v1.GetStatusResponse
+	(*NodeStatus)(nil),                // 32: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 33: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 34: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 35: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 36: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 37: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 38: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 39: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	36, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	36, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	0,  // 2: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	37, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	7,  // 4: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	8,  // 5: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	8,  // 6: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	11, // 7: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	37, // 8: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	14, // 9: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	7,  // 10: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	23, // 11: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	34, // 12: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	27, // 13: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	30, // 14: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	33, // 15: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	31, // 16: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	32, // 17: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	32, // 18: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	0,  // 19: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	34, // 20: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	1,  // 21: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	2,  // 22: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	4,  // 23: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	5,  // 24: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	9,  // 25: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	10, // 26: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	13, // 27: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	16, // 28: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	18, // 29: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	20, // 30: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	22, // 31: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	25, // 32: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	28, // 33: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	0,  // 34: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	3,  // 35: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	0,  // 36: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	6,  // 37: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	12, // 38: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	12, // 39: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	15, // 40: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	17, // 41: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	19, // 42: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	21, // 43: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	24, // 44: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	26, // 45: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	29, // 46: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
+	38, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	38, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	2,  // 2: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
+	39, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	9,  // 4: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	10, // 5: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	10, // 6: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	13, // 7: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	39, // 8: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	16, // 9: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	9,  // 10: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	25, // 11: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	36, // 12: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	29, // 13: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	32, // 14: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	35, // 15: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	33, // 16: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	34, // 17: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	34, // 18: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	2,  // 19: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	36, // 20: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	3,  // 21: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	4,  // 22: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	6,  // 23: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	7,  // 24: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	11, // 25: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	12, // 26: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	15, // 27: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	18, // 28: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	20, // 29: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	22, // 30: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	24, // 31: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	27, // 32: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	30, // 33: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	0,  // 34: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	2,  // 35: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	5,  // 36: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	2,  // 37: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	8,  // 38: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	14, // 39: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	14, // 40: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	17, // 41: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	19, // 42: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	21, // 43: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	23, // 44: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	26, // 45: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	28, // 46: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	31, // 47: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	1,  // 48: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -2647,15 +2755,15 @@ func file_api_veclogv1_veclog_proto_init() {
 	if File_api_veclogv1_veclog_proto != nil {
 		return
 	}
-	file_api_veclogv1_veclog_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Veclog_ListShards_FullMethodName         = "/veclog.v1.Veclog/ListShards"
 	Veclog_Explain_FullMethodName            = "/veclog.v1.Veclog/Explain"
 	Veclog_GetStatus_FullMethodName          = "/veclog.v1.Veclog/GetStatus"
+	Veclog_DrainNode_FullMethodName          = "/veclog.v1.Veclog/DrainNode"
 )
 
 // VeclogClient is the client API for Veclog service.
@@ -66,6 +67,8 @@ type VeclogClient interface {
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*ExplainResponse, error)
 	// Returns the state of every node and shard. It reports failed nodes instead of waiting for them.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
+	// Starts moving everything off a node and returns at once. Repeat it until remaining_count is zero.
+	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
 }
 
 type veclogClient struct {
@@ -206,6 +209,16 @@ func (c *veclogClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts
 	return out, nil
 }
 
+func (c *veclogClient) DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainNodeResponse)
+	err := c.cc.Invoke(ctx, Veclog_DrainNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VeclogServer is the server API for Veclog service.
 // All implementations must embed UnimplementedVeclogServer
 // for forward compatibility.
@@ -238,6 +251,8 @@ type VeclogServer interface {
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
 	// Returns the state of every node and shard. It reports failed nodes instead of waiting for them.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// Starts moving everything off a node and returns at once. Repeat it until remaining_count is zero.
+	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
 	mustEmbedUnimplementedVeclogServer()
 }
 
@@ -286,6 +301,9 @@ func (UnimplementedVeclogServer) Explain(context.Context, *ExplainRequest) (*Exp
 }
 func (UnimplementedVeclogServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedVeclogServer) DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainNode not implemented")
 }
 func (UnimplementedVeclogServer) mustEmbedUnimplementedVeclogServer() {}
 func (UnimplementedVeclogServer) testEmbeddedByValue()                {}
@@ -542,6 +560,24 @@ func _Veclog_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_DrainNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).DrainNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_DrainNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).DrainNode(ctx, req.(*DrainNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Veclog_ServiceDesc is the grpc.ServiceDesc for Veclog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -600,6 +636,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Veclog_GetStatus_Handler,
+		},
+		{
+			MethodName: "DrainNode",
+			Handler:    _Veclog_DrainNode_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

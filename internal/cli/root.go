@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newExplainCommand(),
 		newBootstrapCommand(),
+		newDrainCommand(),
 		newCollectionCommand(),
 		newInsertCommand(),
 		newSearchCommand(),

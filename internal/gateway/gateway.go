@@ -71,7 +71,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	defer log.Close()
 	maxInFlightBytes := cmp.Or(config.MaxInFlightBytes, min(runtime.MemoryLimit/inFlightMemoryDivisor, defaultMaxInFlightBytes))
 	api := newService(dependencies{
-		catalog: runtime.Catalog, store: runtime.Meta, log: log, logger: runtime.Logger,
+		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, log: log, logger: runtime.Logger,
 		connect: func(nodeName string) (grpc.ClientConnInterface, error) { return runtime.Connect(nodeName) },
 	}, runtime.Metrics, int64(maxInFlightBytes))
 	servers, err := newPublicServers(api, config.HTTPAllowedHosts)

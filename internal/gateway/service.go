@@ -53,6 +53,7 @@ type logClient interface {
 type dependencies struct {
 	catalog catalog
 	store   metadataStore
+	drainer nodeDrainer
 	log     logClient
 	connect func(nodeName string) (grpc.ClientConnInterface, error)
 	logger  *slog.Logger
@@ -98,7 +99,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 	addMethods(limiters.insert, defaultTimeout, maxWriteTimeout, "Insert")
 	addMethods(limiters.delete, defaultTimeout, maxWriteTimeout, "Delete")
 	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count")
-	addMethods(limiters.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "Explain", "GetStatus")
+	addMethods(limiters.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "DrainNode", "Explain", "GetStatus")
 	addMethods(limiters.control, longTimeout, maxTimeout, "CreateCollection", "Flush")
 	return s
 }

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+const (
+	drainPollInterval     = 200 * time.Millisecond
+	drainProgressInterval = 2 * time.Second
+)
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move everything off a node, so that it can be removed",
+		Long: "Move everything off a node of any role and wait until it can be stopped. The drain continues if this\n" +
+			"command is interrupted. A node of that name receives nothing, even after a restart, until --cancel.",
+		Args: requireArguments,
+	}
+	cancel := command.Flags().Bool("cancel", false, "return the node to service")
+	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+		node := arguments[0]
+		result := map[string]any{"node": node, "drained": !*cancel}
+		if *cancel {
+			if err := c.CancelDrain(ctx, node); err != nil {
+				return err
+			}
+			return output.printMessage(result, "Returned %s to service.", node)
+		}
+		if err := waitUntilDrained(ctx, c, node, command.ErrOrStderr()); err != nil {
+			return err
+		}
+		return output.printMessage(result, "Drained %s. It can be stopped.", node)
+	})
+}
+
+func waitUntilDrained(ctx context.Context, c *client.Client, node string, progressOutput io.Writer) error {
+	progress := rate.Sometimes{Interval: drainProgressInterval}
+	for {
+		remainingCount, err := c.DrainNode(ctx, node)
+		if err != nil || remainingCount == 0 {
+			return err
+		}
+		progress.Do(func() { fmt.Fprintf(progressOutput, "%d log groups or shards remain on %s\n", remainingCount, node) })
+		time.Sleep(drainPollInterval)
+	}
+}
