@@ -160,9 +160,11 @@ func (m *Member) completeStart(ctx context.Context) error {
 		message string
 		attempt func(context.Context) error
 	}{
-		{"waiting for an etcd quorum", m.checkReady},
+		// Until a new member has caught up, its own member list does not show that it is a learner.
+		{"waiting to catch up with an etcd quorum", m.checkCaughtUp},
+		{"waiting for etcd to publish this member", m.checkPublished},
 		{"waiting for promotion to a voting etcd member", m.promoteLearner},
-		{"waiting to catch up with the etcd leader", m.checkCaughtUp},
+		{"waiting to apply the promotion", m.checkCaughtUp},
 	} {
 		if err := m.retryUntilSuccess(ctx, step.message, step.attempt); err != nil {
 			return err
@@ -180,10 +182,14 @@ func (m *Member) completeStart(ctx context.Context) error {
 	return nil
 }
 
-func (m *Member) checkReady(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return m.GetEtcd().WaitUntilReady(ctx)
+// checkPublished replaces etcd's ReadyNotify, which comes 7 s late when the entry that publishes the address
+// reaches a new member inside a snapshot.
+func (m *Member) checkPublished(context.Context) error {
+	server := m.GetEtcd().Server
+	if self := server.Cluster().Member(server.MemberID()); self == nil || len(self.ClientURLs) == 0 {
+		return errors.New("the member list lacks the client address of this member")
+	}
+	return nil
 }
 
 func (m *Member) checkCaughtUp(ctx context.Context) error {
