@@ -5,58 +5,129 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 )
 
-// nodeUsage holds the totals over all replicas of a node.
-type nodeUsage struct {
+// byteUsage holds totals over a node's replicas, of one collection or of all.
+type byteUsage struct {
 	// backlogBytes is the sum of shardLog.backlogBytes.
 	backlogBytes atomic.Int64
-	// queuedBytes is the size of the records that have positions and are not applied.
+	// queuedBytes is the sum of group.queuedBytes.
 	queuedBytes atomic.Int64
+}
+
+// nodeUsage holds the totals over all replicas of a node.
+type nodeUsage struct {
+	byteUsage
 	// retryEntryCount is updated on each slow tick.
 	retryEntryCount atomic.Int64
+	// These are copies of the store's usage, which is too slow to read for each record.
+	freeDiskBytes, storedEntryCount atomic.Int64
 }
 
-// admission decides whether a leader takes a new write. Its methods run on the shard's worker and return
-// nil to admit. A refusal does not apply to a write that the retry table already holds.
-type admission struct {
-	config *Config
-	usage  *nodeUsage
-
-	shardBacklogFull, nodeBacklogFull, queueFull, retryTableFull *failure
+func (g *group) addBacklogBytes(change int64) {
+	g.collection.usage.backlogBytes.Add(change)
+	g.node.usage.backlogBytes.Add(change)
 }
 
-func newAdmission(config *Config, usage *nodeUsage) *admission {
-	newRefusal := func(retryDelay time.Duration, format string, limit int64) *failure {
-		return &failure{code: logpb.Code_CODE_OVERLOADED, message: fmt.Sprintf(format, limit), retryDelay: retryDelay}
-	}
-	return &admission{
-		config:           config,
-		usage:            usage,
-		shardBacklogFull: newRefusal(time.Second, "the shard's unflushed log has reached max-shard-backlog (%d bytes)", int64(config.MaxShardBacklog)),
-		nodeBacklogFull:  newRefusal(time.Second, "the log node's unflushed log has reached max-backlog (%d bytes)", int64(config.MaxBacklog)),
-		queueFull:        newRefusal(50*time.Millisecond, "the log node's uncommitted writes have reached max-queued (%d bytes)", int64(config.MaxQueued)),
-		retryTableFull:   newRefusal(time.Second, "the log node's retry tables have reached max-retry-entries (%d)", config.MaxRetryEntries),
+func (g *group) addQueuedBytes(change int64) {
+	g.queuedBytes += change
+	g.collection.usage.queuedBytes.Add(change)
+	g.node.usage.queuedBytes.Add(change)
+}
+
+func (n *logNode) sampleStoreUsage() {
+	usage := n.store.GetUsage()
+	n.usage.freeDiskBytes.Store(usage.FreeBytes)
+	n.usage.storedEntryCount.Store(usage.EntryCount)
+}
+
+// recordQueryReports passes the applied positions of a ReadHeads request to the shards' lag trackers.
+func recordQueryReports(c *collection, request *logpb.ReadHeadsRequest) {
+	now := time.Now()
+	for index := range min(len(request.ServingShards), len(request.AppliedPositions)) {
+		if g := c.getGroupOfShard(request.ServingShards[index]); g != nil {
+			s := g.getShard(request.ServingShards[index])
+			s.queryLag.RecordReport(now, request.AppliedPositions[index], s.committedHead.Load())
+		}
 	}
 }
 
-func (a *admission) admitRecord(s *shardLog, _ record.Record) *failure {
-	switch {
-	case s.backlogBytes >= int64(a.config.MaxShardBacklog):
-		return a.shardBacklogFull
-	case a.usage.backlogBytes.Load() >= int64(a.config.MaxBacklog):
-		return a.nodeBacklogFull
-	case a.usage.queuedBytes.Load() >= int64(a.config.MaxQueued):
-		return a.queueFull
-	}
-	return nil
+// admissionControl connects the policy of package admission to a node. It is immutable.
+type admissionControl struct {
+	usage                      *nodeUsage
+	insertLimits, deleteLimits admission.Limits
+	refusals                   [admission.ReasonCount]*failure
+	refusedRows                [admission.ReasonCount]prometheus.Counter
 }
 
-func (a *admission) admitWrite(s *shardLog, header *record.WriteHeader) *failure {
-	if a.usage.retryEntryCount.Load() >= a.config.MaxRetryEntries && !s.retries.UnblocksProducer(header) {
-		return a.retryTableFull
+func newAdmissionControl(n *logNode) *admissionControl {
+	n.sampleStoreUsage()
+	limits := n.config.buildAdmissionLimits(n.store.GetUsage().CapacityBytes)
+	a := &admissionControl{usage: &n.usage, insertLimits: limits, deleteLimits: limits.RelaxForDeletes()}
+	refusedRows := n.runtime.Metrics.NewCounterVec(
+		prometheus.CounterOpts{Name: "veclog_log_refused_rows_total", Help: "Rows refused by admission control."}, []string{"reason"})
+	for reason, message := range map[admission.Reason]string{
+		admission.ShardBacklog:     fmt.Sprintf("the shard's unflushed log has reached max-shard-backlog (%d bytes)", limits.ShardBacklogBytes),
+		admission.NodeBacklog:      fmt.Sprintf("the unflushed log of the shard or collection has reached its share of max-backlog (%d bytes)", limits.BacklogBytes),
+		admission.DiskSpace:        fmt.Sprintf("the free disk space of log node %s is too close to disk-reserve (%d bytes)", n.name, limits.DiskReserveBytes),
+		admission.ReplicaDiskSpace: "the shard's checkpoint is overdue, and the free disk space of a log replica is too close to its disk-reserve",
+		admission.StoredEntries:    fmt.Sprintf("the log node's entry index has reached max-stored-entries (%d)", limits.StoredEntryCount),
+		admission.RetryEntries:     fmt.Sprintf("the log node's retry tables have reached max-retry-entries (%d)", limits.RetryEntryCount),
+		admission.QueryLag:         fmt.Sprintf("every query replica of the shard is behind by more than max-query-lag (%s)", limits.QueryLag),
+		admission.Queue:            fmt.Sprintf("the uncommitted writes of the shard or collection have reached their share of max-queued (%d bytes)", limits.QueuedBytes),
+	} {
+		a.refusals[reason] = &failure{code: logpb.Code_CODE_OVERLOADED, message: message, retryDelay: reason.GetRetryDelay()}
+		a.refusedRows[reason] = refusedRows.WithLabelValues(reason.String())
 	}
-	return nil
+	return a
+}
+
+// getDiskHeadroom returns the free disk space less the reserve. At or below 0, inserts are refused.
+func (a *admissionControl) getDiskHeadroom() int64 {
+	return a.usage.freeDiskBytes.Load() - a.insertLimits.DiskReserveBytes
+}
+
+// recordVerdict is the decision for the writes of one record, by kind of write.
+type recordVerdict struct {
+	insertReason, deleteReason admission.Reason
+}
+
+// checkRecord runs on the group's worker.
+func (a *admissionControl) checkRecord(g *group, s *shardLog, r record.Record) (verdict recordVerdict) {
+	state := admission.State{
+		Backlog: admission.Usage{Shard: s.backlogBytes, Collection: g.collection.usage.backlogBytes.Load(), Node: a.usage.backlogBytes.Load()},
+		// The shards of a group share one queue, so each is charged for all of it.
+		Queued:               admission.Usage{Shard: g.queuedBytes, Collection: g.collection.usage.queuedBytes.Load(), Node: a.usage.queuedBytes.Load()},
+		FreeDiskBytes:        a.usage.freeDiskBytes.Load(),
+		ReplicaFreeDiskBytes: a.usage.freeDiskBytes.Load(),
+		StoredEntryCount:     a.usage.storedEntryCount.Load(),
+		QueryLag:             s.queryLag.GetLag(g.worker.now),
+		IsStalled:            s.stall.IsStalled(),
+	}
+	size := int64(len(r.Bytes()))
+	if verdict.insertReason = a.insertLimits.CheckRecord(&state, size); verdict.insertReason != admission.Admitted {
+		verdict.deleteReason = a.deleteLimits.CheckRecord(&state, 0)
+	}
+	return verdict
+}
+
+// admitWrite returns nil to admit a write that the retry table does not hold.
+func (a *admissionControl) admitWrite(s *shardLog, verdict recordVerdict, header *record.WriteHeader, rowCount int, isDelete bool) *failure {
+	limits, reason := &a.insertLimits, verdict.insertReason
+	if isDelete {
+		limits, reason = &a.deleteLimits, verdict.deleteReason
+	}
+	if reason == admission.Admitted {
+		if a.usage.retryEntryCount.Load() < limits.RetryEntryCount || s.retries.UnblocksProducer(header) {
+			return nil
+		}
+		reason = admission.RetryEntries
+	}
+	a.refusedRows[reason].Add(float64(rowCount))
+	return a.refusals[reason]
 }

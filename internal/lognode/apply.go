@@ -45,7 +45,7 @@ func (g *group) applyRecords(data []byte) error {
 			return err
 		}
 	}
-	g.node.usage.backlogBytes.Add(g.appliedBytes - previousBytes)
+	g.addBacklogBytes(g.appliedBytes - previousBytes)
 	g.worker.decodedRecords = resetSlice(records)
 	return nil
 }

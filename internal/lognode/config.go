@@ -1,31 +1,40 @@
 package lognode
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/wal"
 )
 
-// retryEntryMemoryBytes is an upper estimate of the heap that one retry table entry takes.
-const retryEntryMemoryBytes = 80
+const (
+	// retryEntryMemoryBytes is an upper estimate of the heap that one retry table entry takes.
+	retryEntryMemoryBytes = 80
+	// storedEntryMemoryBytes is the size of a stored Raft entry's index slot, with unused slice capacity.
+	storedEntryMemoryBytes = 48
+)
 
 // Config holds the settings of a log node. RegisterFlags describes them.
 type Config struct {
-	WorkerCount     int
-	FailureTimeout  time.Duration
-	MaxBacklog      node.ByteSize
-	MaxShardBacklog node.ByteSize
-	MaxQueued       node.ByteSize
-	MaxRetryEntries int64
-	RetentionSize   node.ByteSize
-	RetentionTime   time.Duration
-	CacheSize       node.ByteSize
-	FileSize        node.ByteSize
+	WorkerCount      int
+	FailureTimeout   time.Duration
+	MaxBacklog       node.ByteSize
+	MaxShardBacklog  node.ByteSize
+	MaxQueued        node.ByteSize
+	MaxRetryEntries  int64
+	MaxStoredEntries int64
+	MaxQueryLag      time.Duration
+	DiskReserve      node.ByteSize
+	RetentionSize    node.ByteSize
+	RetentionTime    time.Duration
+	CacheSize        node.ByteSize
+	FileSize         node.ByteSize
 	// FileSystem holds the WAL. Nil selects the operating system's.
 	FileSystem wal.FileSystem
 }
@@ -37,6 +46,7 @@ func DefaultConfig() Config {
 		FailureTimeout:  500 * time.Millisecond,
 		MaxBacklog:      16 << 30,
 		MaxShardBacklog: 8 << 30,
+		MaxQueryLag:     time.Second,
 		RetentionSize:   1 << 30,
 		RetentionTime:   10 * time.Second,
 	}
@@ -50,6 +60,9 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.MaxShardBacklog, "max-shard-backlog", "unflushed bytes of one shard at which its writes are refused")
 	flags.Var(&c.MaxQueued, "max-queued", "uncommitted bytes at which writes are refused (0: derived from the memory limit)")
 	flags.Int64Var(&c.MaxRetryEntries, "max-retry-entries", c.MaxRetryEntries, "retry table entries at which writes are refused (0: derived from the memory limit)")
+	flags.Int64Var(&c.MaxStoredEntries, "max-stored-entries", c.MaxStoredEntries, "stored Raft entries at which writes are refused (0: derived from the memory limit)")
+	flags.DurationVar(&c.MaxQueryLag, "max-query-lag", c.MaxQueryLag, "lag of a shard's best query replica at which its writes are refused")
+	flags.Var(&c.DiskReserve, "disk-reserve", "free disk space that inserts never use (0: 1 GiB, or a quarter of a smaller volume)")
 	flags.Var(&c.RetentionSize, "retention-size", "maximum bytes of flushed log kept for lagging readers")
 	flags.DurationVar(&c.RetentionTime, "retention-time", c.RetentionTime, "maximum time for which flushed log is kept for lagging readers")
 	flags.Var(&c.CacheSize, "wal-cache-size", "bytes of recent log kept in memory (0: derived from the memory limit)")
@@ -64,6 +77,12 @@ func (c *Config) resolve(memoryLimit node.ByteSize) error {
 	if c.FailureTimeout < tickInterval {
 		return fmt.Errorf("failure-timeout is %s, expected at least %s", c.FailureTimeout, tickInterval)
 	}
+	if c.MaxQueryLag <= 0 {
+		return fmt.Errorf("max-query-lag is %s, expected a positive duration", c.MaxQueryLag)
+	}
+	if c.MaxStoredEntries == 0 {
+		c.MaxStoredEntries = int64(memoryLimit) / 4 / storedEntryMemoryBytes
+	}
 	if c.MaxQueued == 0 {
 		c.MaxQueued = min(memoryLimit/16, 128<<20)
 	}
@@ -74,4 +93,16 @@ func (c *Config) resolve(memoryLimit node.ByteSize) error {
 		c.MaxRetryEntries = min(int64(memoryLimit)/4/retryEntryMemoryBytes, 16<<20)
 	}
 	return nil
+}
+
+func (c *Config) buildAdmissionLimits(diskCapacityBytes int64) admission.Limits {
+	return admission.Limits{
+		BacklogBytes:      int64(c.MaxBacklog),
+		ShardBacklogBytes: int64(c.MaxShardBacklog),
+		QueuedBytes:       int64(c.MaxQueued),
+		DiskReserveBytes:  cmp.Or(int64(c.DiskReserve), min(diskCapacityBytes/4, 1<<30)),
+		StoredEntryCount:  c.MaxStoredEntries,
+		RetryEntryCount:   c.MaxRetryEntries,
+		QueryLag:          c.MaxQueryLag,
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
@@ -56,6 +57,8 @@ type group struct {
 	marks     []mark
 	proposals proposalQueue
 	election  electionState
+	// queuedBytes is the size of the records that have positions and are not applied.
+	queuedBytes int64
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.
 	pendingWriteCount int
 	// retryEntryCount is this group's contribution to nodeUsage.retryEntryCount.
@@ -78,6 +81,8 @@ type shardLog struct {
 	appliedBytes int64
 	// backlogBytes estimates the record bytes in (checkpoint, head].
 	backlogBytes int64
+	stall        admission.StallDetector
+	queryLag     admission.LagTracker
 	// retries also holds a leader's unapplied writes, so its last position is the last one assigned.
 	retries       *retrytable.Table
 	subscriptions []*subscription
@@ -142,7 +147,7 @@ func (g *group) close(code logpb.Code) {
 	g.endLeadership()
 	for _, s := range g.shards {
 		g.reattachSubscriptions(s)
-		g.node.usage.backlogBytes.Add(-s.backlogBytes)
+		g.addBacklogBytes(-s.backlogBytes)
 	}
 	g.node.usage.retryEntryCount.Add(-g.retryEntryCount)
 	g.collection.groups[g.id.Index].Store(nil)

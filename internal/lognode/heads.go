@@ -32,7 +32,9 @@ type termQuery struct {
 
 // ReadHeads implements logpb.LogServer.
 func (s *logServer) ReadHeads(request *logpb.ReadHeadsRequest, call logpb.Log_ReadHeadsServer) error {
-	reads, queries, failedShards := readCommittedHeads(s.node.getCollection(request.CollectionId), request.Shards)
+	c := s.node.getCollection(request.CollectionId)
+	recordQueryReports(c, request)
+	reads, queries, failedShards := readCommittedHeads(c, request.Shards)
 	done := make(chan *termQuery, len(queries))
 	for destination, query := range queries {
 		query.done = done

@@ -82,13 +82,14 @@ func (g *group) runMaintenance() {
 	var retryEntryCount, backlogChange int64
 	for slot, s := range g.shards {
 		s.checkpoint = max(s.checkpoint, g.node.checkpoints.get(s.id))
+		s.stall.RecordCheckpoint(g.worker.now, s.checkpoint, s.head, time.Duration(g.collection.schema.SealIntervalNs))
 		backlogBytes := estimateBacklog(g.marks, slot, s.checkpoint)
 		backlogChange += backlogBytes - s.backlogBytes
 		s.backlogBytes = backlogBytes
 		s.retries.Expire(g.getLogTime())
 		retryEntryCount += int64(s.retries.Len())
 	}
-	g.node.usage.backlogBytes.Add(backlogChange)
+	g.addBacklogBytes(backlogChange)
 	g.node.usage.retryEntryCount.Add(retryEntryCount - g.retryEntryCount)
 	g.retryEntryCount = retryEntryCount
 	g.stampFlushedMarks()

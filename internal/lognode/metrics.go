@@ -9,7 +9,6 @@ type metrics struct {
 	proposedEntries prometheus.Counter
 	committedWrites prometheus.Counter
 	duplicateWrites prometheus.Counter
-	refusedRows     prometheus.Counter
 	ledGroups       prometheus.Gauge
 }
 
@@ -25,6 +24,13 @@ func registerMetrics(n *logNode) metrics {
 	registerGauge("veclog_log_queued_bytes", "Record bytes that are admitted and not yet applied.", n.usage.queuedBytes.Load)
 	registerGauge("veclog_log_retry_entries", "Entries of all retry tables.", n.usage.retryEntryCount.Load)
 	registerGauge("veclog_log_disk_bytes", "Size of the WAL files.", func() int64 { return n.store.GetUsage().DiskBytes })
+	registerGauge("veclog_log_free_disk_bytes", "Free space on the WAL's volume.", n.usage.freeDiskBytes.Load)
+	registerGauge("veclog_log_stored_entries", "Raft entries in the WAL that are not truncated.", n.usage.storedEntryCount.Load)
+	registerGauge("veclog_log_cache_bytes", "Memory that holds the end of the WAL.", func() int64 { return n.store.GetUsage().CacheBytes })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "veclog_log_syncs_total", Help: "Group commits since the WAL was created."},
+		func() float64 { return float64(n.store.GetIdentity().SyncCounter) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "veclog_log_copied_bytes_total", Help: "Bytes rewritten in order to release old WAL files."},
+		func() float64 { return float64(n.store.GetUsage().CopiedBytes) })
 	return metrics{
 		elections:       registerCounter("veclog_log_elections_total", "Elections that this node has won."),
 		peerFailures:    registerCounter("veclog_log_peer_failures_total", "Times that the failure detector marked a peer unavailable."),
@@ -32,7 +38,6 @@ func registerMetrics(n *logNode) metrics {
 		proposedEntries: registerCounter("veclog_log_proposed_entries_total", "Raft entries with records that this node has proposed."),
 		committedWrites: registerCounter("veclog_log_committed_writes_total", "New writes that this node has acknowledged."),
 		duplicateWrites: registerCounter("veclog_log_duplicate_writes_total", "Retries answered with their original position."),
-		refusedRows:     registerCounter("veclog_log_refused_rows_total", "Rows refused by admission control."),
 		ledGroups:       factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_led_groups", Help: "Raft groups that this node leads."}),
 	}
 }

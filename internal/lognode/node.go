@@ -36,7 +36,7 @@ type logNode struct {
 	checkpoints    checkpointTable
 	leaderWatchers leaderWatchers
 	usage          nodeUsage
-	admission      *admission
+	admission      *admissionControl
 
 	peersMutex sync.Mutex
 	peers      map[string]*peer
@@ -97,7 +97,7 @@ func newLogNode(runtime *node.Runtime, config *Config, store *logstore.Store) *l
 	}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())
 	n.catalog.Store(&catalogView{collections: map[uint64]*collection{}})
-	n.admission = newAdmission(config, &n.usage)
+	n.admission = newAdmissionControl(n)
 	n.metrics = registerMetrics(n)
 	for index := range config.WorkerCount {
 		n.workers = append(n.workers, newWorker(n, index))

@@ -83,7 +83,7 @@ func (g *group) appendRecord(task *appendTask) {
 	open := g.proposals.getOpenBatch()
 	open.records = append(open.records, queued)
 	open.size += len(queued.Bytes())
-	g.node.usage.queuedBytes.Add(int64(len(queued.Bytes())))
+	g.addQueuedBytes(int64(len(queued.Bytes())))
 	g.markDirty()
 }
 
@@ -91,19 +91,17 @@ func (g *group) appendRecord(task *appendTask) {
 func (g *group) assignPositions(s *shardLog, task *appendTask) []int {
 	accepted := g.worker.writeIndexes[:0]
 	logTime := g.getLogTime()
-	recordRefusal := g.node.admission.admitRecord(s, task.record)
+	verdict := g.node.admission.checkRecord(g, s, task.record)
+	endRow := 0
 	for index := range task.record.WriteCount() {
 		header, rowCount := task.record.GetWrite(index)
+		endRow += rowCount
 		writeID := task.firstWriteID + uint64(index)
 		if g.answerRetry(s, &header, task.stream, writeID) {
 			continue
 		}
-		refusal := recordRefusal
-		if refusal == nil {
-			refusal = g.node.admission.admitWrite(s, &header)
-		}
-		if refusal != nil {
-			g.node.metrics.refusedRows.Add(float64(rowCount))
+		isDelete := task.record.AreRowsDeletes(endRow-rowCount, endRow)
+		if refusal := g.node.admission.admitWrite(s, verdict, &header, rowCount, isDelete); refusal != nil {
 			task.stream.failWrites(writeID, 1, refusal)
 			continue
 		}
@@ -187,7 +185,7 @@ func (g *group) acknowledgeBatch() {
 	q.proposedCount--
 	acknowledgeWaiters(applied.waiters)
 	acknowledgeWaiters(applied.retries)
-	g.node.usage.queuedBytes.Add(-int64(applied.size))
+	g.addQueuedBytes(-int64(applied.size))
 	g.node.metrics.committedWrites.Add(float64(len(applied.waiters)))
 	*applied = batch{records: resetSlice(applied.records), waiters: resetSlice(applied.waiters)}
 	q.spare = applied
@@ -212,7 +210,7 @@ func (g *group) abandonBatches() {
 				s.retries.RollBack(&header, s.head)
 			}
 		}
-		g.node.usage.queuedBytes.Add(-int64(abandoned.size))
+		g.addQueuedBytes(-int64(abandoned.size))
 	}
 	g.proposals = proposalQueue{}
 }

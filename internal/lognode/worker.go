@@ -127,6 +127,7 @@ func (w *worker) run(ctx context.Context) {
 
 func (w *worker) tickGroups() {
 	w.tickCount++
+	w.node.sampleStoreUsage()
 	slow := w.tickCount%ticksPerSlowTick == 0
 	for _, g := range w.groups {
 		g.tick(slow)

@@ -1,0 +1,25 @@
+package admission
+
+import "time"
+
+// stallGracePeriod is how long after its seal interval a checkpoint is overdue.
+const stallGracePeriod = 5 * time.Second
+
+// StallDetector notices that a shard's checkpoint has stopped advancing.
+type StallDetector struct {
+	checkpoint uint64
+	// progressTime is when the checkpoint last advanced or was at the head.
+	progressTime time.Time
+	isStalled    bool
+}
+
+// RecordCheckpoint is called periodically.
+func (d *StallDetector) RecordCheckpoint(now time.Time, checkpoint, head uint64, sealInterval time.Duration) {
+	if checkpoint > d.checkpoint || checkpoint >= head || d.progressTime.IsZero() {
+		d.checkpoint, d.progressTime = checkpoint, now
+	}
+	d.isStalled = now.Sub(d.progressTime) > sealInterval+stallGracePeriod
+}
+
+// IsStalled reports whether the checkpoint was overdue at the last RecordCheckpoint.
+func (d *StallDetector) IsStalled() bool { return d.isStalled }
