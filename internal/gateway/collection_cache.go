@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/gunnarsen-visual/veclog/internal/gateway/shedding"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -25,6 +26,8 @@ type collection struct {
 	// servedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
 	servedPositions []atomic.Uint64
 	routes          atomic.Pointer[routeTable]
+	insertLimiter   shedding.Limiter
+	shardBackoff    shedding.ShardBackoff
 }
 
 func newCollection(schema *metapb.Collection) *collection {

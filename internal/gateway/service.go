@@ -173,7 +173,7 @@ func (s *service) DropCollection(ctx context.Context, request *veclogv1.DropColl
 }
 
 func (s *service) Insert(ctx context.Context, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
-	return serveCall(ctx, s, "Insert", request, s.insertRows)
+	return serveCall(ctx, s, "Insert", request, s.insertUnlessOverloaded)
 }
 
 func (s *service) Delete(ctx context.Context, request *veclogv1.DeleteRequest) (*veclogv1.WriteResponse, error) {

@@ -15,11 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/token"
 )
 
-func (s *service) insertRows(ctx context.Context, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
-	target, err := s.collections.resolveName(ctx, request.Collection)
-	if err != nil {
-		return nil, refuseAllRows(err, len(request.Rows))
-	}
+func (s *service) insertRows(ctx context.Context, target *collection, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
 	rows, err := buildInsertRows(request, target.space)
 	if err != nil {
 		return nil, err
@@ -77,6 +73,7 @@ func (s *service) writeRows(
 	}
 	s.metrics.acknowledgedRows.Add(float64(acknowledgedRowCount))
 	if acknowledgedRowCount < len(rows) {
+		target.recordRefusals(writes, results)
 		failure := buildWriteError(target.schema, rows, writes, results)
 		failure.position = acknowledged.Encode()
 		return nil, failure

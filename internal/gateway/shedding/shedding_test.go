@@ -1,0 +1,103 @@
+package shedding
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	requestSize = 30_000
+	// capacity is the number of requests that the simulated log serves per millisecond.
+	capacity = 6
+)
+
+// simulation is a first-in, first-out server followed by a fixed delay, in steps of 1 ms.
+type simulation struct {
+	limiter Limiter
+	now     time.Time
+	queued  []time.Time
+	served  []servedRequest
+}
+
+type servedRequest struct{ startTime, endTime time.Time }
+
+type phase struct {
+	duration, delay           time.Duration
+	offeredCount, servedCount int
+}
+
+type phaseResult struct {
+	completedCount, refusedCount int
+	maxLatency                   time.Duration
+}
+
+func (s *simulation) runPhase(p phase) (result phaseResult) {
+	for end := s.now.Add(p.duration); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
+		for range p.offeredCount {
+			if s.limiter.Acquire(s.now, requestSize) {
+				s.queued = append(s.queued, s.now)
+			} else {
+				result.refusedCount++
+			}
+		}
+		for range min(p.servedCount, len(s.queued)) {
+			s.served, s.queued = append(s.served, servedRequest{s.queued[0], s.now.Add(p.delay)}), s.queued[1:]
+		}
+		for ; len(s.served) > 0 && !s.served[0].endTime.After(s.now); s.served = s.served[1:] {
+			s.limiter.Release(s.served[0].startTime, s.now, requestSize, true)
+			result.completedCount++
+			result.maxLatency = max(result.maxLatency, s.now.Sub(s.served[0].startTime))
+		}
+	}
+	return result
+}
+
+func newSimulation() *simulation {
+	s := &simulation{now: time.Unix(0, 0)}
+	s.runPhase(phase{time.Second, 5 * time.Millisecond, 1, capacity})
+	return s
+}
+
+func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
+	s := newSimulation()
+	s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, 3 * capacity, capacity})
+	result := s.runPhase(phase{time.Minute, 5 * time.Millisecond, 3 * capacity, capacity})
+	require.Greater(t, result.completedCount, capacity*59_000)
+	require.Less(t, result.maxLatency, 2*targetDelay)
+
+	s.runPhase(phase{targetDelay, 5 * time.Millisecond, capacity / 2, capacity})
+	require.Zero(t, s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity / 2, capacity}).refusedCount)
+	require.Zero(t, s.limiter.limitBytes)
+}
+
+func TestFailoverCausesNoRefusal(t *testing.T) {
+	s := newSimulation()
+	require.Zero(t, s.runPhase(phase{time.Second, 5 * time.Millisecond, capacity / 3, 0}).refusedCount)
+	require.Zero(t, s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, capacity / 3, capacity}).refusedCount)
+}
+
+func TestRefusalsEndWhenLatencyIsNotQueueing(t *testing.T) {
+	s := newSimulation()
+	slow := phase{40 * time.Second, 700 * time.Millisecond, capacity / 3, capacity}
+	s.runPhase(slow)
+	require.Zero(t, s.runPhase(slow).refusedCount)
+}
+
+func TestBackoffCoversOnlyBrieflyRefusedShards(t *testing.T) {
+	var backoff ShardBackoff
+	now := time.Unix(0, 0)
+	backoff.RecordRefusal(now, 1, "lag", 200*time.Millisecond)
+	backoff.RecordRefusal(now, 2, "queue", 50*time.Millisecond)
+	backoff.RecordRefusal(now, 3, "backlog", time.Second)
+	findMessage := func(elapsed time.Duration, shards ...uint32) string {
+		refusal, _ := backoff.FindRefusal(now.Add(elapsed), slices.Values(shards))
+		return refusal.Message
+	}
+	require.Empty(t, findMessage(0, 0, 3))
+	require.Equal(t, "queue", findMessage(0, 0, 2))
+	require.Equal(t, "lag", findMessage(50*time.Millisecond, 2, 1))
+	require.Empty(t, findMessage(200*time.Millisecond, 2, 1))
+}
