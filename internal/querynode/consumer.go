@@ -3,6 +3,8 @@ package querynode
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/gunnarsen-visual/veclog/internal/record"
 )
 
@@ -11,9 +13,22 @@ type logConsumer struct {
 	shard *servedShard
 	// fail makes the loader close the subscription and rebuild the replica.
 	fail context.CancelCauseFunc
+	// paused signals that a memory limit has paused the subscription.
+	paused chan struct{}
+}
+
+func newLogConsumer(served *servedShard, fail context.CancelCauseFunc) *logConsumer {
+	return &logConsumer{shard: served, fail: fail, paused: make(chan struct{}, 1)}
 }
 
 func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) bool {
+	if !c.shard.memory.canApplyRecord() {
+		select {
+		case c.paused <- struct{}{}:
+		default:
+		}
+		return false
+	}
 	err := c.shard.applyRecord(firstPosition, committed)
 	if err != nil {
 		c.fail(err)
@@ -22,3 +37,20 @@ func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) boo
 }
 
 func (c *logConsumer) Fail(err error) { c.fail(err) }
+
+// resumeAfterPauses resumes subscription whenever memory is available again, until ctx ends.
+// Meanwhile the backlog waits in the log.
+func (c *logConsumer) resumeAfterPauses(ctx context.Context, subscription logSubscription, pauses prometheus.Counter) {
+	for {
+		select {
+		case <-c.paused:
+		case <-ctx.Done():
+			return
+		}
+		pauses.Inc()
+		for ctx.Err() == nil && !c.shard.memory.canApplyRecord() {
+			waitForDelay(ctx, memoryPollInterval)
+		}
+		subscription.Resume()
+	}
+}

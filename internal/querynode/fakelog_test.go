@@ -55,6 +55,10 @@ func (l *fakeLog) Subscribe(_ *metapb.Collection, shardIndex uint32, afterPositi
 	return subscription
 }
 
+func (s *fakeSubscription) Resume() {
+	s.log.updateShard(s.shardIndex, func(*fakeShardLog) { s.isPaused = false })
+}
+
 func (s *fakeSubscription) Close() {
 	s.log.updateShard(s.shardIndex, func(shardLog *fakeShardLog) { shardLog.subscription = nil })
 }

@@ -42,6 +42,7 @@ type fixture struct {
 	manifests      [testShardCount]manifest.Manifest
 	cacheDirectory string
 	config         Config
+	memoryLimit    int64
 	node           *queryNode
 	stopNode       func()
 }
@@ -49,7 +50,7 @@ type fixture struct {
 // newFixture places every shard on the node, but does not start it.
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, meta: metatest.Start(t), cacheDirectory: t.TempDir(), config: DefaultConfig()}
+	f := &fixture{t: t, meta: metatest.Start(t), cacheDirectory: t.TempDir(), config: DefaultConfig(), memoryLimit: 4 << 30}
 	var err error
 	f.objects, err = objectstore.Open("file://"+t.TempDir(), &f.faults)
 	require.NoError(t, err)
@@ -74,11 +75,13 @@ func (f *fixture) placeShards(placements ...*metapb.ShardPlacement) {
 }
 
 func (f *fixture) startNode() *fixture {
+	memory := newMemoryBudget(f.memoryLimit, int64(f.config.GrowingMemoryLimit))
 	n := newQueryNode(testNodeName, f.config, promauto.With(nil), &dependencies{
 		logger:    slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 		log:       f.log,
 		manifests: f.meta.Store,
-		cache:     diskcache.New(f.cacheDirectory, f.objects),
+		cache:     diskcache.New(f.cacheDirectory, f.objects, &f.faults, memory.segmentLimit),
+		memory:    memory,
 	})
 	ctx, cancel := context.WithCancel(f.t.Context())
 	done := make(chan struct{})
@@ -89,7 +92,9 @@ func (f *fixture) startNode() *fixture {
 	f.node, f.stopNode = n, func() {
 		cancel()
 		<-done
-		require.Zero(f.t, n.allocator.allocatedBytes.Load(), "a stopped node holds no chunks")
+		require.Zero(f.t, memory.getGrowingBytes(), "a stopped node holds no chunks")
+		require.Zero(f.t, memory.indexBytes.Load())
+		require.Zero(f.t, n.cache.GetMemoryBytes())
 	}
 	f.t.Cleanup(f.stopNode)
 	f.waitUntil("the node has its placement", func() bool { return len(n.getAssignment()) > 0 })
@@ -209,7 +214,7 @@ func (f *fixture) requireCurrentRows() {
 }
 
 func (f *fixture) listCacheFiles() []string {
-	paths, err := filepath.Glob(filepath.Join(f.cacheDirectory, "*", "*"))
+	paths, err := filepath.Glob(filepath.Join(f.cacheDirectory, "segments", "*", "*"))
 	require.NoError(f.t, err)
 	return paths
 }

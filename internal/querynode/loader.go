@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
@@ -16,7 +17,16 @@ import (
 
 const (
 	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 5 * time.Second
+	maxRetryDelay = 3 * time.Second
+	// manifestReadTimeout is when a rebuild falls back on the latest watched manifest.
+	manifestReadTimeout = 2 * time.Second
+	// checkpointTimeout is when a lagging replica stops replaying the log and rebuilds at the checkpoint.
+	checkpointTimeout = 2 * time.Second
+)
+
+var (
+	errBehindCheckpoint = errors.New("replica is behind the checkpoint of its loaded segments")
+	errReplicaDiscarded = errors.New("replica was discarded to free memory and disk space")
 )
 
 // shardLoader is the goroutine that builds one shard's replica, keeps it subscribed to the log and
@@ -30,6 +40,8 @@ type shardLoader struct {
 	done   chan struct{}
 	// watchedManifests holds the latest manifest from the watch that the goroutine has not received.
 	watchedManifests chan manifest.Manifest
+	// unloadTime is zero while the placement includes the node. Only followPlacement uses it.
+	unloadTime time.Time
 
 	// Only the goroutine uses the fields below.
 	latestManifest   manifest.Manifest
@@ -41,7 +53,7 @@ type shardLoader struct {
 func newShardLoader(shared *dependencies, schema *metapb.Collection, shardIndex uint32) *shardLoader {
 	return &shardLoader{
 		dependencies:     shared,
-		shard:            newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}),
+		shard:            newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}, shared.memory),
 		schema:           schema,
 		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
 		done:             make(chan struct{}),
@@ -108,15 +120,25 @@ func waitForDelay(ctx context.Context, delay time.Duration) {
 	}
 }
 
-// rebuildReplica leaves a replica attached whose applied position is at least the committed checkpoint.
+// rebuildReplica leaves a replica attached whose applied position is at least the latest known checkpoint.
 func (l *shardLoader) rebuildReplica(ctx context.Context) error {
-	m, err := l.manifests.GetManifest(ctx, l.shard.id)
-	if err != nil {
-		return fmt.Errorf("read manifest: %w", err)
+	if err := l.readLatestManifest(ctx); err != nil {
+		return err
 	}
-	l.observeManifest(m)
+	m := l.latestManifest
+	if applied := l.shard.getReplicaApplied(); applied > 0 && applied >= m.Checkpoint {
+		return nil
+	}
 	segments, err := l.loadSegments(ctx, m)
 	if err != nil {
+		l.discardReplicaIfExhausted()
+		return err
+	}
+	if err := l.rebuildSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.rebuildSlots.Release(1)
+	if err := l.memory.checkIndexLimit(); err != nil {
 		return err
 	}
 	// A rebuild can take seconds, so it runs on the detached replica and not under the shard's mutex.
@@ -133,22 +155,50 @@ func (l *shardLoader) rebuildReplica(ctx context.Context) error {
 	return nil
 }
 
+// readLatestManifest reads linearizably if the meta nodes answer. Any committed manifest gives correct
+// views; with an old one the log may turn out to be truncated, which causes another rebuild.
+func (l *shardLoader) readLatestManifest(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, manifestReadTimeout)
+	defer cancel()
+	m, err := l.manifests.GetManifest(ctx, l.shard.id)
+	if err == nil {
+		l.observeManifest(m)
+	} else if l.latestManifest.Version == 0 {
+		return fmt.Errorf("read manifest: %w", err)
+	}
+	return nil
+}
+
+// discardReplicaIfExhausted is called after a failed load. If growing rows then fill both memory and
+// disk, this shard's would pause every other shard, and may occupy the space that the load needs.
+func (l *shardLoader) discardReplicaIfExhausted() (isDiscarded bool) {
+	if !l.memory.isExhausted() || l.shard.getStatistics().GrowingRowCount == 0 {
+		return false
+	}
+	l.shard.swapReplica(nil).Close()
+	l.metrics.discardedReplicas.Inc()
+	return true
+}
+
 // followLog subscribes from the applied position, hands off until the subscription ends, and returns the cause.
 func (l *shardLoader) followLog(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var applied uint64
-	l.shard.accessReplica(func(r *replica.Replica) { applied = r.Applied() })
-	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, applied, &logConsumer{shard: l.shard, fail: fail})
+	consumer := newLogConsumer(l.shard, fail)
+	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, l.shard.getReplicaApplied(), consumer)
 	defer subscription.Close()
-	for l.retryOperation(ctx, "handoff", l.installNextManifest) {
+	var resumer sync.WaitGroup
+	resumer.Go(func() { consumer.resumeAfterPauses(ctx, subscription, l.metrics.pauses) })
+	defer resumer.Wait()
+
+	for l.retryOperation(ctx, "handoff", func(ctx context.Context) error { return l.installNextManifest(ctx, fail) }) {
 	}
 	return context.Cause(ctx)
 }
 
 // installNextManifest waits for a version above the installed one and hands off to it. It keeps that
 // version while it waits for the log, or a lagging replica would follow ever newer ones and install none.
-func (l *shardLoader) installNextManifest(ctx context.Context) error {
+func (l *shardLoader) installNextManifest(ctx context.Context, requestRebuild context.CancelCauseFunc) error {
 	for l.latestManifest.Version <= l.installedVersion || len(l.watchedManifests) > 0 {
 		select {
 		case m := <-l.watchedManifests:
@@ -160,12 +210,18 @@ func (l *shardLoader) installNextManifest(ctx context.Context) error {
 	m := l.latestManifest
 	segments, err := l.loadSegments(ctx, m)
 	if err != nil {
+		if l.discardReplicaIfExhausted() {
+			requestRebuild(errReplicaDiscarded)
+		}
 		return err
 	}
-	if !l.shard.waitForRequirement(ctx, requirement{position: m.Checkpoint, freshTime: replica.NeverFresh}) {
-		return ctx.Err()
+	waitContext, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	l.shard.waitForRequirement(waitContext, requirement{position: m.Checkpoint, freshTime: replica.NeverFresh})
+	if err = l.installManifest(m, segments); errors.Is(err, replica.ErrCheckpointAhead) {
+		requestRebuild(errBehindCheckpoint)
 	}
-	return l.installManifest(m, segments)
+	return err
 }
 
 func (l *shardLoader) installManifest(m manifest.Manifest, segments []*replica.Segment) (err error) {

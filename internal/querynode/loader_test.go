@@ -28,7 +28,7 @@ func TestSearchesAreExactDuringHandoffs(t *testing.T) {
 		}
 	}
 	f.waitForHandoff(0)
-	f.waitUntil("growing memory is released", func() bool { return f.node.allocator.allocatedBytes.Load() == 0 })
+	f.waitUntil("growing memory is released", func() bool { return f.node.memory.getGrowingBytes() == 0 })
 	require.Len(t, f.listCacheFiles(), 1)
 }
 
@@ -119,5 +119,5 @@ func TestNodeFollowsPlacementAndDrop(t *testing.T) {
 	f.insertRow(makeKey(0, 1), 1)
 	require.NoError(t, f.meta.Store.DropCollection(t.Context(), f.schema.Name))
 	f.waitUntil("the dropped collection's files are deleted", func() bool { return len(f.listCacheFiles()) == 0 })
-	require.Zero(t, f.node.allocator.allocatedBytes.Load())
+	require.Zero(t, f.node.memory.getGrowingBytes())
 }

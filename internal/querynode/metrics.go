@@ -8,9 +8,10 @@ import (
 const metricPrefix = "veclog_query_"
 
 type metrics struct {
-	handoffs, rebuilds, loadFailures   prometheus.Counter
-	refusedReads, incompleteHeadRounds prometheus.Counter
-	batchSizes                         prometheus.Histogram
+	handoffs, rebuilds, loadFailures         prometheus.Counter
+	refusedReads, incompleteHeadRounds       prometheus.Counter
+	spillFailures, pauses, discardedReplicas prometheus.Counter
+	batchSizes                               prometheus.Histogram
 }
 
 func newMetrics(factory promauto.Factory) *metrics {
@@ -23,6 +24,9 @@ func newMetrics(factory promauto.Factory) *metrics {
 		loadFailures:         newCounter("load_failures_total", "Failed attempts to load or install a manifest."),
 		refusedReads:         newCounter("refused_reads_total", "Reads refused because of a limit."),
 		incompleteHeadRounds: newCounter("incomplete_head_rounds_total", "Head polls that timed out before every shard was answered."),
+		spillFailures:        newCounter("spill_failures_total", "Failed attempts to write growing chunks to disk."),
+		pauses:               newCounter("pauses_total", "Times that a shard stopped reading its log because of a memory limit."),
+		discardedReplicas:    newCounter("discarded_replicas_total", "Replicas discarded because they could neither hand off nor spill."),
 		batchSizes: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "scan_batch_size", Help: "Searches per scan.", Buckets: prometheus.ExponentialBuckets(1, 2, 9),
 		}),
@@ -41,7 +45,11 @@ func (n *queryNode) registerGauges(factory promauto.Factory) {
 			return sum
 		})
 	}
-	registerGauge("growing_bytes", "Memory of growing chunks.", n.allocator.allocatedBytes.Load)
+	registerGauge("growing_bytes", "Memory of growing chunks.", n.memory.getGrowingBytes)
+	registerGauge("index_bytes", "Memory of the key indexes.", n.memory.indexBytes.Load)
+	registerGauge("index_limit_bytes", "Memory of the key indexes at which the node stops reading logs.", func() int64 { return n.memory.indexLimit })
+	registerGauge("unmapped_segment_bytes", "Sealed segments held in memory because they could not be mapped.", n.cache.GetMemoryBytes)
+	registerGauge("mappings", "Mapped segment and spill files.", n.cache.GetMappingCount)
 	registerGauge("pending_reads", "Reads that are waiting or running.", n.pendingReadCount.Load)
 	registerShardSum("shards", "Shards placed on the node.", func(*servedShard) int64 { return 1 })
 	registerShardSum("stale_shards", "Shards that cannot answer a read without waiting.", func(s *servedShard) int64 {
@@ -55,5 +63,5 @@ func (n *queryNode) registerGauges(factory promauto.Factory) {
 	registerShardSum("live_rows", "Live keys.", func(s *servedShard) int64 { return s.getStatistics().LiveRowCount })
 	registerShardSum("superseded_rows", "Stored rows that searches skip.", func(s *servedShard) int64 { return s.getStatistics().SupersededRowCount })
 	registerShardSum("growing_rows", "Applied positions past the installed checkpoints.", func(s *servedShard) int64 { return s.getStatistics().GrowingRowCount })
-	registerShardSum("index_bytes", "Memory of the key indexes.", func(s *servedShard) int64 { return s.getStatistics().IndexBytes })
+	registerShardSum("spilled_bytes", "Growing chunks on disk.", func(s *servedShard) int64 { return s.getStatistics().SpilledBytes })
 }

@@ -8,11 +8,13 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -32,6 +34,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	memory := newMemoryBudget(int64(runtime.MemoryLimit), int64(config.GrowingMemoryLimit))
+	debug.SetMemoryLimit(memory.heapLimit)
 	objects, err := objectstore.Open(config.ObjectStore, runtime.Faults)
 	if err != nil {
 		return err
@@ -46,7 +50,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		logger:    runtime.Logger,
 		log:       logClientReader{logClient},
 		manifests: runtime.Meta,
-		cache:     diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects),
+		cache:     diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit),
+		memory:    memory,
 	})
 	querypb.RegisterQueryServer(runtime.Server, n)
 	if err := runtime.Serve(); err != nil {
@@ -63,6 +68,7 @@ type logReader interface {
 }
 
 type logSubscription interface {
+	Resume()
 	Close()
 }
 
@@ -72,32 +78,29 @@ func (r logClientReader) Subscribe(schema *metapb.Collection, shardIndex uint32,
 	return r.Client.Subscribe(schema, shardIndex, afterPosition, consumer)
 }
 
-// dependencies is what all shards of a node share. newQueryNode sets metrics and allocator.
+// dependencies is what all shards of a node share. newQueryNode sets metrics and rebuildSlots.
 type dependencies struct {
 	logger    *slog.Logger
 	log       logReader
 	manifests *metastore.Store
 	cache     *diskcache.Cache
+	memory    *memoryBudget
 	metrics   *metrics
-	allocator *chunkAllocator
+	// rebuildSlots bounds the key indexes that are being built, which the memory budget does not yet count.
+	rebuildSlots *semaphore.Weighted
 }
 
-const (
-	minChunkSize = 4 << 10
-	maxChunkSize = 8 << 20
-	// activeChunkBudget bounds the partly filled chunks of one collection, one per shard.
-	activeChunkBudget = 128 << 20
-)
+const maxConcurrentRebuilds = 8
 
 func (d *dependencies) getReplicaConfig(schema *metapb.Collection) replica.Config {
 	// A random seed keeps clients from choosing keys that collide.
 	seed := maphash.MakeSeed()
 	return replica.Config{
 		Space:        getSpace(schema),
-		Allocator:    d.allocator,
+		Allocator:    &d.memory.allocator,
 		HashKey:      func(key []byte) uint64 { return maphash.Bytes(seed, key) },
 		MinChunkSize: minChunkSize,
-		MaxChunkSize: min(activeChunkBudget/int(schema.ShardCount), maxChunkSize),
+		MaxChunkSize: d.memory.getMaxChunkSize(schema.ShardCount),
 	}
 }
 
@@ -119,7 +122,7 @@ type queryNode struct {
 }
 
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
-	shared.metrics, shared.allocator = newMetrics(factory), &chunkAllocator{}
+	shared.metrics, shared.rebuildSlots = newMetrics(factory), semaphore.NewWeighted(maxConcurrentRebuilds)
 	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: vector.NewScanner()}
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.assignment.Store(&assignment{})
@@ -131,6 +134,7 @@ func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.followPlacement(ctx, catalog) })
 	tasks.Go(func() { n.pollHeads(ctx) })
+	tasks.Go(func() { n.spillExcessChunks(ctx) })
 	tasks.Go(func() {
 		n.manifests.WatchManifests(ctx, func(id shard.ID, m manifest.Manifest) {
 			if loader := n.getAssignment().getLoader(id); loader != nil {

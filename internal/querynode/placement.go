@@ -4,11 +4,15 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
+
+// unloadDelay is how long a shard that has moved away still serves gateways with an older placement.
+const unloadDelay = 2 * time.Second
 
 // assignment is the immutable set of shards that the node holds, by collection ID.
 type assignment map[uint64]*assignedCollection
@@ -19,7 +23,7 @@ type assignedCollection struct {
 	shardIndexes []uint32
 	// loaders is indexed by shard, and nil for a shard of other nodes.
 	loaders []*shardLoader
-	// isServing is indexed by shard, and false while the node is in loading_query_nodes.
+	// isServing is indexed by shard, and true while the node is in query_nodes.
 	isServing []bool
 }
 
@@ -52,38 +56,56 @@ func (n *queryNode) followPlacement(ctx context.Context, catalog *metastore.Cata
 	defer n.applyAssignment(ctx, assignment{})
 	for ctx.Err() == nil {
 		snapshot := catalog.Snapshot()
-		n.applyAssignment(ctx, n.buildAssignment(snapshot))
+		n.applyAssignment(ctx, n.buildAssignment(snapshot, time.Now()))
 		n.removeUnassignedCacheFiles()
 		select {
 		case <-snapshot.Changed():
+		case <-n.getAssignment().startUnloadTimer():
 		case <-ctx.Done():
 		}
 	}
 }
 
-// buildAssignment reuses the loaders of shards that the node already holds.
-func (n *queryNode) buildAssignment(snapshot *metastore.Snapshot) assignment {
-	current, next := n.getAssignment(), assignment{}
-	for collectionID, schema := range snapshot.Collections {
-		placements := snapshot.Placements[collectionID].GetShards()
-		collection := &assignedCollection{
-			schema:    schema,
-			loaders:   make([]*shardLoader, len(placements)),
-			isServing: make([]bool, len(placements)),
+// startUnloadTimer returns nil unless a shard is waiting to be unloaded.
+func (a assignment) startUnloadTimer() <-chan time.Time {
+	for loader := range a.iterateLoaders() {
+		if !loader.unloadTime.IsZero() {
+			return time.After(time.Until(loader.unloadTime))
 		}
-		for index, placement := range placements {
-			collection.isServing[index] = slices.Contains(placement.QueryNodes, n.name)
-			if !collection.isServing[index] && !slices.Contains(placement.LoadingQueryNodes, n.name) {
-				continue
-			}
-			loader := current[collectionID].getLoader(uint32(index))
-			if loader == nil {
-				loader = newShardLoader(n.dependencies, schema, uint32(index))
-			}
-			collection.loaders[index] = loader
-			collection.shardIndexes = append(collection.shardIndexes, uint32(index))
+	}
+	return nil
+}
+
+func (n *queryNode) buildAssignment(snapshot *metastore.Snapshot, now time.Time) assignment {
+	next := assignment{}
+	for collectionID, schema := range snapshot.Collections {
+		if collection := n.assignShards(schema, snapshot.Placements[collectionID].GetShards(), now); len(collection.shardIndexes) > 0 {
 			next[collectionID] = collection
 		}
+	}
+	return next
+}
+
+// assignShards reuses the loaders of shards that the node already holds.
+func (n *queryNode) assignShards(schema *metapb.Collection, placements []*metapb.ShardPlacement, now time.Time) *assignedCollection {
+	current := n.getAssignment()[schema.Id]
+	next := &assignedCollection{schema: schema, loaders: make([]*shardLoader, len(placements)), isServing: make([]bool, len(placements))}
+	for index, placement := range placements {
+		shardIndex := uint32(index)
+		loader := current.getLoader(shardIndex)
+		next.isServing[shardIndex] = slices.Contains(placement.QueryNodes, n.name)
+		switch isPlaced := next.isServing[shardIndex] || slices.Contains(placement.LoadingQueryNodes, n.name); {
+		case isPlaced && loader == nil:
+			loader = newShardLoader(n.dependencies, schema, shardIndex)
+		case isPlaced:
+			loader.unloadTime = time.Time{}
+		case loader != nil && loader.unloadTime.IsZero():
+			loader.unloadTime = now.Add(unloadDelay)
+		case loader == nil || !now.Before(loader.unloadTime):
+			continue
+		}
+		next.loaders[shardIndex] = loader
+		next.shardIndexes = append(next.shardIndexes, shardIndex)
 	}
 	return next
 }

@@ -34,12 +34,12 @@ func enqueueSearch(queue *searchQueue, topK int, shards ...*servedShard) *search
 
 func TestQueuedSearchesShareScans(t *testing.T) {
 	queue, scans := newBlockingQueue()
-	first, second := newServedShard(shard.ID{Index: 0}), newServedShard(shard.ID{Index: 1})
+	first, second := newServedShard(shard.ID{Index: 0}, nil), newServedShard(shard.ID{Index: 1}, nil)
 	enqueueSearch(queue, 1, first)
 	running := <-scans
 	require.Equal(t, 1, running.queryCount, "a lone search starts at once")
 
-	enqueueSearch(queue, 1, newServedShard(shard.ID{Collection: 2}))
+	enqueueSearch(queue, 1, newServedShard(shard.ID{Collection: 2}, nil))
 	close((<-scans).finish)
 
 	for range maxBatchQueryCount + 2 {
@@ -58,7 +58,7 @@ func TestQueuedSearchesShareScans(t *testing.T) {
 
 func TestBatchIsCanceledWhenLastCallerLeaves(t *testing.T) {
 	queue, scans := newBlockingQueue()
-	served := newServedShard(shard.ID{})
+	served := newServedShard(shard.ID{}, nil)
 	enqueueSearch(queue, 1, served)
 	running := <-scans
 	queue.leaveBatch(enqueueSearch(queue, 1, served))

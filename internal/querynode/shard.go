@@ -14,7 +14,8 @@ import (
 
 // servedShard shares one replica between the log subscription, the loader and readers.
 type servedShard struct {
-	id shard.ID
+	id     shard.ID
+	memory *memoryBudget
 
 	// applied is the highest position that the shard has ever applied. No view below it is handed
 	// out, so a requirement that was once met holds for every later view.
@@ -29,6 +30,8 @@ type servedShard struct {
 	// replica is nil while the loader rebuilds it.
 	replica   *replica.Replica
 	freshness replica.Freshness
+	// indexBytes is the shard's share of memory.indexBytes.
+	indexBytes int64
 	// head is the highest confirmed head received.
 	head uint64
 	// progressed is nil without waiters. It is closed when freshTime changes or applied reaches wakePosition.
@@ -42,8 +45,8 @@ type requirement struct {
 	freshTime time.Duration
 }
 
-func newServedShard(id shard.ID) *servedShard {
-	s := &servedShard{id: id}
+func newServedShard(id shard.ID, memory *memoryBudget) *servedShard {
+	s := &servedShard{id: id, memory: memory}
 	s.freshTime.Store(int64(replica.NeverFresh))
 	return s
 }
@@ -106,11 +109,23 @@ func (s *servedShard) publishProgressLocked() {
 	}
 }
 
+func (s *servedShard) accountIndexLocked() {
+	var indexBytes int64
+	if s.replica != nil {
+		indexBytes = s.replica.GetIndexBytes()
+	}
+	if indexBytes != s.indexBytes {
+		s.memory.indexBytes.Add(indexBytes - s.indexBytes)
+		s.indexBytes = indexBytes
+	}
+}
+
 // swapReplica attaches next and transfers the previous replica to the caller. Either may be nil.
 func (s *servedShard) swapReplica(next *replica.Replica) (previous *replica.Replica) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous, s.replica = s.replica, next
+	s.accountIndexLocked()
 	s.publishProgressLocked()
 	return previous
 }
@@ -121,7 +136,14 @@ func (s *servedShard) accessReplica(access func(*replica.Replica)) {
 	defer s.mutex.Unlock()
 	if s.replica != nil {
 		access(s.replica)
+		s.accountIndexLocked()
 	}
+}
+
+// getReplicaApplied is below applied while a replacement for a discarded replica replays the log.
+func (s *servedShard) getReplicaApplied() (position uint64) {
+	s.accessReplica(func(r *replica.Replica) { position = r.Applied() })
+	return position
 }
 
 // applyRecord ignores a record that a closed subscription delivers while the replica is detached.

@@ -1,13 +1,48 @@
 package diskcache
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 )
 
-// mapFile maps a file of exactly size bytes for reading. The mapping outlives the file's descriptor and name.
-func (c *Cache) mapFile(file *os.File, size int64) (data []byte, unmap func(), err error) {
+const (
+	linuxDefaultMaxMapCount = 65530
+	// Segments below smallSegmentSize leave the last quarter of the mappings to files that memory could not hold.
+	smallSegmentSize = 1 << 20
+)
+
+var errMappingLimit = errors.New("too many mapped files; raise the sysctl vm.max_map_count or add query nodes")
+
+// detectMaxMappingCount leaves a quarter of the kernel's limit to chunks and to the Go runtime, which
+// ends the process if it cannot map memory.
+func detectMaxMappingCount() int64 {
+	kernelLimit := int64(linuxDefaultMaxMapCount)
+	if text, err := os.ReadFile("/proc/sys/vm/max_map_count"); err == nil {
+		if value, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			kernelLimit = value
+		}
+	}
+	return kernelLimit / 4 * 3
+}
+
+// GetMappingCount returns the number of mapped files.
+func (c *Cache) GetMappingCount() int64 { return c.mappingCount.Load() }
+
+func (c *Cache) getSegmentMappingLimit(size int64) int64 {
+	if size < smallSegmentSize {
+		return c.maxMappingCount / 4 * 3
+	}
+	return c.maxMappingCount
+}
+
+// mapFile maps a file of exactly size bytes for reading, unless maxMappingCount files are mapped.
+// The mapping outlives the file's descriptor and name.
+func (c *Cache) mapFile(file *os.File, size, maxMappingCount int64) (data []byte, unmap func(), err error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, nil, err
@@ -15,9 +50,13 @@ func (c *Cache) mapFile(file *os.File, size int64) (data []byte, unmap func(), e
 	if info.Size() != size {
 		return nil, nil, fmt.Errorf("%s has %d bytes, expected %d", file.Name(), info.Size(), size)
 	}
-	data, err = syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED)
+	err = errMappingLimit
+	if c.mappingCount.Add(1) <= maxMappingCount {
+		data, err = syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED)
+	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("mmap %s: %w", file.Name(), err)
+		c.mappingCount.Add(-1)
+		return nil, nil, &fs.PathError{Op: "mmap", Path: file.Name(), Err: err}
 	}
 	// Unmapping an unlinked file frees its blocks, which must not delay the search that released it.
 	return data, func() { go c.unmapFile(data) }, nil
@@ -27,4 +66,5 @@ func (c *Cache) unmapFile(data []byte) {
 	if err := syscall.Munmap(data); err != nil {
 		panic(fmt.Sprintf("diskcache: munmap of %d bytes: %v", len(data), err))
 	}
+	c.mappingCount.Add(-1)
 }

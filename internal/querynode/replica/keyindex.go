@@ -21,6 +21,7 @@ type keyStore interface {
 type keyIndex struct {
 	partitions [1 << partitionBits]indexPartition
 	keyCount   int64
+	slotCount  int
 }
 
 // indexPartition is a linear-probing table. A resize leaves it 56% full and it grows at 85%,
@@ -51,7 +52,7 @@ func (x *keyIndex) get(hash uint64, key []byte, keys keyStore) uint64 {
 func (x *keyIndex) put(hash uint64, key []byte, position uint64, keys keyStore) uint64 {
 	partition := x.getPartition(hash)
 	if (partition.keyCount+1)*100 > len(partition.entries)*85 {
-		partition.resize()
+		x.resizePartition(partition)
 	}
 	slot, previous := partition.findSlot(uint32(hash), key, keys)
 	partition.entries[slot] = indexEntry{uint32(hash), uint32(position), uint32(position >> 32)}
@@ -79,17 +80,19 @@ func (x *keyIndex) shrink() {
 	for index := range x.partitions {
 		partition := &x.partitions[index]
 		if len(partition.entries) > max(2*partition.keyCount, minimumPartitionSize) {
-			partition.resize()
+			x.resizePartition(partition)
 		}
 	}
 }
 
+func (x *keyIndex) resizePartition(partition *indexPartition) {
+	x.slotCount -= len(partition.entries)
+	partition.resize()
+	x.slotCount += len(partition.entries)
+}
+
 func (x *keyIndex) getByteCount() int64 {
-	var slotCount int64
-	for index := range x.partitions {
-		slotCount += int64(len(x.partitions[index].entries))
-	}
-	return slotCount * int64(unsafe.Sizeof(indexEntry{}))
+	return int64(x.slotCount) * int64(unsafe.Sizeof(indexEntry{}))
 }
 
 // getHomeSlot is monotonic in hash, so a resize reads and writes memory sequentially.

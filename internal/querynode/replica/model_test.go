@@ -30,6 +30,8 @@ type model struct {
 	replica  *replica.Replica
 	segments map[manifest.SegmentID]*replica.Segment
 	oldViews []replica.View
+	// spillingChunks are being written to disk.
+	spillingChunks []*replica.Chunk
 }
 
 func newModel(dimension, keyCount int, hashMask uint64) *model {
@@ -155,6 +157,15 @@ func (m *model) offerManifest(t *rapid.T) {
 	}
 }
 
+// advanceSpill completes the spill in progress and starts the next, so that other actions fall between the two steps.
+func (m *model) advanceSpill(t *rapid.T) {
+	m.allocator.SpillChunks(m.replica, m.spillingChunks)
+	if rapid.Bool().Draw(t, "freezesActiveChunk") {
+		m.replica.FreezeActiveChunk()
+	}
+	m.spillingChunks = m.replica.RetainFrozenChunks(rapid.IntRange(0, 20_000).Draw(t, "maxBytes"))
+}
+
 func (m *model) checkReplica(t require.TestingT) {
 	view := m.replica.AcquireView()
 	defer view.Release()
@@ -182,6 +193,7 @@ func (m *model) getActions() map[string]func(*rapid.T) {
 				m.compactSegments(t, first, rapid.IntRange(first+1, count).Draw(t, "limit"))
 			}
 		},
+		"spill":       m.advanceSpill,
 		"install":     m.offerManifest,
 		"acquireView": func(*rapid.T) { m.oldViews = append(m.oldViews, m.replica.AcquireView()) },
 		// A check takes a snapshot. It is an action and not an invariant, so that in-place writes are tested too.
@@ -199,6 +211,7 @@ func TestViewsEqualReplayedLog(t *testing.T) {
 		}
 		m.checkReplica(t)
 		m.replica.Close()
+		replica.ReleaseAll(m.spillingChunks)
 		m.loadSegments(t, manifest.Manifest{})
 		for _, view := range m.oldViews {
 			require.NoError(t, m.log.CheckView(view), "a view must not change until it is released")

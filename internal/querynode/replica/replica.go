@@ -149,12 +149,14 @@ func (r *Replica) IsSpilled(position uint64) bool {
 	})
 }
 
+// GetIndexBytes returns the memory of the key index in constant time.
+func (r *Replica) GetIndexBytes() int64 { return r.index.getByteCount() }
+
 // Statistics describes the size of a replica.
 type Statistics struct {
 	LiveRowCount, SupersededRowCount, GrowingRowCount int64
 	// ResidentBytes and SpilledBytes are the sizes of the growing chunks in memory and on disk.
 	ResidentBytes, SpilledBytes int64
-	IndexBytes                  int64
 }
 
 // GetStatistics takes time proportional to the number of chunks.
@@ -163,7 +165,6 @@ func (r *Replica) GetStatistics() Statistics {
 		LiveRowCount:       r.index.keyCount,
 		SupersededRowCount: r.superseded.positionCount,
 		GrowingRowCount:    int64(r.applied - r.layout.manifest.Checkpoint),
-		IndexBytes:         r.index.getByteCount(),
 	}
 	for _, c := range r.layout.chunks {
 		if c.isSpilled {

@@ -55,3 +55,14 @@ func (a *Allocator) LoadSegment(space vector.Space, shardID shard.ID, entry mani
 	}
 	return replica.NewSegment(space, entry, file, free), nil
 }
+
+// SpillChunks replaces chunks in target with copies, and releases the caller's references to them.
+func (a *Allocator) SpillChunks(target *replica.Replica, chunks []*replica.Chunk) {
+	copies := make([]*replica.Chunk, len(chunks))
+	for index, chunk := range chunks {
+		copies[index] = chunk.NewSpilledCopy(a.Copy(chunk.Bytes()))
+	}
+	target.ReplaceChunks(copies)
+	replica.ReleaseAll(copies)
+	replica.ReleaseAll(chunks)
+}

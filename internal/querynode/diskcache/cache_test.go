@@ -1,0 +1,87 @@
+package diskcache
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+var testShardID = shard.ID{Collection: 1}
+
+func uploadSeals(t *testing.T, count int) (objects objectstore.Store, entries []manifest.Segment) {
+	objects, log := objectstore.NewMemory(), replicatest.Log{ShardID: testShardID, Dimension: 1}
+	for start := range uint64(count) {
+		log.Append(record.Row{Key: []byte("key"), Vector: make([]byte, 4)})
+		entry, data, err := log.EncodeSegment(manifest.SegmentID{Start: start, End: start + 1}, nil)
+		require.NoError(t, err)
+		require.NoError(t, objectstore.CreateFromBytes(t.Context(), objects, entry.GetObjectKey(testShardID), data))
+		entries = append(entries, entry)
+	}
+	return objects, entries
+}
+
+func TestMappingLimitFallsBackOnMemory(t *testing.T) {
+	objects, entries := uploadSeals(t, 5)
+	cache := New(t.TempDir(), objects, nil, entries[3].Size)
+	cache.maxMappingCount = 4
+	var freeFunctions []func()
+	for _, entry := range entries[:4] {
+		file, free, err := cache.LoadSegment(t.Context(), testShardID, 1, entry)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{entry.End}, file.Batches[0].Positions)
+		freeFunctions = append(freeFunctions, free)
+	}
+	require.EqualValues(t, 3, cache.GetMappingCount())
+	_, _, err := cache.LoadSegment(t.Context(), testShardID, 1, entries[4])
+	require.ErrorContains(t, err, "vm.max_map_count")
+
+	buffers := [][]byte{[]byte("first"), []byte("second")}
+	copies, freeCopy, err := cache.SpillBuffers(t.Context(), testShardID, buffers)
+	require.NoError(t, err, "small segments leave mappings for spill files")
+	require.Equal(t, buffers, copies)
+	_, _, err = cache.SpillBuffers(t.Context(), testShardID, buffers)
+	require.ErrorIs(t, err, errMappingLimit)
+
+	for _, free := range append(freeFunctions, freeCopy, freeCopy) {
+		free()
+	}
+	require.Zero(t, cache.GetMemoryBytes())
+	require.Eventually(t, func() bool { return cache.GetMappingCount() == 0 }, 30*time.Second, time.Millisecond)
+}
+
+func TestOnlyLocalErrorsFallBackOnMemory(t *testing.T) {
+	objects, entries := uploadSeals(t, 1)
+	notDirectory := filepath.Join(t.TempDir(), "cache")
+	require.NoError(t, os.WriteFile(notDirectory, nil, 0o600))
+	cache := New(notDirectory, objects, nil, 1<<20)
+	_, _, err := cache.LoadSegment(t.Context(), testShardID, 1, entries[0])
+	require.NoError(t, err)
+	require.Equal(t, entries[0].Size, cache.GetMemoryBytes())
+
+	_, _, err = New(t.TempDir(), objectstore.NewMemory(), nil, 0).LoadSegment(t.Context(), testShardID, 1, entries[0])
+	require.ErrorIs(t, err, objectstore.ErrNotFound)
+	require.NotContains(t, err.Error(), "in memory")
+}
+
+// Reading a mapping past the end of its file raises SIGBUS, as a disk read error does.
+func TestUnreadablePageIsAnError(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "segment"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.Truncate(1<<20))
+	data, unmap, err := New("", nil, nil, 0).mapFile(file, 1<<20, 1)
+	require.NoError(t, err)
+	defer unmap()
+	require.NoError(t, file.Truncate(0))
+	_, err = decodeMappedSegment(data)
+	require.ErrorContains(t, err, "read mapped file")
+}

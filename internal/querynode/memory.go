@@ -1,0 +1,60 @@
+package querynode
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	minChunkSize       = 4 << 10
+	maxChunkSize       = 8 << 20
+	memoryPollInterval = 20 * time.Millisecond
+)
+
+// memoryBudget divides the node's memory limit among its uses, and tracks them.
+type memoryBudget struct {
+	allocator chunkAllocator
+	// Chunks are spilled above spillThreshold. Subscriptions pause above growingLimit, which is
+	// reached only if spilling fails or is slower than the logs.
+	spillThreshold, growingLimit int64
+	isSpillFailing               atomic.Bool
+
+	indexBytes atomic.Int64
+	indexLimit int64
+	// segmentLimit bounds the sealed segments that cannot be mapped.
+	segmentLimit int64
+	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
+	heapLimit int64
+}
+
+func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
+	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), indexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 8}
+	b.growingLimit = b.spillThreshold + b.spillThreshold/4
+	b.heapLimit = memoryLimit - b.growingLimit
+	return b
+}
+
+// getMaxChunkSize keeps the partly filled chunks of a collection, one per shard, to a twelfth of the
+// spill threshold before rounding. Running scans can then hold two more sets without pausing the logs.
+func (b *memoryBudget) getMaxChunkSize(shardCount uint32) int {
+	return int(min(max(b.spillThreshold/12/int64(shardCount), minChunkSize), maxChunkSize))
+}
+
+func (b *memoryBudget) getGrowingBytes() int64 { return b.allocator.allocatedBytes.Load() }
+
+func (b *memoryBudget) canApplyRecord() bool {
+	return b.getGrowingBytes() <= b.growingLimit && b.indexBytes.Load() <= b.indexLimit
+}
+
+// isExhausted reports whether growing rows fill both the memory and the disk.
+func (b *memoryBudget) isExhausted() bool {
+	return b.getGrowingBytes() > b.growingLimit && b.isSpillFailing.Load()
+}
+
+func (b *memoryBudget) checkIndexLimit() error {
+	if size := b.indexBytes.Load(); size > b.indexLimit {
+		return fmt.Errorf("key indexes take %d bytes, over the limit of %d (half of --memory-limit); raise it or add query nodes", size, b.indexLimit)
+	}
+	return nil
+}
