@@ -19,6 +19,8 @@ const maxTopK = 16384
 // searchQuery is a validated search.
 type searchQuery struct {
 	vector.Query
+	// filter is nil if every row matches.
+	filter *rowFilter
 }
 
 func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
@@ -29,7 +31,8 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 		return searchQuery{}, fmt.Errorf("top_k is %d, expected 1 to %d", request.TopK, maxTopK)
 	}
 	query := vector.Query{Vector: request.Vector, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
-	return searchQuery{Query: query}, nil
+	filter, err := compileRowFilter(request.Filter)
+	return searchQuery{Query: query, filter: filter}, err
 }
 
 // scanInput is one view of each covered shard, with their rows listed for the scanner.
@@ -68,6 +71,9 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 	scanQueries := make([]vector.Query, len(queries))
 	for index := range queries {
 		scanQueries[index] = queries[index].Query
+		if filter := queries[index].filter; filter != nil {
+			scanQueries[index].Accept = func(source, row int) bool { return filter.matchRow(ctx, &input.sources.Rows[source], row) }
+		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
 	hits, err := n.scanner.Search(ctx, space, scanQueries, input.sources.Sources)
@@ -76,6 +82,8 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 	for index := range results {
 		if err != nil {
 			results[index].err = status.FromContextError(err).Err()
+		} else if filterErr := queries[index].filter.getError(); filterErr != nil {
+			results[index].err = status.Error(codes.InvalidArgument, filterErr.Error())
 		} else {
 			results[index].response, results[index].err = input.buildResponse(coverage, hits[index])
 		}

@@ -2,14 +2,19 @@ package querynode
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/structpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 func TestReadsSeeOnlyLatestWrites(t *testing.T) {
@@ -38,6 +43,29 @@ func TestReadsSeeOnlyLatestWrites(t *testing.T) {
 	countResponse, err := f.node.Count(t.Context(), &querypb.CountRequest{Selection: selection})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, countResponse.RowCount)
+}
+
+func TestFilterAppliesBeforeTopK(t *testing.T) {
+	f := newFixture(t).startNode()
+	for width := range 20 {
+		fields, err := structpb.NewStruct(map[string]any{"width": width, "tags": slices.Repeat([]any{"tag"}, 1000)})
+		require.NoError(t, err)
+		encoded, err := attributes.Encode(fields)
+		require.NoError(t, err)
+		f.appendRow(record.Row{Key: []byte(makeKey(0, width)), Vector: vector.AsBytes(makeVector(float32(width))), Attributes: encoded})
+		if width == 10 {
+			f.sealShard(0)
+			f.waitForHandoff(0)
+		}
+	}
+	request := &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Vector: makeVector(0), TopK: 2, Filter: "attributes.width >= 10"}
+	response, err := f.node.Search(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []string{makeKey(0, 10), makeKey(0, 11)}, []string{response.Hits[0].Key, response.Hits[1].Key})
+
+	request.Filter = "attributes.tags.all(a, attributes.tags.all(b, a == b))"
+	_, err = f.node.Search(t.Context(), request)
+	require.Equal(t, codes.InvalidArgument, status.Code(err), "a filter over its cost limit must not return partial hits")
 }
 
 func TestReadWaitsForMinimumPosition(t *testing.T) {
