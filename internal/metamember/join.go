@@ -138,10 +138,14 @@ func (m *Member) checkNameIsAvailable(ctx context.Context, cluster *quorum) erro
 // startLearner retries because etcd refuses to start if the member list changed after it was read, which
 // happens when nodes join together.
 func (m *Member) startLearner(ctx context.Context, learnerID uint64) (learner *etcdserver.Member, err error) {
+	orderDeadline := time.Now().Add(requestTimeout)
 	for range maxLearnerStartAttempts {
 		var cluster *quorum
-		err = m.retryUntilSuccess(ctx, "waiting for the etcd member list", func(ctx context.Context) (err error) {
+		err = m.retryUntilSuccess(ctx, "waiting to start as an etcd learner", func(ctx context.Context) (err error) {
 			cluster, err = m.findQuorum(ctx)
+			if err == nil && time.Now().Before(orderDeadline) {
+				return checkStartOrder(cluster, learnerID)
+			}
 			return err
 		})
 		if err != nil {
@@ -152,6 +156,17 @@ func (m *Member) startLearner(ctx context.Context, learnerID uint64) (learner *e
 		}
 	}
 	return learner, err
+}
+
+// checkStartOrder makes learners start in the order of their IDs. A starting member listens but does not
+// answer while it asks every other member for its version, so two that start together block for 14 s.
+func checkStartOrder(cluster *quorum, learnerID uint64) error {
+	for _, member := range cluster.Members {
+		if member.ID < learnerID && member.Name == "" {
+			return fmt.Errorf("learner %x has not started", member.ID)
+		}
+	}
+	return nil
 }
 
 func (m *Member) tryStartLearner(cluster *quorum, learnerID uint64) (*etcdserver.Member, error) {
