@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,12 +13,14 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 // minFreeDiskBytes is the free space below which a run on a temporary cluster ends.
@@ -35,7 +38,7 @@ type ClusterConfig struct {
 	// Binary is the veclog executable of the nodes. The default is the running one.
 	Binary                                   string
 	ParentDirectory, ObjectStore, ServerCPUs string
-	KeepData                                 bool
+	KeepData, Secure                         bool
 	NodeFlags                                []string
 	GatewayCount, LogNodeCount               int
 	QueryNodeCount, FlushNodeCount           int
@@ -53,6 +56,7 @@ func (c *ClusterConfig) registerFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Binary, "server-binary", "", "veclog executable of the temporary cluster (default: this one)")
 	flags.StringVar(&c.ParentDirectory, "temp-dir", "", "parent of the temporary cluster's directory (default: the system's)")
 	flags.BoolVar(&c.KeepData, "keep-data", false, "keep the temporary cluster's directory, which holds the node logs")
+	flags.BoolVar(&c.Secure, "secure", false, "run the temporary cluster with TLS and API keys")
 	flags.StringVar(&c.ObjectStore, "object-store", "", "object store URL of the temporary cluster")
 	flags.StringVar(&c.ServerCPUs, "server-cpus", c.ServerCPUs, "CPU list such as 0-15 to which taskset confines the nodes")
 	flags.StringArrayVar(&c.NodeFlags, "node-flag", nil, "ROLE=--FLAG=VALUE passed to the nodes of a role, or of every role with all=; repeatable")
@@ -100,6 +104,7 @@ func groupByRole(flag string, entries []string) (map[string][]string, error) {
 // cluster is the system under test.
 type cluster struct {
 	addresses []string
+	adminClient
 	// remoteNodes describes an existing cluster. The remaining fields are set only for a temporary one.
 	remoteNodes []devcluster.Node
 	local       *devcluster.Cluster
@@ -113,7 +118,7 @@ func openCluster(ctx context.Context, config ClusterConfig, progress io.Writer) 
 	if len(config.Addresses) == 0 {
 		return startTemporaryCluster(ctx, config, progress)
 	}
-	c := &cluster{addresses: config.Addresses}
+	c := &cluster{addresses: config.Addresses, adminClient: newAdminClient(config.TLS, config.APIKey)}
 	adminAddresses, err := groupByRole("admin-address", config.AdminAddresses)
 	for role, addresses := range adminAddresses {
 		for index, address := range addresses {
@@ -140,6 +145,10 @@ func startTemporaryCluster(ctx context.Context, config ClusterConfig, progress i
 	if config.ServerCPUs != "" {
 		localConfig.CommandPrefix = []string{"taskset", "-c", config.ServerCPUs}
 	}
+	var admin adminClient
+	if localConfig.Security, admin, err = prepareSecurity(config.Secure, directory); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
 	fmt.Fprintf(progress, "starting a cluster in %s\n", directory)
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
@@ -147,7 +156,17 @@ func startTemporaryCluster(ctx context.Context, config ClusterConfig, progress i
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	return &cluster{addresses: local.GetGRPCAddresses(), local: local, directory: directory, keepData: config.KeepData}, nil
+	return &cluster{addresses: local.GetGRPCAddresses(), adminClient: admin, local: local, directory: directory, keepData: config.KeepData}, nil
+}
+
+func prepareSecurity(isEnabled bool, clusterDirectory string) (security.Config, adminClient, error) {
+	if !isEnabled {
+		return security.Config{}, newAdminClient(nil, ""), nil
+	}
+	bundle := security.Bundle(filepath.Join(clusterDirectory, "credentials"))
+	generateErr := bundle.Generate(nil, 365*24*time.Hour)
+	tlsConfig, apiKey, err := bundle.ReadClientCredentials(security.Admin)
+	return security.Config{Directory: bundle.GetNodeDirectory()}, newAdminClient(tlsConfig, apiKey), cmp.Or(generateErr, err)
 }
 
 func (c *cluster) listNodes() []devcluster.Node {

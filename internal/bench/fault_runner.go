@@ -47,8 +47,8 @@ func (c *Config) validateScenario() error {
 	if c.scenario == nil {
 		return nil
 	}
-	if len(c.Cluster.Addresses) > 0 {
-		return errors.New("--address is set, but this workload injects faults only into its own temporary cluster")
+	if len(c.Cluster.Addresses) > 0 || c.Cluster.Secure {
+		return errors.New("--address or --secure is set, but this workload injects faults only into its own temporary cluster without TLS")
 	}
 	for _, kind := range c.FaultKinds {
 		if _, ok := faultKinds[kind]; !ok {

@@ -1,20 +1,11 @@
 package bench
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"io"
 	"maps"
-	"math"
-	"net/http"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 )
 
 const (
@@ -89,7 +80,7 @@ func (m *monitor) sampleNodes(ctx context.Context) map[string]NodeSample {
 	var group sync.WaitGroup
 	for _, node := range m.cluster.listNodes() {
 		group.Go(func() {
-			sample := NodeSample{node.Role, readProcessStatus(node.PID).RssAnon, scrapeMetrics(ctx, node.AdminAddress)}
+			sample := NodeSample{node.Role, readProcessStatus(node.PID).RssAnon, m.cluster.scrapeMetrics(ctx, node.AdminAddress)}
 			mutex.Lock()
 			defer mutex.Unlock()
 			samples[node.Name] = sample
@@ -123,50 +114,6 @@ func (m *monitor) getRoleUsages() map[string]RoleUsage {
 		result[usage.role] = role
 	}
 	return result
-}
-
-// scrapeMetrics returns nil if the node does not answer.
-func scrapeMetrics(ctx context.Context, adminAddress string) map[string]float64 {
-	body, err := fetchAdminPath(ctx, adminAddress, "/metrics")
-	if err != nil {
-		return nil
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
-	if err != nil {
-		return nil
-	}
-	values := map[string]float64{}
-	for name, family := range families {
-		if !strings.HasPrefix(name, "veclog_") && !strings.HasPrefix(name, "process_") {
-			continue
-		}
-		for _, metric := range family.Metric {
-			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-			if (metric.Counter != nil || metric.Gauge != nil) && !math.IsNaN(value) && !math.IsInf(value, 0) {
-				values[name] += value
-			}
-		}
-	}
-	return values
-}
-
-func fetchAdminPath(ctx context.Context, adminAddress, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+adminAddress+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	// Compression would add to the CPU time being measured.
-	request.Header.Set("Accept-Encoding", "identity")
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
-	}
-	return io.ReadAll(response.Body)
 }
 
 func getOwnCPUSeconds() float64 {

@@ -10,12 +10,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/gunnarsen-visual/veclog/internal/devcluster"
 )
 
 // saveProfiles writes CPU profiles of the second half of a load that starts now.
-func saveProfiles(ctx context.Context, nodes []devcluster.Node, outputDirectory string, loadDuration time.Duration) error {
+func (c *cluster) saveProfiles(ctx context.Context, outputDirectory string, loadDuration time.Duration) error {
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return err
 	}
@@ -24,9 +22,9 @@ func saveProfiles(ctx context.Context, nodes []devcluster.Node, outputDirectory 
 		return err
 	}
 	var group errgroup.Group
-	for _, node := range nodes {
+	for _, node := range c.listNodes() {
 		group.Go(func() error {
-			profile, err := fetchAdminPath(ctx, node.AdminAddress, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", duration.Seconds()))
+			profile, err := c.fetchPath(ctx, node.AdminAddress, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", duration.Seconds()))
 			if err != nil {
 				return fmt.Errorf("profile node %s: %w", node.Name, err)
 			}

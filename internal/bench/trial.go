@@ -121,7 +121,7 @@ func (r *trial) measureLoad(ctx context.Context) error {
 	}
 	if r.config.ProfileDirectory != "" {
 		group.Go(func() error {
-			return saveProfiles(groupCtx, r.cluster.listNodes(), r.config.ProfileDirectory, r.config.Duration)
+			return r.cluster.saveProfiles(groupCtx, r.config.ProfileDirectory, r.config.Duration)
 		})
 	}
 	return errors.Join(group.Wait(), r.takeSample(context.WithoutCancel(ctx)))

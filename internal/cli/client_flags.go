@@ -3,15 +3,14 @@ package cli
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 // clientFlags holds the flags of every command that connects to a gateway.
@@ -39,13 +38,9 @@ func (f *clientFlags) getConfig() (client.Config, error) {
 		config.TLS = &tls.Config{}
 	}
 	if f.tlsCAFile != "" {
-		certificates, err := os.ReadFile(f.tlsCAFile)
-		if err != nil {
+		var err error
+		if config.TLS.RootCAs, err = security.ReadAuthorities(f.tlsCAFile); err != nil {
 			return config, fmt.Errorf("--tls-ca: %w", err)
-		}
-		config.TLS.RootCAs = x509.NewCertPool()
-		if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
-			return config, fmt.Errorf("--tls-ca: %s holds no PEM certificate", f.tlsCAFile)
 		}
 	}
 	return config, nil

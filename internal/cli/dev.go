@@ -42,8 +42,10 @@ func newDevCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Zones, "zones", nil, "zones assigned in turn to the nodes of each role")
 	flags.BoolVar(&config.NoRestart, "no-restart", false, "leave a node down when it exits")
 	flags.BoolVar(&config.FaultInjection, "fault-injection", false, "accept fault rules on every node's admin address; for tests only")
+	config.Security.RegisterFlags(flags)
 	flags.BoolVar(&loadSample, "sample", false, "load a sample collection and demonstrate an insert and a search")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	command.MarkFlagsMutuallyExclusive("sample", "security-dir")
 	return command
 }
 
@@ -55,8 +57,12 @@ func runDevCluster(ctx context.Context, output io.Writer, config devcluster.Conf
 	defer cluster.Stop()
 	nodes := cluster.Nodes()
 	grpcAddress, httpAddress := cluster.GetGRPCAddresses()[0], cluster.GetHTTPAddresses()[0]
-	fmt.Fprintf(output, "veclog is ready with %d nodes. Press Ctrl-C to stop.\n  HTTP  http://%s\n  gRPC  %s\n  Logs  %s\n",
-		len(nodes), httpAddress, grpcAddress, filepath.Dir(nodes[0].LogFile))
+	scheme := "http"
+	if config.Security.Directory != "" {
+		scheme = "https"
+	}
+	fmt.Fprintf(output, "veclog is ready with %d nodes. Press Ctrl-C to stop.\n  HTTP  %s://%s\n  gRPC  %s\n  Logs  %s\n",
+		len(nodes), scheme, httpAddress, grpcAddress, filepath.Dir(nodes[0].LogFile))
 	if loadSample {
 		if err := runSample(ctx, output, grpcAddress, httpAddress); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("sample: %w", err)

@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newStatusCommand(),
 		newExplainCommand(),
+		newCredentialsCommand(),
 		newBootstrapCommand(),
 		newDrainCommand(),
 		newCollectionCommand(),

@@ -4,6 +4,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +21,13 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err != nil {
 		return err
 	}
-	member, err := metamember.Start(ctx, metamember.Config{Etcd: etcdConfig, Endpoints: runtime.MetaEndpoints, Logger: runtime.Logger})
+	etcdConfig.Security = runtime.Security
+	if _, err := runtime.Security.ResolveListenAddress(etcdConfig.PeerListenAddress); err != nil {
+		return fmt.Errorf("--etcd-peer-address: %w", err)
+	}
+	member, err := metamember.Start(ctx, metamember.Config{
+		Etcd: etcdConfig, Endpoints: runtime.MetaEndpoints, Logger: runtime.Logger, DialOptions: runtime.Security.GetDialOptions(),
+	})
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 // Cluster supervises the nodes of one data directory. It is safe for concurrent use.
 type Cluster struct {
 	config   Config
+	security security.Policy
 	lock     *flock.Flock
 	stopOnce sync.Once
 	// stopping is closed, under mutex, by Stop. No process starts afterwards.
@@ -49,12 +51,16 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
+	policy, err := security.Open(config.Security)
+	if err != nil {
+		return nil, err
+	}
 	lock, err := lockDirectory(ctx, config.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
 	c := &Cluster{
-		config: config, lock: lock, stopping: make(chan struct{}),
+		config: config, security: policy, lock: lock, stopping: make(chan struct{}),
 		ports: portAllocator{dataDirectory: config.DataDirectory, locks: map[int]net.Listener{}},
 	}
 	if err = c.startAllNodes(); err == nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 const (
@@ -44,6 +45,7 @@ type Config struct {
 	// NoRestart leaves a node down when it exits.
 	NoRestart      bool
 	FaultInjection bool
+	Security       security.Config
 	// ExtraFlags are appended to the command of each node of a role, so they override other flags.
 	ExtraFlags map[string][]string
 	// CommandPrefix precedes each node's command. It must replace itself with the node, as taskset does.
@@ -60,6 +62,11 @@ func (c *Config) applyDefaults() (err error) {
 	}
 	if c.DataDirectory, err = filepath.Abs(c.DataDirectory); err != nil {
 		return err
+	}
+	if c.Security.Directory != "" {
+		if c.Security.Directory, err = filepath.Abs(c.Security.Directory); err != nil {
+			return err
+		}
 	}
 	if c.Binary == "" {
 		c.Binary, err = os.Executable()

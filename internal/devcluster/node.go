@@ -81,7 +81,7 @@ func (c *Cluster) describeNode(layout nodeLayout) Node {
 		}
 		command = append(command, "--http-address", node.HTTPAddress, "--grpc-address", node.GRPCAddress)
 	}
-	node.Command = slices.Concat(c.config.CommandPrefix, command, c.config.ExtraFlags[node.Role])
+	node.Command = slices.Concat(c.config.CommandPrefix, command, c.config.Security.FormatFlags(), c.config.ExtraFlags[node.Role])
 	return node
 }
 

@@ -15,12 +15,10 @@ import (
 )
 
 const (
-	pollInterval   = 20 * time.Millisecond
 	slowStartDelay = 15 * time.Second
+	pollInterval   = 20 * time.Millisecond
+	probeTimeout   = 5 * time.Second
 )
-
-// readinessClient ignores proxy settings and keeps no connection to a node that may be killed.
-var readinessClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // completeStart waits for the nodes that startAllNodes started and then writes cluster.json.
 func (c *Cluster) completeStart(ctx context.Context) error {
@@ -50,7 +48,7 @@ func (c *Cluster) completeStart(ctx context.Context) error {
 }
 
 func (c *Cluster) getMetaConfig() metastore.Config {
-	return metastore.Config{Endpoints: c.GetMetaEndpoints(), Logger: slog.New(slog.DiscardHandler)}
+	return metastore.Config{Endpoints: c.GetMetaEndpoints(), DialOptions: c.security.GetDialOptions(), Logger: slog.New(slog.DiscardHandler)}
 }
 
 // bootstrapOnce never runs again for a directory: if all its meta nodes lose their data, a new cluster
@@ -122,7 +120,7 @@ func (c *Cluster) pollReadiness(ctx context.Context, names []string) error {
 		if err != nil {
 			return err
 		}
-		for !isReady(ctx, node) {
+		for !c.isReady(ctx, node) {
 			select {
 			case <-time.After(pollInterval):
 			case <-ctx.Done():
@@ -142,12 +140,14 @@ func findExitedNode(nodes []Node) error {
 	return nil
 }
 
-func isReady(ctx context.Context, node Node) bool {
+func (c *Cluster) isReady(ctx context.Context, node Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.AdminAddress+"/readyz", nil)
 	if err != nil {
 		return false
 	}
-	response, err := readinessClient.Do(request)
+	response, err := c.security.NewAdminClient().Do(request)
 	if err != nil {
 		return false
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/url"
 	"path"
 	"strings"
@@ -24,6 +23,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 const (
@@ -51,6 +52,8 @@ type Config struct {
 	RegisterServices func(*grpc.Server)
 	// LogOutput, if set, receives etcd's warnings and errors.
 	LogOutput io.Writer
+	// Security applies TLS to both addresses. The caller checks that it permits PeerListenAddress.
+	Security security.Policy
 }
 
 // Member is a running etcd member.
@@ -70,7 +73,7 @@ type Member struct {
 // The client listener is ours, not embed's, which answers nothing until there is a quorum and waits
 // seconds for open watches at shutdown.
 func Start(config Config) (*Member, error) {
-	listener, err := net.Listen("tcp", config.ClientListenAddress)
+	listener, err := config.Security.ListenInternal(config.ClientListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("etcd client address: %w", err)
 	}
@@ -78,6 +81,12 @@ func Start(config Config) (*Member, error) {
 	if err != nil {
 		listener.Close()
 		return nil, fmt.Errorf("start etcd in %s: %w", config.Directory, err)
+	}
+	if err := config.checkStoredScheme(etcd.Server); err != nil {
+		listener.Close()
+		etcd.Server.HardStop()
+		etcd.Close()
+		return nil, err
 	}
 	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), etcd: etcd}
 	member.clientServer = v3rpc.Server(etcd.Server, nil, nil, append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall))...)
@@ -141,6 +150,9 @@ func (c Config) GetPeerURL() string {
 }
 
 func (c Config) buildURLs(address string) []url.URL {
+	if c.Security.IsEnabled() {
+		return []url.URL{{Scheme: "https", Host: address}}
+	}
 	return []url.URL{{Scheme: "http", Host: address}}
 }
 
@@ -152,6 +164,7 @@ func (c Config) buildEmbedConfig() *embed.Config {
 	config.AdvertiseClientUrls = c.buildURLs(c.ClientAddress)
 	config.ListenPeerUrls = c.buildURLs(c.PeerListenAddress)
 	config.AdvertisePeerUrls = c.buildURLs(c.PeerAddress)
+	c.configurePeerTLS(config)
 
 	members := []string{c.Name + "=" + c.GetPeerURL()}
 	for name, peerURL := range c.OtherMembers {

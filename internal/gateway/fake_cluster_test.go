@@ -28,6 +28,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/security"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -260,7 +261,7 @@ func newTestService(cluster *fakeCluster, maxInFlightBytes int64) *service {
 func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
 	cluster := newFakeCluster()
 	api := newTestService(cluster, maxInFlightBytes)
-	servers, err := newPublicServers(api, []string{"listed.example"})
+	servers, err := newPublicServers(api, []string{"listed.example"}, security.Policy{})
 	require.NoError(t, err)
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

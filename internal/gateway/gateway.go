@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/gatewaypb"
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 const (
@@ -54,12 +55,12 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 // Run serves until ctx ends, then finishes the requests in flight.
 func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
-	grpcListener, err := net.Listen("tcp", config.GRPCAddress)
+	grpcListener, err := runtime.Security.ListenPublic(config.GRPCAddress, "h2")
 	if err != nil {
 		return fmt.Errorf("--grpc-address: %w", err)
 	}
 	defer grpcListener.Close()
-	httpListener, err := net.Listen("tcp", config.HTTPAddress)
+	httpListener, err := runtime.Security.ListenPublic(config.HTTPAddress, "http/1.1")
 	if err != nil {
 		return fmt.Errorf("--http-address: %w", err)
 	}
@@ -74,7 +75,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, log: log, logger: runtime.Logger,
 		connect: func(nodeName string) (grpc.ClientConnInterface, error) { return runtime.Connect(nodeName) },
 	}, runtime.Metrics, int64(maxInFlightBytes))
-	servers, err := newPublicServers(api, config.HTTPAllowedHosts)
+	servers, err := newPublicServers(api, config.HTTPAllowedHosts, runtime.Security)
 	if err != nil {
 		return err
 	}
@@ -95,13 +96,14 @@ type publicServers struct {
 	health *health.Server
 }
 
-func newPublicServers(api *service, allowedHosts []string) (*publicServers, error) {
-	handler, err := newAPIHandler(api, api.limiters.httpBody)
+func newPublicServers(api *service, allowedHosts []string, policy security.Policy) (*publicServers, error) {
+	handler, err := newAPIHandler(api, api.limiters.httpBody, authorizeHTTPRoutes(policy))
 	if err != nil {
 		return nil, err
 	}
 	healthServer := health.NewServer()
-	return &publicServers{newGRPCServer(api, healthServer), newHTTPServer(protectOrigin(addStaticRoutes(handler), allowedHosts)), healthServer}, nil
+	httpServer := newHTTPServer(protectOrigin(addStaticRoutes(requireAPIKey(policy, handler)), allowedHosts))
+	return &publicServers{newGRPCServer(api, healthServer, authorizeGRPCCalls(policy)), httpServer, healthServer}, nil
 }
 
 // serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.

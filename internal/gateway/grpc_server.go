@@ -29,8 +29,9 @@ const (
 )
 
 // newGRPCServer returns the public gRPC server.
-func newGRPCServer(api veclogv1.VeclogServer, healthServer *health.Server) *grpc.Server {
+func newGRPCServer(api veclogv1.VeclogServer, healthServer *health.Server, authorization grpc.ServerOption) *grpc.Server {
 	server := grpc.NewServer(
+		authorization,
 		grpc.ForceServerCodecV2(requestCodec{}),
 		grpc.MaxRecvMsgSize(transportMessageLimit),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),

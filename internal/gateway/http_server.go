@@ -44,8 +44,9 @@ type apiHandler struct {
 	bodyLimiter *byteLimiter
 }
 
-func newAPIHandler(api veclogv1.VeclogServer, bodyLimiter *byteLimiter) (*apiHandler, error) {
+func newAPIHandler(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, authorization runtime.ServeMuxOption) (*apiHandler, error) {
 	routes := runtime.NewServeMux(
+		authorization,
 		// Every content type is JSON, because curl -d sends application/x-www-form-urlencoded.
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &jsonMarshaler{runtime.JSONPb{MarshalOptions: responseOptions}}),
 		runtime.WithDisablePathLengthFallback(),
@@ -66,7 +67,7 @@ func newAPIHandler(api veclogv1.VeclogServer, bodyLimiter *byteLimiter) (*apiHan
 
 func (h *apiHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	controller := http.NewResponseController(writer)
-	_ = controller.SetReadDeadline(time.Now().Add(httpTransferTimeout)) // Fails only on a closed connection.
+	setReadDeadline(writer)
 	body, err := h.readBody(request)
 	if err != nil {
 		h.bodyLimiter.release(cap(body))
@@ -145,6 +146,10 @@ func (*jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 func (m *jsonMarshaler) Marshal(response any) ([]byte, error) {
 	data, err := m.JSONPb.Marshal(response)
 	return append(data, '\n'), err
+}
+
+func setReadDeadline(writer http.ResponseWriter) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(httpTransferTimeout)) // Fails only on a closed connection.
 }
 
 func setWriteDeadline(writer http.ResponseWriter) {

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -217,7 +216,7 @@ func (m *Member) runWhileEtcdRuns(ctx context.Context, task func(context.Context
 
 // serveWithoutEtcd serves the Membership service on the client address until stop is called.
 func (m *Member) serveWithoutEtcd() (stop func(), err error) {
-	listener, err := net.Listen("tcp", m.config.Etcd.ClientListenAddress)
+	listener, err := m.config.Etcd.Security.ListenInternal(m.config.Etcd.ClientListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("etcd client address: %w", err)
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -10,27 +9,30 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 const adminHeaderTimeout = 10 * time.Second
 
 // serveAdmin starts the HTTP server of metrics, health checks and profiles.
 func (r *Runtime) serveAdmin() error {
-	listener, err := net.Listen("tcp", r.AdminAddress)
+	listener, err := r.Security.ListenAdmin(r.AdminAddress)
 	if err != nil {
 		return fmt.Errorf("--admin-address: %w", err)
 	}
 	r.AdminAddress = listener.Addr().String()
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(r.Registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", r.Security.RequirePermission(security.Read, promhttp.HandlerFor(r.Registry, promhttp.HandlerOpts{})))
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", r.serveReadiness)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	debug := http.NewServeMux()
+	mux.Handle("/debug/", r.Security.RequirePermission(security.Admin, debug))
+	debug.HandleFunc("GET /debug/pprof/", pprof.Index)
+	debug.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	debug.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	if r.Faults != nil {
-		mux.Handle("PUT "+faults.Path, r.Faults)
+		debug.Handle("PUT "+faults.Path, r.Faults)
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: adminHeaderTimeout}
 	go func() { r.Logger.Debug("admin server stopped", "error", server.Serve(listener)) }()

@@ -7,6 +7,8 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 // defaultMemoryShare leaves the rest of the memory to the page cache, which holds mapped segments.
@@ -26,6 +28,7 @@ type Config struct {
 	// MemoryLimit bounds the process's anonymous memory. Open replaces zero with the default.
 	MemoryLimit    ByteSize
 	FaultInjection bool
+	SecurityConfig security.Config
 }
 
 // RegisterFlags binds every field except Role to a flag.
@@ -40,6 +43,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.MetaEndpoints, "meta-endpoints", nil, "client addresses of the meta nodes")
 	flags.Var(&c.MemoryLimit, "memory-limit", "memory limit, such as 8GiB (default: 70% of the cgroup limit or of the machine's memory)")
 	flags.BoolVar(&c.FaultInjection, "fault-injection", false, "accept fault rules on the admin address; for tests only")
+	c.SecurityConfig.RegisterFlags(flags)
 }
 
 // ByteSize is a flag value such as "512MiB" or "8GB".

@@ -27,6 +27,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
+	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 const anyLoopbackPort = "127.0.0.1:0"
@@ -42,6 +43,8 @@ type Runtime struct {
 	Metrics     promauto.Factory
 	Server      *grpc.Server
 	Connections *rpc.Pool
+	// Security opens every listener of the node.
+	Security security.Policy
 	// Faults is nil unless fault injection is enabled.
 	Faults *faults.Injector
 	// Meta and Catalog are set by ConnectMeta.
@@ -70,9 +73,8 @@ func Open(config Config) (*Runtime, error) {
 	r.Metrics = promauto.With(r.Registry)
 	if config.FaultInjection {
 		r.Faults = new(faults.Injector)
-		r.dialOptions = append(r.dialOptions, grpc.WithContextDialer(r.Faults.Dial))
 	}
-	for _, step := range []func() error{r.lockDataDirectory, r.applyMemoryLimit, r.serveAdmin} {
+	for _, step := range []func() error{r.openSecurity, r.lockDataDirectory, r.applyMemoryLimit, r.serveAdmin} {
 		if err := step(); err != nil {
 			r.Close()
 			return nil, err
@@ -136,7 +138,7 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 // Serve starts Server in the background, registers the node and reports it ready.
 func (r *Runtime) Serve() error {
 	nodepb.RegisterMonitorServer(r.Server, &monitorService{registry: r.Registry})
-	listener, err := net.Listen("tcp", r.ListenAddress)
+	listener, err := r.Security.ListenInternal(r.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen-address: %w", err)
 	}

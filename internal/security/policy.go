@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
+	"google.golang.org/grpc"
 )
 
 // NodeName is the DNS name in every node certificate. Nodes verify it instead of each other's host names.
@@ -164,6 +166,20 @@ func (p Policy) DialNode(ctx context.Context, address string) (net.Conn, error) 
 	return p.WrapDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	})(ctx, address)
+}
+
+// GetDialOptions makes a gRPC client use DialNode.
+func (p Policy) GetDialOptions() []grpc.DialOption {
+	return []grpc.DialOption{grpc.WithContextDialer(p.DialNode)}
+}
+
+// NewAdminClient returns a client of admin addresses. Its URLs have the scheme http, because DialNode applies
+// TLS. It keeps no connection, which could belong to an earlier process at the same address.
+func (p Policy) NewAdminClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return p.DialNode(ctx, address) },
+		DisableKeepAlives: true, DisableCompression: true,
+	}}
 }
 
 // WrapDialer returns a DialNode that obtains its TCP connections from dial.

@@ -1,0 +1,79 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/gunnarsen-visual/veclog/internal/security"
+)
+
+// adminClient reads the admin addresses of nodes with a client's credentials.
+type adminClient struct {
+	// tlsConfig is nil for a cluster without TLS.
+	tlsConfig      *tls.Config
+	apiKey, scheme string
+	http           *http.Client
+}
+
+func newAdminClient(tlsConfig *tls.Config, apiKey string) adminClient {
+	// Compression would add to the CPU time being measured.
+	scheme, transport := "http", &http.Transport{DisableCompression: true}
+	if tlsConfig != nil {
+		scheme, transport.TLSClientConfig = "https", &tls.Config{RootCAs: tlsConfig.RootCAs, ServerName: security.NodeName}
+	}
+	return adminClient{tlsConfig, apiKey, scheme, &http.Client{Transport: transport}}
+}
+
+// scrapeMetrics returns nil if the node does not answer.
+func (a adminClient) scrapeMetrics(ctx context.Context, adminAddress string) map[string]float64 {
+	body, err := a.fetchPath(ctx, adminAddress, "/metrics")
+	if err != nil {
+		return nil
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
+	if err != nil {
+		return nil
+	}
+	values := map[string]float64{}
+	for name, family := range families {
+		if !strings.HasPrefix(name, "veclog_") && !strings.HasPrefix(name, "process_") {
+			continue
+		}
+		for _, metric := range family.Metric {
+			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			if (metric.Counter != nil || metric.Gauge != nil) && !math.IsNaN(value) && !math.IsInf(value, 0) {
+				values[name] += value
+			}
+		}
+	}
+	return values
+}
+
+func (a adminClient) fetchPath(ctx context.Context, adminAddress, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.scheme+"://"+adminAddress+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if a.tlsConfig != nil {
+		request.Header.Set("Authorization", "Bearer "+a.apiKey)
+	}
+	response, err := a.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}

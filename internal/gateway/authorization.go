@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/security"
+)
+
+// requiredPermissions is keyed by gRPC method and by HTTP route. With API keys enabled, any other call is denied.
+var requiredPermissions = indexPermissions([]callPermission{
+	{security.Public, "/grpc.health.v1.Health/Check", ""},
+	{security.Read, "/grpc.health.v1.Health/List", ""},
+	{security.Read, "/grpc.health.v1.Health/Watch", ""},
+	{security.Read, "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", ""},
+	{security.Read, "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo", ""},
+	{security.Read, veclogv1.Veclog_ListCollections_FullMethodName, "GET /v1/collections"},
+	{security.Read, veclogv1.Veclog_DescribeCollection_FullMethodName, "GET /v1/collections/{name=*}"},
+	{security.Read, veclogv1.Veclog_ListShards_FullMethodName, "GET /v1/collections/{collection=*}/shards"},
+	{security.Read, veclogv1.Veclog_Search_FullMethodName, "POST /v1/collections/{collection=*}/search"},
+	{security.Read, veclogv1.Veclog_Get_FullMethodName, "POST /v1/collections/{collection=*}/get"},
+	{security.Read, veclogv1.Veclog_Count_FullMethodName, "POST /v1/collections/{collection=*}/count"},
+	{security.Read, veclogv1.Veclog_Explain_FullMethodName, "POST /v1/collections/{collection=*}/explain"},
+	{security.Read, veclogv1.Veclog_GetStatus_FullMethodName, "GET /v1/status"},
+	{security.Write, veclogv1.Veclog_Insert_FullMethodName, "POST /v1/collections/{collection=*}/insert"},
+	{security.Write, veclogv1.Veclog_Delete_FullMethodName, "POST /v1/collections/{collection=*}/delete"},
+	{security.Write, veclogv1.Veclog_Flush_FullMethodName, "POST /v1/collections/{collection=*}/flush"},
+	{security.Admin, veclogv1.Veclog_CreateCollection_FullMethodName, "POST /v1/collections"},
+	{security.Admin, veclogv1.Veclog_DropCollection_FullMethodName, "DELETE /v1/collections/{name=*}"},
+	{security.Admin, veclogv1.Veclog_DrainNode_FullMethodName, "POST /v1/nodes/{node=*}/drain"},
+})
+
+type callPermission struct {
+	permission security.Permission
+	// httpRoute is empty for a call without an HTTP form.
+	grpcMethod, httpRoute string
+}
+
+func indexPermissions(calls []callPermission) map[string]security.Permission {
+	permissions := map[string]security.Permission{}
+	for _, call := range calls {
+		permissions[call.grpcMethod], permissions[call.httpRoute] = call.permission, call.permission
+	}
+	delete(permissions, "")
+	return permissions
+}
+
+// authorizeGRPCCalls checks each call when its headers arrive, so that a denied call's message is never buffered.
+func authorizeGRPCCalls(policy security.Policy) grpc.ServerOption {
+	if !policy.IsEnabled() {
+		return grpc.EmptyServerOption{}
+	}
+	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		if err := policy.Authorize(strings.Join(call.Header["authorization"], ","), requiredPermissions[call.FullMethodName]); err != nil {
+			return ctx, newError(status.Code(err), "%s", status.Convert(err).Message())
+		}
+		return ctx, nil
+	})
+}
+
+// requireAPIKey refuses a request without a valid key before its body can occupy the gateway's memory.
+func requireAPIKey(policy security.Policy, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := policy.Authorize(request.Header.Get("Authorization"), security.Read); err != nil {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			setReadDeadline(writer)
+			refuseBody(writer, request, err)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// authorizeHTTPRoutes checks the route that the router has matched, so that no path is interpreted in two ways.
+func authorizeHTTPRoutes(policy security.Policy) runtime.ServeMuxOption {
+	return runtime.WithMiddlewares(func(next runtime.HandlerFunc) runtime.HandlerFunc {
+		if !policy.IsEnabled() {
+			return next
+		}
+		return func(writer http.ResponseWriter, request *http.Request, parameters map[string]string) {
+			pattern, _ := runtime.HTTPPattern(request.Context())
+			if err := policy.Authorize(request.Header.Get("Authorization"), requiredPermissions[request.Method+" "+pattern.String()]); err != nil {
+				writeHTTPError(writer, err)
+				return
+			}
+			next(writer, request, parameters)
+		}
+	})
+}
