@@ -21,8 +21,12 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 			return err
 		}
 		g.acknowledgeBatch()
+	} else if entry.GetType() == raftpb.EntryConfChange {
+		if err := g.applyMembershipChange(entry.Data); err != nil {
+			return err
+		}
 	}
-	if g.role == raft.StateLeader && !g.isServing() && entry.GetTerm() == g.term.Load() {
+	if g.role == raft.StateLeader && !g.isServing() && entry.GetTerm() == g.term.Load() && !g.collection.frozen.Load() {
 		g.beginLeadership()
 	}
 	if g.appliedBytes-g.getLastMark().appliedBytes >= markBytesPerShard*int64(len(g.shards)) {

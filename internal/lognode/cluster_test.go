@@ -2,7 +2,9 @@ package lognode
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -55,6 +57,9 @@ func startTestCluster(t *testing.T, nodeCount int, configure func(*Config)) *tes
 		t.Cleanup(func() { c.killNode(n) })
 		c.startNode(n)
 	}
+	for _, n := range c.nodes {
+		c.waitUntilReady(n)
+	}
 	c.clientRuntime = c.openRuntime("client", "gateway", t.TempDir())
 	t.Cleanup(c.clientRuntime.Close)
 	require.NoError(t, c.clientRuntime.ConnectMeta(t.Context()))
@@ -78,10 +83,21 @@ func (c *testCluster) startNode(n *testNode) {
 	c.waitUntil(n.name+" is registered", func() bool { return c.meta.Catalog.Snapshot().Nodes[n.name].GetAdminAddress() == adminAddress })
 }
 
+func (c *testCluster) waitUntilReady(n *testNode) {
+	c.waitUntil(n.name+" is ready", func() bool {
+		response, err := http.Get("http://" + n.runtime.AdminAddress + "/readyz")
+		require.NoError(c.t, err)
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	})
+}
+
 // stopNode acts as SIGTERM does.
 func (c *testCluster) stopNode(n *testNode) {
 	n.cancel()
-	require.NoError(c.t, <-n.result)
+	if err := <-n.result; !errors.Is(err, context.Canceled) {
+		require.NoError(c.t, err)
+	}
 	n.runtime.Close()
 	n.runtime = nil
 }
@@ -179,6 +195,7 @@ func (c *testCluster) connect(n *testNode) logpb.LogClient {
 	return logpb.NewLogClient(connection)
 }
 
+// getMetric returns 0 until the node has verified its disk.
 func (c *testCluster) getMetric(n *testNode, name string) float64 {
 	families, err := n.runtime.Registry.Gather()
 	require.NoError(c.t, err)
@@ -187,6 +204,5 @@ func (c *testCluster) getMetric(n *testNode, name string) float64 {
 			return family.Metric[0].GetCounter().GetValue() + family.Metric[0].GetGauge().GetValue()
 		}
 	}
-	require.FailNow(c.t, "unknown metric", name)
 	return 0
 }

@@ -4,14 +4,12 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
@@ -27,6 +25,8 @@ type catalogView struct {
 type collection struct {
 	schema    *metapb.Collection
 	placement atomic.Pointer[metapb.Placement]
+	// frozen is set by a recovery, and is never cleared.
+	frozen atomic.Bool
 	// groups is indexed by group. Only a group's worker stores its element, which is nil without a replica.
 	groups []atomic.Pointer[group]
 	usage  byteUsage
@@ -75,97 +75,66 @@ func (n *logNode) listGroups() iter.Seq[*group] {
 	}
 }
 
-// followCatalog opens, founds and deletes replicas as collections are created and dropped.
-func (n *logNode) followCatalog() {
-	// A stored replica stays closed until the catalog lists its collection; absence deletes nothing.
-	unopened := map[logstore.GroupID]*logstore.Group{}
-	for _, storage := range n.store.ListGroups() {
-		unopened[storage.ID()] = storage
-	}
+// followCatalog applies every catalog snapshot after the given one.
+func (n *logNode) followCatalog(snapshot *metastore.Snapshot) {
 	for {
-		snapshot := n.runtime.Catalog.Snapshot()
-		n.applyCatalog(snapshot, unopened)
 		select {
 		case <-snapshot.Changed():
 		case <-n.ctx.Done():
 			return
 		}
+		snapshot = n.runtime.Catalog.Snapshot()
+		n.applyCatalog(snapshot)
 	}
 }
 
-func (n *logNode) applyCatalog(snapshot *metastore.Snapshot, unopened map[logstore.GroupID]*logstore.Group) {
+// applyCatalog opens, founds and deletes replicas. A collection's start is queued on the workers before any
+// message can be routed to it, and its deletion after messages have ceased to create replicas.
+func (n *logNode) applyCatalog(snapshot *metastore.Snapshot) {
 	collections := maps.Clone(n.catalog.Load().collections)
-	var added []*collection
 	for id, schema := range snapshot.Collections {
 		placement := snapshot.Placements[id]
 		if len(placement.GetGroups()) != int(schema.LogGroupCount) {
 			continue
 		}
 		if collections[id] == nil {
-			collections[id] = &collection{schema: schema, groups: make([]atomic.Pointer[group], schema.LogGroupCount)}
-			added = append(added, collections[id])
+			collections[id] = n.startCollection(schema, placement)
 		}
 		collections[id].placement.Store(placement)
 	}
-	for id := range collections {
-		if snapshot.Dropped[id] {
-			delete(collections, id)
-			n.dropCollection(id)
-		}
-	}
-	for id, storage := range unopened {
+	for id, storage := range n.unopened {
 		if snapshot.Dropped[id.Collection] {
-			delete(unopened, id)
+			delete(n.unopened, id)
 			n.store.DeleteGroup(storage)
 		}
 	}
-	n.catalog.Store(&catalogView{collections: collections, dropped: snapshot.Dropped})
-	for _, c := range added {
-		n.startCollection(c, unopened)
+	maps.DeleteFunc(collections, func(id uint64, _ *collection) bool { return snapshot.Dropped[id] })
+	previous := n.catalog.Swap(&catalogView{collections: collections, dropped: snapshot.Dropped})
+	for id := range previous.collections {
+		if snapshot.Dropped[id] {
+			n.checkpoints.removeCollection(id)
+			for _, w := range n.workers {
+				w.post(func() { w.dropCollection(id) })
+			}
+		}
 	}
 }
 
-func (n *logNode) startCollection(c *collection, unopened map[logstore.GroupID]*logstore.Group) {
+func (n *logNode) startCollection(schema *metapb.Collection, placement *metapb.Placement) *collection {
+	c := &collection{schema: schema, groups: make([]atomic.Pointer[group], schema.LogGroupCount)}
+	c.placement.Store(placement)
+	c.frozen.Store(n.state.isFrozen(schema.Id))
 	for index := range c.schema.LogGroupCount {
 		id := logstore.GroupID{Collection: c.schema.Id, Index: index}
-		storage, w := unopened[id], n.getWorker(id)
-		delete(unopened, id)
+		storage, w := n.unopened[id], n.getWorker(id)
+		delete(n.unopened, id)
 		w.post(func() {
 			if err := w.startGroup(c, id, storage); err != nil {
 				n.abort(fmt.Errorf("open group %s: %w", formatGroupID(id), err))
 			}
 		})
 	}
-}
-
-// startGroup opens a stored replica or, if storage is nil and this node is a founder, creates one.
-func (w *worker) startGroup(c *collection, id logstore.GroupID, storage *logstore.Group) error {
-	if storage == nil {
-		initialNodes := c.placement.Load().Groups[id.Index].InitialNodes
-		founderIndex := slices.Index(initialNodes, w.node.name)
-		if founderIndex < 0 {
-			return nil
-		}
-		snapshot, err := buildFoundingSnapshot(initialNodes)
-		if err != nil {
-			return err
-		}
-		if storage, err = w.node.store.CreateGroup(id, uint64(founderIndex+1), snapshot); err != nil {
-			return err
-		}
-	}
-	_, err := w.openGroup(c, storage)
-	return err
-}
-
-func (n *logNode) dropCollection(id uint64) {
-	n.checkpoints.removeCollection(id)
-	n.postToGroups(func(g *group) {
-		if g.id.Collection == id {
-			g.close(logpb.Code_CODE_DROPPED)
-			n.store.DeleteGroup(g.storage)
-		}
-	})
+	return c
 }
 
 // checkpointTable holds the highest checkpoint seen for each shard.

@@ -24,6 +24,7 @@ const (
 type Config struct {
 	WorkerCount      int
 	FailureTimeout   time.Duration
+	PeerGracePeriod  time.Duration
 	MaxBacklog       node.ByteSize
 	MaxShardBacklog  node.ByteSize
 	MaxQueued        node.ByteSize
@@ -44,6 +45,7 @@ func DefaultConfig() Config {
 	return Config{
 		WorkerCount:     min(max(runtime.GOMAXPROCS(0)/2, 1), 4),
 		FailureTimeout:  500 * time.Millisecond,
+		PeerGracePeriod: 3 * time.Second,
 		MaxBacklog:      16 << 30,
 		MaxShardBacklog: 8 << 30,
 		MaxQueryLag:     time.Second,
@@ -56,6 +58,7 @@ func DefaultConfig() Config {
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.WorkerCount, "workers", c.WorkerCount, "number of event loops that drive the Raft groups")
 	flags.DurationVar(&c.FailureTimeout, "failure-timeout", c.FailureTimeout, "time without a probe response after which a log peer counts as failed")
+	flags.DurationVar(&c.PeerGracePeriod, "peer-grace-period", c.PeerGracePeriod, "time for which a starting node waits for absent peers to confirm that its disk is current")
 	flags.Var(&c.MaxBacklog, "max-backlog", "unflushed bytes on this node at which writes are refused")
 	flags.Var(&c.MaxShardBacklog, "max-shard-backlog", "unflushed bytes of one shard at which its writes are refused")
 	flags.Var(&c.MaxQueued, "max-queued", "uncommitted bytes at which writes are refused (0: derived from the memory limit)")

@@ -50,6 +50,12 @@ func (g *group) tick(slow bool) {
 		return
 	}
 	g.election.leaderlessTicks = 0
+	if g.isServing() {
+		if err := g.tickLeadership(); err != nil {
+			g.abort(err)
+			return
+		}
+	}
 	if (g.role == raft.StateLeader && g.needsHeartbeat()) || slow {
 		g.raft.Tick()
 		g.markDirty()
@@ -98,12 +104,16 @@ func (g *group) replaceUnavailableLeader() {
 	// A message of this round may already have started another replica's election.
 	if g.raft.BasicStatus().Lead == g.leaderID {
 		_ = g.raft.ForgetLeader() // A follower returns no error.
+		g.markDirty()
 		g.campaign()
 	}
 }
 
 // campaign starts a pre-vote, which disturbs no group that has a working leader.
 func (g *group) campaign() {
+	if g.node.stopping.Load() || g.collection.frozen.Load() {
+		return
+	}
 	g.election.delayTicks = 1
 	if g.election.leaderlessTicks > fastElectionTicks {
 		g.election.delayTicks = 1 + rand.IntN(voteDelayTicks)

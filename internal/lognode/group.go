@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,9 @@ type group struct {
 	// routes locates other replicas, including senders that membership does not list yet.
 	routes       map[uint64]*peer
 	appliedIndex uint64
+	commitIndex  uint64
+	// firstLeaderCommit is the commit index in the first append that this process received.
+	firstLeaderCommit uint64
 	// appliedBytes counts the record bytes applied since the replica was opened.
 	appliedBytes int64
 	clock        logClock
@@ -57,6 +61,7 @@ type group struct {
 	marks     []mark
 	proposals proposalQueue
 	election  electionState
+	transfer  transferState
 	// queuedBytes is the size of the records that have positions and are not applied.
 	queuedBytes int64
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.
@@ -99,25 +104,46 @@ func (g *group) getLogTime() time.Duration {
 	return g.clock.logTime + g.worker.now.Sub(g.clock.observedAt)
 }
 
-// openGroup starts the replica that storage holds.
-func (w *worker) openGroup(c *collection, storage *logstore.Group) (*group, error) {
+// openGroup starts the replica that storage holds, or registers its tombstone.
+func (w *worker) openGroup(c *collection, storage *logstore.Group) error {
 	g := &group{node: w.node, worker: w, collection: c, id: storage.ID(), replicaID: storage.ReplicaID(), storage: storage}
 	for index := g.id.Index; index < c.schema.ShardCount; index += c.schema.LogGroupCount {
 		g.shards = append(g.shards, &shardLog{id: shard.ID{Collection: g.id.Collection, Index: index}})
 	}
 	snapshot, err := storage.Snapshot()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := g.restoreSnapshot(snapshot); err != nil {
-		return nil, err
+	state, err := decodeState(snapshot.Data)
+	if err != nil {
+		return err
 	}
-	inflightBytes := uint64(collectionInflightBytes / c.schema.LogGroupCount)
-	g.raft, err = raft.NewRawNode(&raft.Config{
+	if state.Removed {
+		w.tombstones[g.id] = storage
+		return nil
+	}
+	if err := g.restoreState(state, snapshot.GetMetadata().GetIndex()); err != nil {
+		return err
+	}
+	if g.raft, err = raft.NewRawNode(g.buildRaftConfig()); err != nil {
+		return err
+	}
+	g.term.Store(g.raft.BasicStatus().GetTerm())
+	w.groups[g.id] = g
+	c.groups[g.id.Index].Store(g)
+	w.node.metrics.replicas.Inc()
+	g.scheduleFirstCampaign()
+	g.markDirty()
+	return nil
+}
+
+func (g *group) buildRaftConfig() *raft.Config {
+	inflightBytes := uint64(collectionInflightBytes / g.collection.schema.LogGroupCount)
+	return &raft.Config{
 		ID:                        g.replicaID,
 		ElectionTick:              electionTicks,
 		HeartbeatTick:             1,
-		Storage:                   storage,
+		Storage:                   g.storage,
 		Applied:                   g.appliedIndex,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendMessageBytes,
@@ -128,17 +154,8 @@ func (w *worker) openGroup(c *collection, storage *logstore.Group) (*group, erro
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    newRaftLogger(w.node.logger, g.id),
-	})
-	if err != nil {
-		return nil, err
+		Logger:                    newRaftLogger(g.node.logger, g.id),
 	}
-	g.term.Store(g.raft.BasicStatus().GetTerm())
-	w.groups[g.id] = g
-	c.groups[g.id.Index].Store(g)
-	g.scheduleFirstCampaign()
-	g.markDirty()
-	return g, nil
 }
 
 // close stops the replica and answers its outstanding requests. It leaves the storage to the caller.
@@ -152,6 +169,7 @@ func (g *group) close(code logpb.Code) {
 	g.node.usage.retryEntryCount.Add(-g.retryEntryCount)
 	g.collection.groups[g.id.Index].Store(nil)
 	delete(g.worker.groups, g.id)
+	g.node.metrics.replicas.Dec()
 }
 
 func (g *group) isClosed() bool { return g.closeCode != logpb.Code_CODE_UNSPECIFIED }
@@ -188,16 +206,40 @@ func (g *group) stepMessage(message *raftpb.Message) {
 }
 
 func (g *group) receiveMessage(sender *peer, message *raftpb.Message) {
-	if g.isClosed() {
-		return
-	}
 	if g.routes[message.GetFrom()] == nil {
 		g.routes[message.GetFrom()] = sender
 	}
-	if message.GetType() == raftpb.MsgPreVote && !g.admitPreVote(message) {
-		return
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		g.firstLeaderCommit = cmp.Or(g.firstLeaderCommit, message.GetCommit())
+	case raftpb.MsgAppResp:
+		if g.isFromLaggingFollower(message) {
+			g.worker.catchUpSteps = append(g.worker.catchUpSteps, catchUpStep{group: g, response: message})
+			return
+		}
+	case raftpb.MsgPreVote:
+		if !g.admitPreVote(message) {
+			return
+		}
+	case raftpb.MsgSnap:
+		g.includeRecipient(message.Snapshot)
+	case raftpb.MsgHeartbeat:
+		if err := g.checkAcknowledgedLog(message); err != nil {
+			g.abort(err)
+			return
+		}
 	}
 	g.stepMessage(message)
+}
+
+// isFromLaggingFollower reports whether Raft would answer an append response with entries that precede the
+// last two marks, and so may have to be read from disk.
+func (g *group) isFromLaggingFollower(response *raftpb.Message) bool {
+	index := response.GetIndex()
+	if response.GetReject() {
+		index = response.GetRejectHint()
+	}
+	return len(g.marks) > 2 && index < g.marks[len(g.marks)-2].index
 }
 
 func (g *group) handleStorageResponses(messages []*raftpb.Message) {
@@ -252,7 +294,8 @@ func (g *group) observeState(softState *raft.SoftState, hardState *raftpb.HardSt
 		g.term.Store(term)
 		g.awaitElectionResult()
 	}
-	g.publishCommittedHeads(hardState.GetCommit())
+	g.commitIndex = hardState.GetCommit()
+	g.publishCommittedHeads()
 }
 
 func (g *group) routeMessage(message *raftpb.Message) error {

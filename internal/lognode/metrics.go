@@ -3,13 +3,15 @@ package lognode
 import "github.com/prometheus/client_golang/prometheus"
 
 type metrics struct {
-	elections       prometheus.Counter
-	peerFailures    prometheus.Counter
-	snapshots       prometheus.Counter
-	proposedEntries prometheus.Counter
-	committedWrites prometheus.Counter
-	duplicateWrites prometheus.Counter
-	ledGroups       prometheus.Gauge
+	elections         prometheus.Counter
+	peerFailures      prometheus.Counter
+	snapshots         prometheus.Counter
+	proposedEntries   prometheus.Counter
+	committedWrites   prometheus.Counter
+	duplicateWrites   prometheus.Counter
+	membershipChanges prometheus.Counter
+	ledGroups         prometheus.Gauge
+	replicas          prometheus.Gauge
 }
 
 func registerMetrics(n *logNode) metrics {
@@ -31,13 +33,17 @@ func registerMetrics(n *logNode) metrics {
 		func() float64 { return float64(n.store.GetIdentity().SyncCounter) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "veclog_log_copied_bytes_total", Help: "Bytes rewritten in order to release old WAL files."},
 		func() float64 { return float64(n.store.GetUsage().CopiedBytes) })
+	registerGauge("veclog_log_disk_generation", "Number of disks that this node has had. It rises when an empty, old or corrupt disk is replaced.",
+		func() int64 { return int64(n.disk.Generation) })
 	return metrics{
-		elections:       registerCounter("veclog_log_elections_total", "Elections that this node has won."),
-		peerFailures:    registerCounter("veclog_log_peer_failures_total", "Times that the failure detector marked a peer unavailable."),
-		snapshots:       registerCounter("veclog_log_snapshots_received_total", "Raft snapshots received from leaders."),
-		proposedEntries: registerCounter("veclog_log_proposed_entries_total", "Raft entries with records that this node has proposed."),
-		committedWrites: registerCounter("veclog_log_committed_writes_total", "New writes that this node has acknowledged."),
-		duplicateWrites: registerCounter("veclog_log_duplicate_writes_total", "Retries answered with their original position."),
-		ledGroups:       factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_led_groups", Help: "Raft groups that this node leads."}),
+		elections:         registerCounter("veclog_log_elections_total", "Elections that this node has won."),
+		peerFailures:      registerCounter("veclog_log_peer_failures_total", "Times that the failure detector marked a peer unavailable."),
+		snapshots:         registerCounter("veclog_log_snapshots_received_total", "Raft snapshots received from leaders."),
+		proposedEntries:   registerCounter("veclog_log_proposed_entries_total", "Raft entries with records that this node has proposed."),
+		committedWrites:   registerCounter("veclog_log_committed_writes_total", "New writes that this node has acknowledged."),
+		duplicateWrites:   registerCounter("veclog_log_duplicate_writes_total", "Retries answered with their original position."),
+		membershipChanges: registerCounter("veclog_log_membership_changes_total", "Membership changes that this node has proposed."),
+		replicas:          factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_replicas", Help: "Raft group replicas on this node."}),
+		ledGroups:         factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_led_groups", Help: "Raft groups that this node leads."}),
 	}
 }

@@ -5,38 +5,52 @@ package lognode
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
 // logNode is the state that the workers, peers and RPC handlers of one process share.
 type logNode struct {
-	name    string
-	config  *Config
-	runtime *node.Runtime
-	logger  *slog.Logger
-	metrics metrics
-	store   *logstore.Store
-	workers []*worker
+	name      string
+	config    *Config
+	runtime   *node.Runtime
+	logger    *slog.Logger
+	workers   []*worker
+	startTime time.Time
+
+	// started is closed once the disk is verified. The next four fields do not change afterwards.
+	started   chan struct{}
+	store     *logstore.Store
+	disk      *metapb.LogDisk
+	metrics   metrics
+	admission *admissionControl
+
+	// stopping is set when the node begins to hand over.
+	stopping atomic.Bool
+	// slowDiskUntil is the uptime until which the disk counts as slow.
+	slowDiskUntil atomic.Int64
+	// unopened holds the stored replicas whose collection the catalog has not listed; absence deletes
+	// nothing. Only applyCatalog uses it after the start.
+	unopened map[logstore.GroupID]*logstore.Group
 
 	// ctx ends when the node stops serving. abort ends it with the error that Run returns.
 	ctx   context.Context
 	abort context.CancelCauseFunc
 
 	catalog        atomic.Pointer[catalogView]
+	state          nodeState
 	checkpoints    checkpointTable
 	leaderWatchers leaderWatchers
 	usage          nodeUsage
-	admission      *admissionControl
 
 	peersMutex sync.Mutex
 	peers      map[string]*peer
@@ -50,55 +64,33 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err := runtime.ConnectMeta(ctx); err != nil {
 		return err
 	}
-	store, err := openStore(runtime, &config)
-	if err != nil {
-		return err
+	n := newLogNode(runtime, &config)
+	defer n.abort(nil)
+	logpb.RegisterLogServer(runtime.Server, &logServer{node: n})
+	peerpb.RegisterPeerServer(runtime.Server, &peerServer{node: n})
+	metapb.RegisterReplicaReporterServer(runtime.Server, &reportServer{node: n})
+	if err := n.openVerifiedStore(ctx); err != nil {
+		return errors.Join(err, n.closeStore())
 	}
-	err = newLogNode(runtime, &config, store).serve(ctx)
-	return errors.Join(err, store.Close())
+	err := n.serve(ctx)
+	return errors.Join(err, n.invalidateOldDisk(err), n.closeStore())
 }
 
-func openStore(runtime *node.Runtime, config *Config) (*logstore.Store, error) {
-	directory := filepath.Join(runtime.DataDirectory, "wal")
-	store, err := logstore.Open(logstore.Config{
-		Directory:  directory,
-		FileSystem: config.FileSystem,
-		FileSize:   int64(config.FileSize),
-		CacheBytes: int64(config.CacheSize),
-		Faults:     runtime.Faults,
-		Logger:     runtime.Logger,
-	})
-	if err != nil {
-		return nil, err
-	}
-	switch stored, expected := store.GetIdentity().ClusterID, runtime.Catalog.Snapshot().ClusterID; stored {
-	case expected:
-	case "":
-		err = store.SetClusterID(expected)
-	default:
-		err = fmt.Errorf("directory %s belongs to cluster %s, but the meta nodes serve cluster %s", directory, stored, expected)
-	}
-	if err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	return store, nil
-}
-
-func newLogNode(runtime *node.Runtime, config *Config, store *logstore.Store) *logNode {
+func newLogNode(runtime *node.Runtime, config *Config) *logNode {
 	n := &logNode{
 		name:           runtime.Name,
 		config:         config,
 		runtime:        runtime,
 		logger:         runtime.Logger,
-		store:          store,
+		startTime:      time.Now(),
+		started:        make(chan struct{}),
+		unopened:       map[logstore.GroupID]*logstore.Group{},
 		checkpoints:    checkpointTable{checkpoints: map[shard.ID]uint64{}},
 		leaderWatchers: leaderWatchers{terms: map[signal]map[logstore.GroupID]uint64{}},
 		peers:          map[string]*peer{},
 	}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())
 	n.catalog.Store(&catalogView{collections: map[uint64]*collection{}})
-	n.admission = newAdmissionControl(n)
-	n.metrics = registerMetrics(n)
 	for index := range config.WorkerCount {
 		n.workers = append(n.workers, newWorker(n, index))
 	}
@@ -106,21 +98,29 @@ func newLogNode(runtime *node.Runtime, config *Config, store *logstore.Store) *l
 }
 
 func (n *logNode) serve(ctx context.Context) error {
+	n.admission = newAdmissionControl(n)
+	n.metrics = registerMetrics(n)
+	for _, storage := range n.store.ListGroups() {
+		n.unopened[storage.ID()] = storage
+	}
+	snapshot := n.runtime.Catalog.Snapshot()
+	n.applyCatalog(snapshot)
+	close(n.started)
+
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer n.abort(nil)
 	for _, w := range n.workers {
 		tasks.Go(func() { w.run(n.ctx) })
 	}
-	tasks.Go(n.followCatalog)
+	tasks.Go(func() { n.followCatalog(snapshot) })
 	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.checkpoints.observeManifest) })
-	logpb.RegisterLogServer(n.runtime.Server, &logServer{node: n})
-	peerpb.RegisterPeerServer(n.runtime.Server, &peerServer{node: n})
-	if err := n.runtime.Serve(); err != nil {
-		return err
-	}
+	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })
+	tasks.Go(n.publishSyncCounters)
+	tasks.Go(n.reportReadiness)
 	select {
 	case <-ctx.Done():
+		n.handOver()
 		return nil
 	case <-n.store.Failed():
 		return n.store.Err()
@@ -128,6 +128,34 @@ func (n *logNode) serve(ctx context.Context) error {
 		return context.Cause(n.ctx)
 	}
 }
+
+func (n *logNode) waitUntilStarted(ctx context.Context) error {
+	select {
+	case <-n.started:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.ctx.Done():
+		return errStopped
+	}
+}
+
+// runPeriodically calls task until the node stops.
+func (n *logNode) runPeriodically(interval time.Duration, task func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			task()
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// getUptime is a monotonic time that fits in an atomic integer.
+func (n *logNode) getUptime() time.Duration { return time.Since(n.startTime) }
 
 func (n *logNode) getWorker(id logstore.GroupID) *worker {
 	return n.workers[(id.Collection+uint64(id.Index))%uint64(len(n.workers))]
@@ -142,4 +170,36 @@ func (n *logNode) postToGroups(task func(*group)) {
 			}
 		})
 	}
+}
+
+// collectFromGroups runs inspect for every open replica, on the replica's worker, and returns the values
+// that it reports as included.
+func collectFromGroups[T any](ctx context.Context, n *logNode, inspect func(*group) (value T, included bool)) ([]T, error) {
+	if err := n.waitUntilStarted(ctx); err != nil {
+		return nil, err
+	}
+	results := make(chan []T, len(n.workers))
+	for _, w := range n.workers {
+		w.post(func() {
+			var values []T
+			for _, g := range w.groups {
+				if value, included := inspect(g); included {
+					values = append(values, value)
+				}
+			}
+			results <- values
+		})
+	}
+	var values []T
+	for range n.workers {
+		select {
+		case result := <-results:
+			values = append(values, result...)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-n.ctx.Done():
+			return nil, errStopped
+		}
+	}
+	return values, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
 const reconnectDelay = 50 * time.Millisecond
@@ -22,6 +23,10 @@ type peer struct {
 	// available is true while the probes succeed in both directions. No Raft message is exchanged with an
 	// unavailable peer, which turns a one-way partition into a symmetric one.
 	available atomic.Bool
+	// disk is nil until the first probe response.
+	disk atomic.Pointer[metapb.LogDisk]
+	// fitSince is this node's uptime when the peer began to accept leadership, or 0 while it does not.
+	fitSince atomic.Int64
 
 	messagesQueued, probeDue signal
 
@@ -47,16 +52,46 @@ func (n *logNode) getPeer(name string) *peer {
 	return p
 }
 
+// findPeer returns nil for a node that this one has not communicated with.
+func (n *logNode) findPeer(name string) *peer {
+	n.peersMutex.Lock()
+	defer n.peersMutex.Unlock()
+	return n.peers[name]
+}
+
+func (n *logNode) connectPeer(name string) (peerpb.PeerClient, error) {
+	connection, err := n.runtime.Connect(name)
+	if err != nil {
+		return nil, err
+	}
+	return peerpb.NewPeerClient(connection), nil
+}
+
+// getDisk returns nil unless the peer is available and has answered a probe.
+func (p *peer) getDisk() *metapb.LogDisk {
+	if !p.isAvailable() {
+		return nil
+	}
+	return p.disk.Load()
+}
+
+func (p *peer) getFitDuration() time.Duration {
+	if since := p.fitSince.Load(); since != 0 {
+		return p.node.getUptime() - time.Duration(since)
+	}
+	return 0
+}
+
 // isAvailable is false for a nil peer.
 func (p *peer) isAvailable() bool { return p != nil && p.available.Load() }
 
 // maintainStream calls run, and then handleFailure, repeatedly until the node stops.
 func (p *peer) maintainStream(run func(context.Context, peerpb.PeerClient) error, handleFailure func(error)) {
 	for {
-		connection, err := p.node.runtime.Connect(p.name)
+		client, err := p.node.connectPeer(p.name)
 		if err == nil {
 			ctx, cancel := context.WithCancel(p.node.ctx)
-			err = run(ctx, peerpb.NewPeerClient(connection))
+			err = run(ctx, client)
 			cancel()
 		}
 		if p.node.ctx.Err() != nil {

@@ -138,6 +138,14 @@ func (p *peer) takeQueries() []*termQuery {
 }
 
 func (p *peer) handleProbeResponse(response *peerpb.ProbeResponse) {
+	if response.Disk != nil {
+		p.disk.Store(response.Disk)
+	}
+	if response.AcceptsLeadership {
+		p.fitSince.CompareAndSwap(0, int64(p.node.getUptime()))
+	} else {
+		p.fitSince.Store(0)
+	}
 	p.reachable.Store(true)
 	if !response.ReachesSender {
 		p.markUnavailable(errOneWayPartition)
@@ -153,6 +161,7 @@ func (p *peer) handleProbeFailure(err error) {
 }
 
 func (p *peer) markUnavailable(cause error) {
+	p.fitSince.Store(0)
 	if p.available.Swap(false) {
 		p.node.logger.Warn("log peer is unavailable", "peer", p.name, "error", cause)
 		p.node.metrics.peerFailures.Inc()
@@ -162,12 +171,22 @@ func (p *peer) markUnavailable(cause error) {
 
 // Probe implements peerpb.PeerServer. It involves neither the workers nor the disk, so load delays it little.
 func (s *peerServer) Probe(call peerpb.Peer_ProbeServer) error {
+	if err := s.node.waitUntilStarted(call.Context()); err != nil {
+		return err
+	}
+	unsentDisk := s.node.disk
 	return serveStream(s.node, call.Recv, func(request *peerpb.ProbeRequest) error {
 		count := len(request.Groups)
 		if len(request.CollectionIds) != count || len(request.ReplicaIds) != count {
 			return fmt.Errorf("probe has %d groups, %d collection_ids and %d replica_ids", count, len(request.CollectionIds), len(request.ReplicaIds))
 		}
-		response := &peerpb.ProbeResponse{Terms: make([]uint64, count), ReachesSender: s.node.getPeer(request.Sender).reachable.Load()}
+		response := &peerpb.ProbeResponse{
+			Terms:             make([]uint64, count),
+			ReachesSender:     s.node.getPeer(request.Sender).reachable.Load(),
+			AcceptsLeadership: s.node.acceptsLeadership(),
+			Disk:              unsentDisk,
+		}
+		unsentDisk = nil
 		for index, groupIndex := range request.Groups {
 			g := s.node.getCollection(request.CollectionIds[index]).getGroup(groupIndex)
 			if g != nil && g.replicaID == request.ReplicaIds[index] {

@@ -23,6 +23,8 @@ type proposalQueue struct {
 	proposedCount int
 	// lastIndex is the index of the leader's last entry.
 	lastIndex uint64
+	// membershipIndex is the index of the last membership change that this leadership proposed.
+	membershipIndex uint64
 	// spare is an applied batch whose slices can be reused.
 	spare *batch
 }
@@ -160,9 +162,9 @@ func (g *group) proposeBatches() {
 
 // publishCommittedHeads does not wait for the apply, because followers can commit an entry, and deliver
 // it to their subscribers, before it is durable on the leader.
-func (g *group) publishCommittedHeads(commitIndex uint64) {
+func (g *group) publishCommittedHeads() {
 	for _, proposed := range g.proposals.batches[:g.proposals.proposedCount] {
-		if proposed.index > commitIndex {
+		if proposed.index > g.commitIndex {
 			return
 		}
 		for index := range proposed.records {

@@ -9,18 +9,23 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
 // docs/formats/log-snapshot.md specifies the layout.
 const snapshotFormatVersion = 1
 
 // buildFoundingSnapshot returns the state from which every founding replica of a group starts.
-func buildFoundingSnapshot(initialNodes []string) (*raftpb.Snapshot, error) {
+func buildFoundingSnapshot(schema *metapb.Collection, groupIndex uint32, initialNodes []string) (*raftpb.Snapshot, error) {
 	membership := &peerpb.Membership{}
 	for index, name := range initialNodes {
 		membership.Members = append(membership.Members, &peerpb.Member{ReplicaId: uint64(index + 1), Node: name})
 	}
-	return buildInitialSnapshot(&peerpb.GroupState{FormatVersion: snapshotFormatVersion, Membership: membership})
+	state := &peerpb.GroupState{FormatVersion: snapshotFormatVersion, Membership: membership}
+	for index := int(groupIndex); index < len(schema.InitialPositions); index += int(schema.LogGroupCount) {
+		state.Shards = append(state.Shards, &peerpb.ShardState{Position: schema.InitialPositions[index]})
+	}
+	return buildInitialSnapshot(state)
 }
 
 func buildInitialSnapshot(state *peerpb.GroupState) (*raftpb.Snapshot, error) {
@@ -73,6 +78,10 @@ func (g *group) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	return g.restoreState(state, snapshot.GetMetadata().GetIndex())
+}
+
+func (g *group) restoreState(state *peerpb.GroupState, index uint64) (err error) {
 	if len(state.Shards) == 0 {
 		state.Shards = make([]*peerpb.ShardState, len(g.shards))
 	}
@@ -80,12 +89,13 @@ func (g *group) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 		return fmt.Errorf("snapshot has %d shards, expected %d", len(state.Shards), len(g.shards))
 	}
 	for slot, s := range g.shards {
+		s.head = state.Shards[slot].GetPosition()
 		if s.retries, err = retrytable.Decode(state.Shards[slot].GetRetryTable()); err != nil {
 			return fmt.Errorf("snapshot of shard %s: %w", s.id, err)
 		}
-		s.head = state.Shards[slot].GetPosition()
+		s.retries.SkipTo(s.head)
 	}
-	g.appliedIndex = snapshot.GetMetadata().GetIndex()
+	g.appliedIndex = index
 	g.clock = logClock{logTime: time.Duration(state.LogTimeMs) * time.Millisecond, observedAt: g.worker.now}
 	g.setMembership(state.Membership)
 	g.marks = nil
@@ -94,18 +104,4 @@ func (g *group) restoreSnapshot(snapshot *raftpb.Snapshot) error {
 		g.reattachSubscriptions(s)
 	}
 	return nil
-}
-
-func (g *group) setMembership(membership *peerpb.Membership) {
-	routes := map[uint64]*peer{}
-	// The leader can be newer than the membership of a replica that is catching up.
-	if leader := g.routes[g.leaderID]; leader != nil {
-		routes[g.leaderID] = leader
-	}
-	for _, member := range membership.GetMembers() {
-		if member.Node != g.node.name {
-			routes[member.ReplicaId] = g.node.getPeer(member.Node)
-		}
-	}
-	g.membership, g.routes = membership, routes
 }

@@ -27,9 +27,10 @@ type groupMessage struct {
 
 // receivedMessage is an incoming Raft message.
 type receivedMessage struct {
-	group   *group
-	sender  *peer
-	message *raftpb.Message
+	collection *collection
+	groupID    logstore.GroupID
+	sender     *peer
+	message    *raftpb.Message
 }
 
 func getPayloadSize(message *raftpb.Message) int {
@@ -98,7 +99,7 @@ func (p *peer) sendBatch(call peerpb.Peer_ReplicateClient, messages []groupMessa
 			size = targetBatchBytes
 		}
 	}
-	batch := &peerpb.MessageBatch{Sender: p.node.name, Messages: make([]*peerpb.Message, count)}
+	batch := &peerpb.MessageBatch{Sender: p.node.name, SyncCounter: p.node.getSyncCounter(), Messages: make([]*peerpb.Message, count)}
 	encoded := make([]peerpb.Message, count)
 	for index := range encoded {
 		encodeMessage(&encoded[index], messages[index])
@@ -156,8 +157,11 @@ type messageReceiver struct {
 
 // Replicate implements peerpb.PeerServer.
 func (s *peerServer) Replicate(call peerpb.Peer_ReplicateServer) error {
+	if err := s.node.waitUntilStarted(call.Context()); err != nil {
+		return err
+	}
 	receiver := &messageReceiver{node: s.node}
-	receiver.messages = newDispatcher(s.node.workers, func(m *receivedMessage) { m.group.receiveMessage(m.sender, m.message) })
+	receiver.messages = newDispatcher(s.node.workers, func(m *receivedMessage) { s.node.getWorker(m.groupID).deliverMessage(m) })
 	handle := func(batch *peerpb.MessageBatch) error { return receiver.dispatchBatch(call.Context(), batch) }
 	return serveStream(s.node, call.Recv, handle, nil, nil)
 }
@@ -168,6 +172,7 @@ func (r *messageReceiver) dispatchBatch(ctx context.Context, batch *peerpb.Messa
 		return nil
 	}
 	sender := r.node.getPeer(batch.Sender)
+	r.node.state.recordSyncCounter(sender.name, batch.SyncCounter)
 	for _, encoded := range batch.Messages {
 		message := decodeMessage(encoded)
 		if message.GetType() == raftpb.MsgSnap {
@@ -177,9 +182,9 @@ func (r *messageReceiver) dispatchBatch(ctx context.Context, batch *peerpb.Messa
 			}
 			r.snapshot = nil
 		}
-		g := r.node.getCollection(encoded.CollectionId).getGroup(encoded.Group)
-		if g != nil && g.replicaID == encoded.To && sender.isAvailable() {
-			r.messages.add(g.worker, receivedMessage{group: g, sender: sender, message: message}, getPayloadSize(message))
+		if c := r.node.getCollection(encoded.CollectionId); c != nil && encoded.Group < c.schema.LogGroupCount && sender.isAvailable() {
+			id := logstore.GroupID{Collection: encoded.CollectionId, Index: encoded.Group}
+			r.messages.add(r.node.getWorker(id), receivedMessage{collection: c, groupID: id, sender: sender, message: message}, getPayloadSize(message))
 		}
 	}
 	return r.messages.flush(ctx)

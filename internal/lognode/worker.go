@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxSubmittedBytes = 32 << 20
 	// taskOverheadBytes is charged per queued item in addition to its payload.
 	taskOverheadBytes = 256
+	// catchUpTimePerRound limits the delay that lagging followers add to a round.
+	catchUpTimePerRound = 2 * time.Millisecond
 )
 
 // signal wakes one goroutine. Notifications coalesce.
@@ -46,6 +49,9 @@ type worker struct {
 
 	// The remaining fields belong to the worker's goroutine.
 	groups map[logstore.GroupID]*group
+	// tombstones holds the removed replicas. A group is in at most one of the two maps.
+	tombstones   map[logstore.GroupID]*logstore.Group
+	catchUpSteps []catchUpStep
 	// now is the time at which the round began.
 	now         time.Time
 	tickCount   uint64
@@ -65,6 +71,12 @@ type storageResponses struct {
 	messages []*raftpb.Message
 }
 
+// catchUpStep is a lagging follower's append response. Raft's flow control bounds their number.
+type catchUpStep struct {
+	group    *group
+	response *raftpb.Message
+}
+
 func newWorker(node *logNode, index int) *worker {
 	return &worker{
 		node:           node,
@@ -72,6 +84,7 @@ func newWorker(node *logNode, index int) *worker {
 		wakeup:         newSignal(),
 		submittedBytes: semaphore.NewWeighted(maxSubmittedBytes),
 		groups:         map[logstore.GroupID]*group{},
+		tombstones:     map[logstore.GroupID]*logstore.Group{},
 		outgoing:       map[*peer][]groupMessage{},
 	}
 }
@@ -121,7 +134,25 @@ func (w *worker) run(ctx context.Context) {
 		if tickDue {
 			w.tickGroups()
 		}
+		w.runCatchUpSteps()
 		w.finishRound()
+	}
+}
+
+// runCatchUpSteps spreads over many rounds the storage reads that Raft makes inside Step. After a node's
+// restart, every group would otherwise read its follower's backlog in the same round.
+func (w *worker) runCatchUpSteps() {
+	if len(w.catchUpSteps) == 0 {
+		return
+	}
+	count := 0
+	for start := time.Now(); count < len(w.catchUpSteps) && (count == 0 || time.Since(start) < catchUpTimePerRound); count++ {
+		if step := w.catchUpSteps[count]; !step.group.isClosed() {
+			step.group.stepMessage(step.response)
+		}
+	}
+	if w.catchUpSteps = slices.Delete(w.catchUpSteps, 0, count); len(w.catchUpSteps) > 0 {
+		w.wakeup.notify()
 	}
 }
 
@@ -130,8 +161,11 @@ func (w *worker) tickGroups() {
 	w.node.sampleStoreUsage()
 	slow := w.tickCount%ticksPerSlowTick == 0
 	for _, g := range w.groups {
+		if g.collection.frozen.Load() {
+			continue
+		}
 		g.tick(slow)
-		if slow {
+		if slow && !g.isClosed() {
 			g.runMaintenance()
 		}
 	}

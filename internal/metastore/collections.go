@@ -3,8 +3,6 @@ package metastore
 import (
 	"context"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -18,7 +16,7 @@ import (
 // collection, it waits until the coordinator has freed it.
 func (s *Store) CreateCollection(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error) {
 	collection := schema.CloneVT()
-	collection.Id = 1 + rand.Uint64N(math.MaxUint64)
+	collection.Id = NewCollectionID()
 	if collection.LogGroupCount == 0 || collection.LogGroupCount > collection.ShardCount {
 		collection.LogGroupCount = collection.ShardCount
 	}

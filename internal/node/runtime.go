@@ -137,6 +137,13 @@ func (r *Runtime) ConnectMeta(ctx context.Context) error {
 
 // Serve starts Server in the background, registers the node and reports it ready.
 func (r *Runtime) Serve() error {
+	err := r.ServeUnready()
+	r.SetReady(err == nil)
+	return err
+}
+
+// ServeUnready is Serve for a role that calls SetReady later.
+func (r *Runtime) ServeUnready() error {
 	nodepb.RegisterMonitorServer(r.Server, &monitorService{registry: r.Registry})
 	listener, err := r.Security.ListenInternal(r.ListenAddress)
 	if err != nil {
@@ -160,7 +167,6 @@ func (r *Runtime) Serve() error {
 	r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 	})
-	r.SetReady(true)
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)
 	return nil
 }

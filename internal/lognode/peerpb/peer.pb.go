@@ -7,6 +7,7 @@
 package peerpb
 
 import (
+	metapb "github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -27,6 +28,8 @@ type MessageBatch struct {
 	Messages []*Message             `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The next part of the encoded raftpb.Snapshot that belongs to the stream's next MsgSnap.
 	SnapshotChunk []byte `protobuf:"bytes,3,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
+	// Covers every vote and append that the messages acknowledge.
+	SyncCounter   *SyncCounter `protobuf:"bytes,4,opt,name=sync_counter,json=syncCounter,proto3" json:"sync_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +81,13 @@ func (x *MessageBatch) GetMessages() []*Message {
 func (x *MessageBatch) GetSnapshotChunk() []byte {
 	if x != nil {
 		return x.SnapshotChunk
+	}
+	return nil
+}
+
+func (x *MessageBatch) GetSyncCounter() *SyncCounter {
+	if x != nil {
+		return x.SyncCounter
 	}
 	return nil
 }
@@ -402,6 +412,10 @@ type ProbeResponse struct {
 	Terms []uint64 `protobuf:"varint,1,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	// Whether the responder's own probes of the sender succeed.
 	ReachesSender bool `protobuf:"varint,2,opt,name=reaches_sender,json=reachesSender,proto3" json:"reaches_sender,omitempty"`
+	// Whether leaders may transfer groups to the responder.
+	AcceptsLeadership bool `protobuf:"varint,3,opt,name=accepts_leadership,json=acceptsLeadership,proto3" json:"accepts_leadership,omitempty"`
+	// The responder's disk. Only a stream's first response has it.
+	Disk          *metapb.LogDisk `protobuf:"bytes,4,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,15 +464,473 @@ func (x *ProbeResponse) GetReachesSender() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetAcceptsLeadership() bool {
+	if x != nil {
+		return x.AcceptsLeadership
+	}
+	return false
+}
+
+func (x *ProbeResponse) GetDisk() *metapb.LogDisk {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+type GetSyncCounterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSyncCounterRequest) Reset() {
+	*x = GetSyncCounterRequest{}
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSyncCounterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSyncCounterRequest) ProtoMessage() {}
+
+func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSyncCounterRequest.ProtoReflect.Descriptor instead.
+func (*GetSyncCounterRequest) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetSyncCounterRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type DescribeReplicasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeReplicasRequest) Reset() {
+	*x = DescribeReplicasRequest{}
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeReplicasRequest) ProtoMessage() {}
+
+func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeReplicasRequest.ProtoReflect.Descriptor instead.
+func (*DescribeReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+type DescribeReplicasResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicas      []*ReplicaDescription  `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeReplicasResponse) Reset() {
+	*x = DescribeReplicasResponse{}
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeReplicasResponse) ProtoMessage() {}
+
+func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
+func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaDescription struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Group        uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId    uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The membership, and the last position of each of the group's shards, as of applied_index.
+	Membership       *Membership `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
+	AppliedPositions []uint64    `protobuf:"varint,5,rep,packed,name=applied_positions,json=appliedPositions,proto3" json:"applied_positions,omitempty"`
+	// The end of the stored log, which may not be committed.
+	LastTerm             uint64        `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex            uint64        `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastPositions        []uint64      `protobuf:"varint,8,rep,packed,name=last_positions,json=lastPositions,proto3" json:"last_positions,omitempty"`
+	UnappliedMemberships []*Membership `protobuf:"bytes,9,rep,name=unapplied_memberships,json=unappliedMemberships,proto3" json:"unapplied_memberships,omitempty"`
+	Frozen               bool          `protobuf:"varint,10,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ReplicaDescription) Reset() {
+	*x = ReplicaDescription{}
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaDescription) ProtoMessage() {}
+
+func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
+func (*ReplicaDescription) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplicaDescription) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaDescription) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaDescription) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaDescription) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetAppliedPositions() []uint64 {
+	if x != nil {
+		return x.AppliedPositions
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaDescription) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaDescription) GetLastPositions() []uint64 {
+	if x != nil {
+		return x.LastPositions
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetUnappliedMemberships() []*Membership {
+	if x != nil {
+		return x.UnappliedMemberships
+	}
+	return nil
+}
+
+func (x *ReplicaDescription) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+type FreezeCollectionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeCollectionRequest) Reset() {
+	*x = FreezeCollectionRequest{}
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeCollectionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeCollectionRequest) ProtoMessage() {}
+
+func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
+func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+type FreezeCollectionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeCollectionResponse) Reset() {
+	*x = FreezeCollectionResponse{}
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeCollectionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeCollectionResponse) ProtoMessage() {}
+
+func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
+func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{11}
+}
+
+type ReadFrozenLogRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Shard        uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The last position of a record, or 0.
+	AfterPosition uint64 `protobuf:"varint,3,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFrozenLogRequest) Reset() {
+	*x = ReadFrozenLogRequest{}
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFrozenLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFrozenLogRequest) ProtoMessage() {}
+
+func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ReadFrozenLogRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadFrozenLogRequest) GetAfterPosition() uint64 {
+	if x != nil {
+		return x.AfterPosition
+	}
+	return 0
+}
+
+type FrozenRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrozenRecord) Reset() {
+	*x = FrozenRecord{}
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrozenRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrozenRecord) ProtoMessage() {}
+
+func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
+func (*FrozenRecord) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FrozenRecord) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *FrozenRecord) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 var File_internal_lognode_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_lognode_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/lognode/peerpb/peer.proto\x12\x0eveclog.logpeer\"\x82\x01\n" +
+	"\"internal/lognode/peerpb/peer.proto\x12\x0eveclog.logpeer\x1a#internal/lognode/peerpb/state.proto\x1a\"internal/rpc/metapb/log_disk.proto\"\xc2\x01\n" +
 	"\fMessageBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x123\n" +
 	"\bmessages\x18\x02 \x03(\v2\x17.veclog.logpeer.MessageR\bmessages\x12%\n" +
-	"\x0esnapshot_chunk\x18\x03 \x01(\fR\rsnapshotChunk\"\x13\n" +
+	"\x0esnapshot_chunk\x18\x03 \x01(\fR\rsnapshotChunk\x12>\n" +
+	"\fsync_counter\x18\x04 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\vsyncCounter\"\x13\n" +
 	"\x11ReplicateResponse\"\xdd\x02\n" +
 	"\aMessage\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
@@ -486,13 +958,51 @@ const file_internal_lognode_peerpb_peer_proto_rawDesc = "" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
-	"replicaIds\"L\n" +
+	"replicaIds\"\xa5\x01\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
-	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender2\xa0\x01\n" +
+	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender\x12-\n" +
+	"\x12accepts_leadership\x18\x03 \x01(\bR\x11acceptsLeadership\x12(\n" +
+	"\x04disk\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\x04disk\"+\n" +
+	"\x15GetSyncCounterRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\">\n" +
+	"\x17DescribeReplicasRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"Z\n" +
+	"\x18DescribeReplicasResponse\x12>\n" +
+	"\breplicas\x18\x01 \x03(\v2\".veclog.logpeer.ReplicaDescriptionR\breplicas\"\xa3\x03\n" +
+	"\x12ReplicaDescription\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12:\n" +
+	"\n" +
+	"membership\x18\x04 \x01(\v2\x1a.veclog.logpeer.MembershipR\n" +
+	"membership\x12+\n" +
+	"\x11applied_positions\x18\x05 \x03(\x04R\x10appliedPositions\x12\x1b\n" +
+	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\a \x01(\x04R\tlastIndex\x12%\n" +
+	"\x0elast_positions\x18\b \x03(\x04R\rlastPositions\x12O\n" +
+	"\x15unapplied_memberships\x18\t \x03(\v2\x1a.veclog.logpeer.MembershipR\x14unappliedMemberships\x12\x16\n" +
+	"\x06frozen\x18\n" +
+	" \x01(\bR\x06frozen\">\n" +
+	"\x17FreezeCollectionRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\x1a\n" +
+	"\x18FreezeCollectionResponse\"x\n" +
+	"\x14ReadFrozenLogRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
+	"\x0eafter_position\x18\x03 \x01(\x04R\rafterPosition\"M\n" +
+	"\fFrozenRecord\x12%\n" +
+	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\x9b\x04\n" +
 	"\x04Peer\x12N\n" +
 	"\tReplicate\x12\x1c.veclog.logpeer.MessageBatch\x1a!.veclog.logpeer.ReplicateResponse(\x01\x12H\n" +
-	"\x05Probe\x12\x1c.veclog.logpeer.ProbeRequest\x1a\x1d.veclog.logpeer.ProbeResponse(\x010\x01B<Z:github.com/gunnarsen-visual/veclog/internal/lognode/peerpbb\x06proto3"
+	"\x05Probe\x12\x1c.veclog.logpeer.ProbeRequest\x1a\x1d.veclog.logpeer.ProbeResponse(\x010\x01\x12T\n" +
+	"\x0eGetSyncCounter\x12%.veclog.logpeer.GetSyncCounterRequest\x1a\x1b.veclog.logpeer.SyncCounter\x12e\n" +
+	"\x10DescribeReplicas\x12'.veclog.logpeer.DescribeReplicasRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12e\n" +
+	"\x10FreezeCollection\x12'.veclog.logpeer.FreezeCollectionRequest\x1a(.veclog.logpeer.FreezeCollectionResponse\x12U\n" +
+	"\rReadFrozenLog\x12$.veclog.logpeer.ReadFrozenLogRequest\x1a\x1c.veclog.logpeer.FrozenRecord0\x01B<Z:github.com/gunnarsen-visual/veclog/internal/lognode/peerpbb\x06proto3"
 
 var (
 	file_internal_lognode_peerpb_peer_proto_rawDescOnce sync.Once
@@ -506,27 +1016,51 @@ func file_internal_lognode_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_lognode_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_lognode_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_lognode_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_lognode_peerpb_peer_proto_goTypes = []any{
-	(*MessageBatch)(nil),      // 0: veclog.logpeer.MessageBatch
-	(*ReplicateResponse)(nil), // 1: veclog.logpeer.ReplicateResponse
-	(*Message)(nil),           // 2: veclog.logpeer.Message
-	(*Entry)(nil),             // 3: veclog.logpeer.Entry
-	(*ProbeRequest)(nil),      // 4: veclog.logpeer.ProbeRequest
-	(*ProbeResponse)(nil),     // 5: veclog.logpeer.ProbeResponse
+	(*MessageBatch)(nil),             // 0: veclog.logpeer.MessageBatch
+	(*ReplicateResponse)(nil),        // 1: veclog.logpeer.ReplicateResponse
+	(*Message)(nil),                  // 2: veclog.logpeer.Message
+	(*Entry)(nil),                    // 3: veclog.logpeer.Entry
+	(*ProbeRequest)(nil),             // 4: veclog.logpeer.ProbeRequest
+	(*ProbeResponse)(nil),            // 5: veclog.logpeer.ProbeResponse
+	(*GetSyncCounterRequest)(nil),    // 6: veclog.logpeer.GetSyncCounterRequest
+	(*DescribeReplicasRequest)(nil),  // 7: veclog.logpeer.DescribeReplicasRequest
+	(*DescribeReplicasResponse)(nil), // 8: veclog.logpeer.DescribeReplicasResponse
+	(*ReplicaDescription)(nil),       // 9: veclog.logpeer.ReplicaDescription
+	(*FreezeCollectionRequest)(nil),  // 10: veclog.logpeer.FreezeCollectionRequest
+	(*FreezeCollectionResponse)(nil), // 11: veclog.logpeer.FreezeCollectionResponse
+	(*ReadFrozenLogRequest)(nil),     // 12: veclog.logpeer.ReadFrozenLogRequest
+	(*FrozenRecord)(nil),             // 13: veclog.logpeer.FrozenRecord
+	(*SyncCounter)(nil),              // 14: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),           // 15: veclog.meta.LogDisk
+	(*Membership)(nil),               // 16: veclog.logpeer.Membership
 }
 var file_internal_lognode_peerpb_peer_proto_depIdxs = []int32{
-	2, // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	3, // 1: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	0, // 2: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	4, // 3: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	1, // 4: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5, // 5: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
+	14, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	3,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
+	15, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	9,  // 4: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	16, // 5: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	16, // 6: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	0,  // 7: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
+	4,  // 8: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	6,  // 9: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	7,  // 10: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	10, // 11: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	12, // 12: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 13: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 14: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	14, // 15: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	8,  // 16: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	11, // 17: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	13, // 18: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_lognode_peerpb_peer_proto_init() }
@@ -534,13 +1068,14 @@ func file_internal_lognode_peerpb_peer_proto_init() {
 	if File_internal_lognode_peerpb_peer_proto != nil {
 		return
 	}
+	file_internal_lognode_peerpb_state_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_lognode_peerpb_peer_proto_rawDesc), len(file_internal_lognode_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

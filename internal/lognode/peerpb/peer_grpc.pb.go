@@ -19,20 +19,32 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Replicate_FullMethodName = "/veclog.logpeer.Peer/Replicate"
-	Peer_Probe_FullMethodName     = "/veclog.logpeer.Peer/Probe"
+	Peer_Replicate_FullMethodName        = "/veclog.logpeer.Peer/Replicate"
+	Peer_Probe_FullMethodName            = "/veclog.logpeer.Peer/Probe"
+	Peer_GetSyncCounter_FullMethodName   = "/veclog.logpeer.Peer/GetSyncCounter"
+	Peer_DescribeReplicas_FullMethodName = "/veclog.logpeer.Peer/DescribeReplicas"
+	Peer_FreezeCollection_FullMethodName = "/veclog.logpeer.Peer/FreezeCollection"
+	Peer_ReadFrozenLog_FullMethodName    = "/veclog.logpeer.Peer/ReadFrozenLog"
 )
 
 // PeerClient is the client API for Peer service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Peer is served by log nodes to each other. A node opens one stream of each kind per peer.
+// Peer is served by log nodes to each other and to `veclog recover`. A node keeps one Replicate and one
+// Probe stream per peer.
 type PeerClient interface {
 	// Carries the Raft messages of all groups, in order. Messages are lost when the stream breaks.
 	Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[MessageBatch, ReplicateResponse], error)
 	// Answers every request, in order. It serves failure detection and leadership confirmation.
 	Probe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ProbeRequest, ProbeResponse], error)
+	// Returns the last counter that a node has announced to this one. It is served during the disk check.
+	GetSyncCounter(ctx context.Context, in *GetSyncCounterRequest, opts ...grpc.CallOption) (*SyncCounter, error)
+	DescribeReplicas(ctx context.Context, in *DescribeReplicasRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error)
+	// Durably and permanently stops the collection's replicas on this node from voting, appending and truncating.
+	FreezeCollection(ctx context.Context, in *FreezeCollectionRequest, opts ...grpc.CallOption) (*FreezeCollectionResponse, error)
+	// Returns a frozen shard's stored records, committed or not.
+	ReadFrozenLog(ctx context.Context, in *ReadFrozenLogRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FrozenRecord], error)
 }
 
 type peerClient struct {
@@ -69,16 +81,73 @@ func (c *peerClient) Probe(ctx context.Context, opts ...grpc.CallOption) (grpc.B
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_ProbeClient = grpc.BidiStreamingClient[ProbeRequest, ProbeResponse]
 
+func (c *peerClient) GetSyncCounter(ctx context.Context, in *GetSyncCounterRequest, opts ...grpc.CallOption) (*SyncCounter, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SyncCounter)
+	err := c.cc.Invoke(ctx, Peer_GetSyncCounter_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) DescribeReplicas(ctx context.Context, in *DescribeReplicasRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DescribeReplicasResponse)
+	err := c.cc.Invoke(ctx, Peer_DescribeReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) FreezeCollection(ctx context.Context, in *FreezeCollectionRequest, opts ...grpc.CallOption) (*FreezeCollectionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FreezeCollectionResponse)
+	err := c.cc.Invoke(ctx, Peer_FreezeCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) ReadFrozenLog(ctx context.Context, in *ReadFrozenLogRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FrozenRecord], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[2], Peer_ReadFrozenLog_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadFrozenLogRequest, FrozenRecord]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_ReadFrozenLogClient = grpc.ServerStreamingClient[FrozenRecord]
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
 //
-// Peer is served by log nodes to each other. A node opens one stream of each kind per peer.
+// Peer is served by log nodes to each other and to `veclog recover`. A node keeps one Replicate and one
+// Probe stream per peer.
 type PeerServer interface {
 	// Carries the Raft messages of all groups, in order. Messages are lost when the stream breaks.
 	Replicate(grpc.ClientStreamingServer[MessageBatch, ReplicateResponse]) error
 	// Answers every request, in order. It serves failure detection and leadership confirmation.
 	Probe(grpc.BidiStreamingServer[ProbeRequest, ProbeResponse]) error
+	// Returns the last counter that a node has announced to this one. It is served during the disk check.
+	GetSyncCounter(context.Context, *GetSyncCounterRequest) (*SyncCounter, error)
+	DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error)
+	// Durably and permanently stops the collection's replicas on this node from voting, appending and truncating.
+	FreezeCollection(context.Context, *FreezeCollectionRequest) (*FreezeCollectionResponse, error)
+	// Returns a frozen shard's stored records, committed or not.
+	ReadFrozenLog(*ReadFrozenLogRequest, grpc.ServerStreamingServer[FrozenRecord]) error
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -94,6 +163,18 @@ func (UnimplementedPeerServer) Replicate(grpc.ClientStreamingServer[MessageBatch
 }
 func (UnimplementedPeerServer) Probe(grpc.BidiStreamingServer[ProbeRequest, ProbeResponse]) error {
 	return status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedPeerServer) GetSyncCounter(context.Context, *GetSyncCounterRequest) (*SyncCounter, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSyncCounter not implemented")
+}
+func (UnimplementedPeerServer) DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeReplicas not implemented")
+}
+func (UnimplementedPeerServer) FreezeCollection(context.Context, *FreezeCollectionRequest) (*FreezeCollectionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FreezeCollection not implemented")
+}
+func (UnimplementedPeerServer) ReadFrozenLog(*ReadFrozenLogRequest, grpc.ServerStreamingServer[FrozenRecord]) error {
+	return status.Error(codes.Unimplemented, "method ReadFrozenLog not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -130,13 +211,91 @@ func _Peer_Probe_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_ProbeServer = grpc.BidiStreamingServer[ProbeRequest, ProbeResponse]
 
+func _Peer_GetSyncCounter_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSyncCounterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetSyncCounter(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetSyncCounter_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetSyncCounter(ctx, req.(*GetSyncCounterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_DescribeReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).DescribeReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_DescribeReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).DescribeReplicas(ctx, req.(*DescribeReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_FreezeCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FreezeCollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).FreezeCollection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_FreezeCollection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).FreezeCollection(ctx, req.(*FreezeCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_ReadFrozenLog_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadFrozenLogRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PeerServer).ReadFrozenLog(m, &grpc.GenericServerStream[ReadFrozenLogRequest, FrozenRecord]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_ReadFrozenLogServer = grpc.ServerStreamingServer[FrozenRecord]
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Peer_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "veclog.logpeer.Peer",
 	HandlerType: (*PeerServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetSyncCounter",
+			Handler:    _Peer_GetSyncCounter_Handler,
+		},
+		{
+			MethodName: "DescribeReplicas",
+			Handler:    _Peer_DescribeReplicas_Handler,
+		},
+		{
+			MethodName: "FreezeCollection",
+			Handler:    _Peer_FreezeCollection_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Replicate",
@@ -148,6 +307,11 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Peer_Probe_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "ReadFrozenLog",
+			Handler:       _Peer_ReadFrozenLog_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "internal/lognode/peerpb/peer.proto",

@@ -28,7 +28,9 @@ type GroupState struct {
 	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	LogTimeMs     int64                  `protobuf:"varint,3,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
 	// The group's shards, by ascending index.
-	Shards        []*ShardState `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardState `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Marks the tombstone of a replica that its group has removed.
+	Removed       bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *GroupState) GetShards() []*ShardState {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *GroupState) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type ShardState struct {
@@ -249,11 +258,134 @@ func (x *Member) GetLearner() bool {
 	return false
 }
 
+// SyncCounter is the number of durable writes of one disk.
+type SyncCounter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Value         uint64                 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncCounter) Reset() {
+	*x = SyncCounter{}
+	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncCounter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncCounter) ProtoMessage() {}
+
+func (x *SyncCounter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncCounter.ProtoReflect.Descriptor instead.
+func (*SyncCounter) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SyncCounter) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *SyncCounter) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+// NodeState is the metadata in a log node's WAL.
+type NodeState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The last counter that each peer has announced, by node name.
+	SyncCounters        map[string]*SyncCounter `protobuf:"bytes,3,rep,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	FrozenCollectionIds []uint64                `protobuf:"fixed64,4,rep,packed,name=frozen_collection_ids,json=frozenCollectionIds,proto3" json:"frozen_collection_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *NodeState) Reset() {
+	*x = NodeState{}
+	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeState) ProtoMessage() {}
+
+func (x *NodeState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
+func (*NodeState) Descriptor() ([]byte, []int) {
+	return file_internal_lognode_peerpb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NodeState) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *NodeState) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *NodeState) GetSyncCounters() map[string]*SyncCounter {
+	if x != nil {
+		return x.SyncCounters
+	}
+	return nil
+}
+
+func (x *NodeState) GetFrozenCollectionIds() []uint64 {
+	if x != nil {
+		return x.FrozenCollectionIds
+	}
+	return nil
+}
+
 var File_internal_lognode_peerpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_lognode_peerpb_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/lognode/peerpb/state.proto\x12\x0eveclog.logpeer\"\xc3\x01\n" +
+	"#internal/lognode/peerpb/state.proto\x12\x0eveclog.logpeer\"\xdd\x01\n" +
 	"\n" +
 	"GroupState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
@@ -261,7 +393,8 @@ const file_internal_lognode_peerpb_state_proto_rawDesc = "" +
 	"membership\x18\x02 \x01(\v2\x1a.veclog.logpeer.MembershipR\n" +
 	"membership\x12\x1e\n" +
 	"\vlog_time_ms\x18\x03 \x01(\x03R\tlogTimeMs\x122\n" +
-	"\x06shards\x18\x04 \x03(\v2\x1a.veclog.logpeer.ShardStateR\x06shards\"I\n" +
+	"\x06shards\x18\x04 \x03(\v2\x1a.veclog.logpeer.ShardStateR\x06shards\x12\x18\n" +
+	"\aremoved\x18\x05 \x01(\bR\aremoved\"I\n" +
 	"\n" +
 	"ShardState\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
@@ -274,7 +407,18 @@ const file_internal_lognode_peerpb_state_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearnerB<Z:github.com/gunnarsen-visual/veclog/internal/lognode/peerpbb\x06proto3"
+	"\alearner\x18\x03 \x01(\bR\alearner\">\n" +
+	"\vSyncCounter\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xaa\x02\n" +
+	"\tNodeState\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12P\n" +
+	"\rsync_counters\x18\x03 \x03(\v2+.veclog.logpeer.NodeState.SyncCountersEntryR\fsyncCounters\x122\n" +
+	"\x15frozen_collection_ids\x18\x04 \x03(\x06R\x13frozenCollectionIds\x1a\\\n" +
+	"\x11SyncCountersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01B<Z:github.com/gunnarsen-visual/veclog/internal/lognode/peerpbb\x06proto3"
 
 var (
 	file_internal_lognode_peerpb_state_proto_rawDescOnce sync.Once
@@ -288,22 +432,27 @@ func file_internal_lognode_peerpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_lognode_peerpb_state_proto_rawDescData
 }
 
-var file_internal_lognode_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_lognode_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_lognode_peerpb_state_proto_goTypes = []any{
-	(*GroupState)(nil), // 0: veclog.logpeer.GroupState
-	(*ShardState)(nil), // 1: veclog.logpeer.ShardState
-	(*Membership)(nil), // 2: veclog.logpeer.Membership
-	(*Member)(nil),     // 3: veclog.logpeer.Member
+	(*GroupState)(nil),  // 0: veclog.logpeer.GroupState
+	(*ShardState)(nil),  // 1: veclog.logpeer.ShardState
+	(*Membership)(nil),  // 2: veclog.logpeer.Membership
+	(*Member)(nil),      // 3: veclog.logpeer.Member
+	(*SyncCounter)(nil), // 4: veclog.logpeer.SyncCounter
+	(*NodeState)(nil),   // 5: veclog.logpeer.NodeState
+	nil,                 // 6: veclog.logpeer.NodeState.SyncCountersEntry
 }
 var file_internal_lognode_peerpb_state_proto_depIdxs = []int32{
 	2, // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
 	1, // 1: veclog.logpeer.GroupState.shards:type_name -> veclog.logpeer.ShardState
 	3, // 2: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: veclog.logpeer.NodeState.sync_counters:type_name -> veclog.logpeer.NodeState.SyncCountersEntry
+	4, // 4: veclog.logpeer.NodeState.SyncCountersEntry.value:type_name -> veclog.logpeer.SyncCounter
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_lognode_peerpb_state_proto_init() }
@@ -317,7 +466,7 @@ func file_internal_lognode_peerpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_lognode_peerpb_state_proto_rawDesc), len(file_internal_lognode_peerpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,6 +84,9 @@ func (t *Table) Insert(header *record.WriteHeader, position uint64, now time.Dur
 // GetLastPosition returns the position through which the table covers the shard's log.
 func (t *Table) GetLastPosition() uint64 { return t.lastPosition }
 
+// SkipTo declares that the table covers the log at least through position.
+func (t *Table) SkipTo(position uint64) { t.lastPosition = max(t.lastPosition, position) }
+
 // RollBack removes a write that was inserted but is not applied. The caller must roll back every write
 // after appliedPosition before it uses the table again.
 func (t *Table) RollBack(header *record.WriteHeader, appliedPosition uint64) {

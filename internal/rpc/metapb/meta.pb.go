@@ -227,8 +227,11 @@ type Collection struct {
 	SealIntervalNs int64  `protobuf:"varint,6,opt,name=seal_interval_ns,json=sealIntervalNs,proto3" json:"seal_interval_ns,omitempty"`
 	// Shard s is replicated by Raft group s % log_group_count.
 	LogGroupCount uint32 `protobuf:"varint,7,opt,name=log_group_count,json=logGroupCount,proto3" json:"log_group_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The log of shard s starts after initial_positions[s]. It is empty unless the collection was
+	// recovered, in which case sealed segments hold the earlier positions.
+	InitialPositions []uint64 `protobuf:"varint,15,rep,packed,name=initial_positions,json=initialPositions,proto3" json:"initial_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -308,6 +311,13 @@ func (x *Collection) GetLogGroupCount() uint32 {
 		return x.LogGroupCount
 	}
 	return 0
+}
+
+func (x *Collection) GetInitialPositions() []uint64 {
+	if x != nil {
+		return x.InitialPositions
+	}
+	return nil
 }
 
 // Placement assigns one collection's log groups and shards to nodes.
@@ -566,7 +576,7 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
 	"\radmin_address\x18\x04 \x01(\tR\fadminAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1a\n" +
-	"\bcapacity\x18\x06 \x01(\rR\bcapacity\"\xee\x01\n" +
+	"\bcapacity\x18\x06 \x01(\rR\bcapacity\"\x9b\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -576,7 +586,8 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
 	"shardCount\x12(\n" +
 	"\x10seal_interval_ns\x18\x06 \x01(\x03R\x0esealIntervalNs\x12&\n" +
-	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\"u\n" +
+	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x12+\n" +
+	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\"u\n" +
 	"\tPlacement\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.veclog.meta.GroupPlacementR\x06groups\x123\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1b.veclog.meta.ShardPlacementR\x06shards\"r\n" +

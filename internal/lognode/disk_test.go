@@ -1,0 +1,64 @@
+package lognode
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+)
+
+// rollBackDisk leaves n stopped, with a disk that lacks a write that it acknowledged. The meta nodes do not
+// learn of that write.
+func (c *testCluster) rollBackDisk(n *testNode, write func()) {
+	backup := c.t.TempDir()
+	c.stopNode(n)
+	require.NoError(c.t, os.CopyFS(backup, os.DirFS(n.directory)))
+	c.startNode(n)
+	c.waitUntilReady(n)
+	for _, other := range c.nodes {
+		other.runtime.Faults.SetRules(faults.Rule{Point: faults.NetworkSend, Subject: c.meta.Endpoints[0], Action: faults.Hang})
+	}
+	write()
+	c.waitUntil(n.name+" applies the write", func() bool { return c.getMetric(n, "veclog_log_backlog_bytes") > 0 })
+	c.stopNode(n)
+	n.directory = backup
+}
+
+func TestPeerDetectsOldDisk(t *testing.T) {
+	c := startTestCluster(t, 3, nil)
+	collection := c.createCollection(1, 1)
+	c.readHeads(collection)
+	n := c.nodes[2]
+	c.rollBackDisk(n, func() { c.appendWrite(collection, newWrite(0, "a")) })
+	c.startNode(n)
+	c.waitUntilReady(n)
+	require.EqualValues(t, 2, c.getMetric(n, "veclog_log_disk_generation"))
+	require.Positive(t, c.getMetric(n, "veclog_log_backlog_bytes"))
+}
+
+func TestDiskOfAnotherNodeIsRefused(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	c.appendWrite(c.createCollection(1, 1), newWrite(0, "a"))
+	c.stopNode(c.nodes[0])
+	runtime := c.openRuntime("other", "log", c.nodes[0].directory)
+	defer runtime.Close()
+	require.ErrorContains(t, Run(c.newContext(), runtime, c.config), `belongs to node "log-0"`)
+}
+
+func TestQuarantineKeepsNewestDirectories(t *testing.T) {
+	directory := t.TempDir()
+	var paths []string
+	for index := range int64(4) {
+		require.NoError(t, os.Mkdir(filepath.Join(directory, walDirectoryName), 0o700))
+		path, err := quarantineWAL(directory, time.Unix(index, 0))
+		require.NoError(t, err)
+		paths = append(paths, path)
+	}
+	remaining, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	require.Equal(t, paths[2:], remaining)
+}

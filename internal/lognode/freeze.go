@@ -1,0 +1,132 @@
+package lognode
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// DescribeReplicas implements peerpb.PeerServer.
+func (s *peerServer) DescribeReplicas(ctx context.Context, request *peerpb.DescribeReplicasRequest) (*peerpb.DescribeReplicasResponse, error) {
+	type replica struct {
+		group       *group
+		description *peerpb.ReplicaDescription
+	}
+	replicas, err := collectFromGroups(ctx, s.node, func(g *group) (replica, bool) {
+		if g.id.Collection != request.CollectionId {
+			return replica{}, false
+		}
+		description := &peerpb.ReplicaDescription{
+			Group: g.id.Index, ReplicaId: g.replicaID, AppliedIndex: g.appliedIndex, Membership: g.membership, Frozen: g.collection.frozen.Load(),
+		}
+		for _, s := range g.shards {
+			description.AppliedPositions = append(description.AppliedPositions, s.head)
+			description.LastPositions = append(description.LastPositions, s.head)
+		}
+		return replica{g, description}, true
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &peerpb.DescribeReplicasResponse{}
+	for _, r := range replicas {
+		if err := r.group.describeUnappliedEntries(r.description); err != nil {
+			return nil, status.Errorf(codes.Unavailable, "read group %s: %v", formatGroupID(r.group.id), err)
+		}
+		response.Replicas = append(response.Replicas, r.description)
+	}
+	return response, nil
+}
+
+// describeUnappliedEntries may be called from any goroutine.
+func (g *group) describeUnappliedEntries(description *peerpb.ReplicaDescription) (err error) {
+	description.LastIndex = description.AppliedIndex
+	if description.LastTerm, err = g.storage.Term(description.AppliedIndex); err != nil {
+		return err
+	}
+	return visitStoredEntries(g.storage, description.AppliedIndex+1, func(entry *raftpb.Entry, records []positionedRecord) error {
+		description.LastIndex, description.LastTerm = entry.GetIndex(), entry.GetTerm()
+		for index := range records {
+			description.LastPositions[g.getShardSlot(records[index].shardIndex)] = records[index].getLastPosition()
+		}
+		if entry.GetType() != raftpb.EntryConfChange {
+			return nil
+		}
+		_, membership, err := decodeMembershipChange(entry.Data)
+		description.UnappliedMemberships = append(description.UnappliedMemberships, membership)
+		return err
+	})
+}
+
+// visitStoredEntries visits the entries from startIndex to the current end of the log.
+func visitStoredEntries(storage *logstore.Group, startIndex uint64, visit func(*raftpb.Entry, []positionedRecord) error) error {
+	lastIndex, err := storage.LastIndex()
+	for err == nil && startIndex <= lastIndex {
+		var entries []*raftpb.Entry
+		entries, err = storage.Entries(startIndex, lastIndex+1, catchUpReadBytes)
+		for index := 0; err == nil && index < len(entries); index++ {
+			var records []positionedRecord
+			if holdsRecords(entries[index]) {
+				_, records, err = decodeEntry(entries[index].Data, nil)
+			}
+			if err == nil {
+				err = visit(entries[index], records)
+			}
+		}
+		startIndex += uint64(len(entries))
+	}
+	return err
+}
+
+// FreezeCollection implements peerpb.PeerServer.
+func (s *peerServer) FreezeCollection(ctx context.Context, request *peerpb.FreezeCollectionRequest) (*peerpb.FreezeCollectionResponse, error) {
+	n := s.node
+	c := n.getCollection(request.CollectionId)
+	if c == nil {
+		return nil, status.Errorf(codes.NotFound, "node %s does not know collection %s", n.name, shard.FormatCollectionID(request.CollectionId))
+	}
+	n.logger.Warn("freezing a collection for recovery", "collection", c.schema.Name)
+	n.state.freezeCollection(c.schema.Id, n.catalog.Load().dropped)
+	c.frozen.Store(true)
+	// The second pass starts a new round on each worker, so the first round's entries are queued for the sync.
+	for range 2 {
+		if _, err := collectFromGroups(ctx, n, func(g *group) (struct{}, bool) {
+			if g.collection == c {
+				g.endLeadership()
+			}
+			return struct{}{}, false
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return &peerpb.FreezeCollectionResponse{}, n.store.Sync()
+}
+
+// ReadFrozenLog implements peerpb.PeerServer.
+func (s *peerServer) ReadFrozenLog(request *peerpb.ReadFrozenLogRequest, call peerpb.Peer_ReadFrozenLogServer) error {
+	g := s.node.getCollection(request.CollectionId).getGroupOfShard(request.Shard)
+	if g == nil || !g.collection.frozen.Load() {
+		return status.Errorf(codes.FailedPrecondition, "node %s holds no frozen replica of shard %d", s.node.name, request.Shard)
+	}
+	firstIndex, err := g.storage.FirstIndex()
+	if err != nil {
+		return err
+	}
+	return visitStoredEntries(g.storage, firstIndex, func(_ *raftpb.Entry, records []positionedRecord) error {
+		for _, r := range records {
+			if r.shardIndex != request.Shard || r.firstPosition <= request.AfterPosition {
+				continue
+			}
+			if err := call.Send(&peerpb.FrozenRecord{FirstPosition: r.firstPosition, Record: r.Bytes()}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,81 @@
+package lognode
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// joinTimeout is how long a replica that no leader has added delays readiness. After that, its group is
+// taken to have no quorum, and an unready node would only obstruct the recovery.
+const joinTimeout = 15 * time.Second
+
+// reportServer serves the coordinator.
+type reportServer struct {
+	metapb.UnimplementedReplicaReporterServer
+	node *logNode
+}
+
+// GetReplicaReport implements metapb.ReplicaReporterServer.
+func (s *reportServer) GetReplicaReport(ctx context.Context, request *metapb.GetReplicaReportRequest) (*metapb.ReplicaReport, error) {
+	groups, err := collectFromGroups(ctx, s.node, func(g *group) (*metapb.GroupReport, bool) {
+		if g.id.Collection != request.CollectionId || !g.isServing() || g.proposals.membershipIndex > g.appliedIndex {
+			return nil, false
+		}
+		report := &metapb.GroupReport{Group: g.id.Index}
+		for _, member := range g.listMembers() {
+			if member.lost {
+				return nil, false
+			}
+			if member.Learner {
+				report.Learners = append(report.Learners, member.Node)
+			} else {
+				report.Voters = append(report.Voters, member.Node)
+			}
+		}
+		return report, true
+	})
+	return &metapb.ReplicaReport{Groups: groups}, err
+}
+
+// reportReadiness turns the node ready once it is a caught-up voter of its groups, so that a rolling
+// restart does not stop the next node too early.
+func (n *logNode) reportReadiness() {
+	for start := time.Now(); n.ctx.Err() == nil; time.Sleep(tickInterval / 2) {
+		if n.lacksReplica() && time.Since(start) < joinTimeout {
+			continue
+		}
+		behind, err := collectFromGroups(n.ctx, n, func(g *group) (struct{}, bool) { return struct{}{}, g.isCatchingUp() })
+		if err == nil && len(behind) == 0 {
+			n.runtime.SetReady(!n.stopping.Load())
+			return
+		}
+	}
+}
+
+func (n *logNode) lacksReplica() bool {
+	for _, c := range n.catalog.Load().collections {
+		for index, placement := range c.placement.Load().Groups {
+			if c.groups[index].Load() == nil && slices.Contains(placement.Nodes, n.name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isCatchingUp is false for a group without a quorum, because the replica has nothing to catch up with.
+func (g *group) isCatchingUp() bool {
+	if g.collection.frozen.Load() || !slices.Contains(g.getPlacement().Nodes, g.node.name) {
+		return false
+	}
+	if g.leaderID == raft.None {
+		return g.election.leaderlessTicks <= fastElectionTicks
+	}
+	member := findMember(g.membership, g.replicaID)
+	return member == nil || member.Learner || g.appliedIndex < g.firstLeaderCommit
+}
