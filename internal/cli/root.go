@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newCredentialsCommand(),
 		newBootstrapCommand(),
 		newDrainCommand(),
+		newRecoverCommand(),
 		newCollectionCommand(),
 		newInsertCommand(),
 		newSearchCommand(),

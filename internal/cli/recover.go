@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/recovery"
+	"github.com/gunnarsen-visual/veclog/internal/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+type recoverOptions struct {
+	meta           metastore.Config
+	objectStoreURL string
+	acceptDataLoss bool
+}
+
+func newRecoverCommand() *cobra.Command {
+	var options recoverOptions
+	command := &cobra.Command{
+		Use:   "recover COLLECTION",
+		Short: "Rebuild a collection whose log has lost its quorum",
+		Long: "Rebuild a collection whose log has lost its quorum, from the object store and the surviving log replicas.\n" +
+			"Without --accept-data-loss it only reports what may be lost. Restart every log node that still has its disk first.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.run(command.Context(), command.OutOrStdout(), arguments[0])
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.meta.Endpoints, "meta-endpoints", nil, "client addresses of the meta nodes (required)")
+	flags.StringVar(&options.objectStoreURL, "object-store", "", "URL of the cluster's object store (required)")
+	flags.BoolVar(&options.acceptDataLoss, "accept-data-loss", false, "replace the collection, giving up the writes that only absent replicas hold")
+	cobra.CheckErr(command.MarkFlagRequired("meta-endpoints"))
+	cobra.CheckErr(command.MarkFlagRequired("object-store"))
+	return command
+}
+
+func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string) (err error) {
+	cluster := recovery.Cluster{Connections: rpc.NewPool(o.meta.DialOptions...)}
+	defer cluster.Connections.Close()
+	if cluster.Objects, err = objectstore.Open(o.objectStoreURL, nil); err != nil {
+		return err
+	}
+	if cluster.Meta, err = metastore.Open(ctx, o.meta); err != nil {
+		return err
+	}
+	defer cluster.Meta.Close()
+	if cluster.Catalog, err = cluster.Meta.OpenCatalog(ctx); err != nil {
+		return err
+	}
+	plan, err := cluster.PlanRecovery(ctx, name)
+	switch {
+	case err != nil:
+		return err
+	case !plan.IsNeeded():
+		fmt.Fprintf(output, "Every shard of collection %q has a quorum. Nothing was changed.\n", name)
+		return nil
+	case !o.acceptDataLoss:
+		return errors.Join(printRecoveryPlan(output, plan), errors.New("nothing was changed; pass --accept-data-loss to recover"))
+	}
+	if plan, err = cluster.Recover(ctx, plan); err != nil {
+		return fmt.Errorf("%w; the collection stays unavailable until this command is run again", err)
+	}
+	fmt.Fprintf(output, "Recovered collection %q with the new ID %s. Earlier position tokens are invalid.\n", name, shard.FormatCollectionID(plan.Collection.Id))
+	return printRecoveryPlan(output, plan)
+}
+
+func printRecoveryPlan(output io.Writer, plan *recovery.Plan) error {
+	if plan.Interrupted {
+		fmt.Fprintln(output, "An interrupted recovery has frozen the collection.")
+	}
+	for _, node := range plan.AbsentNodes {
+		fmt.Fprintf(output, "Log node %s did not answer: %v\n", node.Name, node.Err)
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SHARD\tCHECKPOINT\tLAST POSITION\tLOG SOURCE")
+	damagedCount := 0
+	for _, s := range plan.Shards {
+		if !s.HasQuorum {
+			damagedCount++
+			fmt.Fprintf(table, "%d\t%d\t%d\t%s\n", s.Index, s.Checkpoint, s.LastPosition, cmp.Or(s.SourceNode, "-"))
+		}
+	}
+	fmt.Fprintf(table, "%d of %d shards lost their quorum. Their acknowledged writes after LAST POSITION, if any, are not recovered.\n", damagedCount, len(plan.Shards))
+	return table.Flush()
+}

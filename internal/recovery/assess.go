@@ -1,0 +1,71 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+// replica is a replica on a log node that answered.
+type replica struct {
+	*peerpb.ReplicaDescription
+	node string
+}
+
+// ShardPlan describes what a recovery keeps of one shard.
+type ShardPlan struct {
+	Index uint32
+	// HasQuorum means that a majority of the shard's log replicas survives, so no acknowledged write is lost.
+	HasQuorum  bool
+	Checkpoint uint64
+	// LastPosition is the last position that is kept. Without a quorum, later writes may have been acknowledged.
+	LastPosition uint64
+	// SourceNode holds the positions in (Checkpoint, LastPosition]. It is empty if there are none.
+	SourceNode string
+}
+
+// updateShard plans one shard for its current checkpoint. Calls for different shards may be concurrent.
+func (p *Plan) updateShard(index uint32, checkpoint uint64) ShardPlan {
+	groupCount := p.Collection.LogGroupCount
+	p.Shards[index] = planShard(p.survivors[shard.GetLogGroup(index, groupCount)], int(index/groupCount), checkpoint)
+	p.Shards[index].Index = index
+	return p.Shards[index]
+}
+
+// planShard takes the log that would win a Raft election among the survivors. slot is the shard's rank in its group.
+func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
+	plan := ShardPlan{Checkpoint: checkpoint, LastPosition: checkpoint}
+	if len(survivors) == 0 {
+		return plan
+	}
+	best := slices.MaxFunc(survivors, func(a, b replica) int {
+		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
+	})
+	plan.HasQuorum = isMajority(survivors, best.Membership)
+	for _, membership := range best.UnappliedMemberships {
+		plan.HasQuorum = plan.HasQuorum && isMajority(survivors, membership)
+	}
+	// A minority's unapplied entries may have been replaced by a later leader. They then do not continue a
+	// checkpoint that is past the applied position, and could put an old write after a newer one.
+	continuesCheckpoint := plan.HasQuorum || best.AppliedPositions[slot] >= checkpoint
+	if continuesCheckpoint && best.LastPositions[slot] > checkpoint {
+		plan.LastPosition, plan.SourceNode = best.LastPositions[slot], best.node
+	}
+	return plan
+}
+
+func isMajority(survivors []replica, membership *peerpb.Membership) bool {
+	voterCount, survivorCount := 0, 0
+	for _, member := range membership.GetMembers() {
+		if member.Learner {
+			continue
+		}
+		voterCount++
+		if slices.ContainsFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId }) {
+			survivorCount++
+		}
+	}
+	return survivorCount > voterCount/2
+}

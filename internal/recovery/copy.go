@@ -1,0 +1,103 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/segment"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const concurrentShardCount = 16
+
+// copyShards writes the data that plan keeps under the collection ID targetID, and returns its manifests.
+func (c Cluster) copyShards(ctx context.Context, plan *Plan, targetID uint64) (map[uint32]manifest.Manifest, error) {
+	manifests := map[uint32]manifest.Manifest{}
+	var mutex sync.Mutex
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(concurrentShardCount)
+	for index := range plan.Collection.ShardCount {
+		copies.Go(func() error {
+			copied, err := c.copyShard(ctx, plan, index, targetID)
+			if err != nil {
+				return fmt.Errorf("copy shard %d: %w", index, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			manifests[index] = copied
+			return nil
+		})
+	}
+	return manifests, copies.Wait()
+}
+
+func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, targetID uint64) (manifest.Manifest, error) {
+	source := bucket.Shard{Store: c.Objects, ID: shard.ID{Collection: plan.Collection.Id, Index: index}, Dimension: int(plan.Collection.Dimension)}
+	target := source
+	target.ID.Collection = targetID
+	// The flush owner may have sealed or compacted since the plan, and deletes retired segments after a while.
+	// Frozen logs are not truncated, so this checkpoint is at or past their truncation points.
+	current, err := c.Meta.GetManifest(ctx, source.ID)
+	if err != nil {
+		return manifest.Manifest{}, err
+	}
+	shardPlan := plan.updateShard(index, current.Checkpoint)
+	copied := manifest.Manifest{Checkpoint: current.Checkpoint}
+	for _, entry := range current.Segments {
+		if entry, err = target.CopySegment(ctx, source, entry); err != nil {
+			return manifest.Manifest{}, err
+		}
+		copied.Segments = append(copied.Segments, entry)
+	}
+	if shardPlan.SourceNode == "" {
+		return copied, nil
+	}
+	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
+		return c.copyLog(ctx, plan.Collection.Id, shardPlan, writer)
+	})
+	if err != nil {
+		return manifest.Manifest{}, err
+	}
+	return copied.AppendSeal(seal), nil
+}
+
+// copyLog appends the shard's rows in (Checkpoint, LastPosition] to writer.
+func (c Cluster) copyLog(ctx context.Context, collectionID uint64, shardPlan ShardPlan, writer *segment.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client, err := c.connectNode(shardPlan.SourceNode)
+	if err != nil {
+		return err
+	}
+	call, err := client.ReadFrozenLog(ctx, &peerpb.ReadFrozenLogRequest{CollectionId: collectionID, Shard: shardPlan.Index, AfterPosition: shardPlan.Checkpoint})
+	if err != nil {
+		return err
+	}
+	for position := shardPlan.Checkpoint + 1; position <= shardPlan.LastPosition; {
+		response, err := call.Recv()
+		if err != nil {
+			return fmt.Errorf("read position %d from node %s: %w", position, shardPlan.SourceNode, err)
+		}
+		if response.FirstPosition != position {
+			return fmt.Errorf("node %s returned position %d, expected %d", shardPlan.SourceNode, response.FirstPosition, position)
+		}
+		decoded, err := record.Decode(response.Record)
+		if err != nil {
+			return err
+		}
+		for _, row := range decoded.Rows() {
+			if err := writer.Append(position, row); err != nil {
+				return err
+			}
+			position++
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+// Package recovery replaces a collection whose log has lost its quorum with one that holds the flushed rows
+// and the surviving log records. The replacement has a new ID, because positions that readers have seen may
+// be assigned again. docs/log-failures.md describes the procedure.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+const (
+	// nodeTimeout is the time after which a log node counts as absent.
+	nodeTimeout    = 15 * time.Second
+	cleanupTimeout = time.Minute
+)
+
+// Cluster holds the clients of one cluster.
+type Cluster struct {
+	Meta        *metastore.Store
+	Catalog     *metastore.Catalog
+	Objects     objectstore.Store
+	Connections *rpc.Pool
+}
+
+// Plan is the state of a collection's logs, and what a recovery would keep.
+type Plan struct {
+	Collection *metapb.Collection
+	// PresentNodes and AbsentNodes partition the registered log nodes by whether they answered.
+	PresentNodes []string
+	AbsentNodes  []AbsentNode
+	Shards       []ShardPlan
+	// Interrupted means that an earlier recovery has frozen some replicas and did not complete.
+	Interrupted bool
+
+	// survivors holds the replicas of PresentNodes, by group.
+	survivors map[uint32][]replica
+}
+
+// AbsentNode is a log node that did not answer.
+type AbsentNode struct {
+	Name string
+	Err  error
+}
+
+// IsNeeded reports whether the collection cannot serve without a recovery.
+func (p *Plan) IsNeeded() bool {
+	return p.Interrupted || slices.ContainsFunc(p.Shards, func(s ShardPlan) bool { return !s.HasQuorum })
+}
+
+// PlanRecovery inspects the named collection and changes nothing.
+func (c Cluster) PlanRecovery(ctx context.Context, name string) (*Plan, error) {
+	snapshot, err := c.Catalog.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	collection := snapshot.CollectionsByName[name]
+	if collection == nil {
+		return nil, fmt.Errorf("collection %q: %w", name, metastore.ErrNotFound)
+	}
+	if err := c.checkBucket(ctx); err != nil {
+		return nil, err
+	}
+	var nodes []string
+	for name, registration := range snapshot.Nodes {
+		if registration.Role == metapb.RoleLog {
+			nodes = append(nodes, name)
+		}
+	}
+	slices.Sort(nodes)
+	return c.buildPlan(ctx, collection, nodes, false)
+}
+
+func (c Cluster) checkBucket(ctx context.Context) error {
+	identity, err := bucket.ReadIdentity(ctx, c.Objects)
+	if err != nil {
+		return fmt.Errorf("read the object store's identity: %w", err)
+	}
+	expected, err := c.Meta.GetBucketID(ctx)
+	if err == nil && identity.BucketID != expected {
+		return fmt.Errorf("the object store has ID %q, but the cluster uses %q", identity.BucketID, expected)
+	}
+	return err
+}
+
+func (c Cluster) buildPlan(ctx context.Context, collection *metapb.Collection, nodes []string, freeze bool) (*Plan, error) {
+	descriptions, failures := make([][]*peerpb.ReplicaDescription, len(nodes)), make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() { descriptions[index], failures[index] = c.describeReplicas(ctx, node, collection.Id, freeze) })
+	}
+	calls.Wait()
+	plan := &Plan{Collection: collection, Shards: make([]ShardPlan, collection.ShardCount), survivors: map[uint32][]replica{}}
+	for index, node := range nodes {
+		if failures[index] != nil {
+			plan.AbsentNodes = append(plan.AbsentNodes, AbsentNode{Name: node, Err: failures[index]})
+			continue
+		}
+		plan.PresentNodes = append(plan.PresentNodes, node)
+		for _, description := range descriptions[index] {
+			plan.survivors[description.Group] = append(plan.survivors[description.Group], replica{description, node})
+			plan.Interrupted = plan.Interrupted || description.Frozen
+		}
+	}
+	manifests, err := c.Meta.ListManifests(ctx, collection.Id)
+	if err != nil {
+		return nil, err
+	}
+	for index := range collection.ShardCount {
+		plan.updateShard(index, manifests[index].Checkpoint)
+	}
+	return plan, nil
+}
+
+func (c Cluster) connectNode(name string) (peerpb.PeerClient, error) {
+	connection, err := c.Connections.Get(c.Catalog.Snapshot().Nodes[name].GetAddress())
+	return peerpb.NewPeerClient(connection), err
+}
+
+func (c Cluster) describeReplicas(ctx context.Context, node string, collectionID uint64, freeze bool) ([]*peerpb.ReplicaDescription, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	client, err := c.connectNode(node)
+	if err == nil && freeze {
+		_, err = client.FreezeCollection(ctx, &peerpb.FreezeCollectionRequest{CollectionId: collectionID})
+	}
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.DescribeReplicas(ctx, &peerpb.DescribeReplicasRequest{CollectionId: collectionID})
+	return response.GetReplicas(), err
+}
+
+// Recover freezes the logs of an accepted plan, copies the data under a new collection ID, and replaces the
+// collection. It returns the final plan, whose Collection is the replacement. After an error the collection
+// may stay frozen, and a new recovery can complete it.
+func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
+	damaged := accepted.Collection
+	plan, err := c.buildPlan(ctx, damaged, accepted.PresentNodes, true)
+	if err != nil {
+		return nil, err
+	}
+	if len(plan.AbsentNodes) > 0 {
+		return nil, fmt.Errorf("freeze the logs of node %s: %w", plan.AbsentNodes[0].Name, plan.AbsentNodes[0].Err)
+	}
+	replacement := damaged.CloneVT()
+	replacement.Id = metastore.NewCollectionID()
+	manifests, err := c.copyShards(ctx, plan, replacement.Id)
+	if err != nil {
+		cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		return nil, errors.Join(err, c.Objects.DeleteAll(cleanupContext, manifest.GetCollectionPrefix(replacement.Id)))
+	}
+	if err := c.Meta.ReplaceCollection(ctx, damaged, replacement, manifests); err != nil {
+		return nil, err
+	}
+	plan.Collection, plan.AbsentNodes, plan.Interrupted = replacement, accepted.AbsentNodes, false
+	return plan, nil
+}

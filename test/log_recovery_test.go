@@ -1,0 +1,82 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+// versionModel holds the expected version, which is the first vector component, of each live key.
+type versionModel map[string]float32
+
+func (m versionModel) insertRange(t *testing.T, c *client.Client, first, end int, version float32) {
+	var rows []client.Row
+	for index := first; index < end; index++ {
+		rows = append(rows, client.Row{Key: fmt.Sprint(index), Vector: []float32{version, 0}})
+		m[fmt.Sprint(index)] = version
+	}
+	insertRows(t, c, "test", rows...)
+}
+
+func (m versionModel) requireContents(t *testing.T, c *client.Client) {
+	var keys []string
+	for index := range 1000 {
+		keys = append(keys, fmt.Sprint(index))
+	}
+	actual := versionModel{}
+	for _, row := range getRows(t, c, "test", keys...) {
+		actual[row.Key] = row.Vector[0]
+	}
+	require.Equal(t, m, actual)
+}
+
+func TestRecoverKeepsFlushedAndSurvivingRows(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	runRecover := func(flags ...string) (string, error) {
+		endpoints := strings.Join(cluster.GetMetaEndpoints(), ",")
+		return harness.RunCommand(t, append([]string{"recover", "test", "--meta-endpoints", endpoints, "--object-store", cluster.GetObjectStoreURL()}, flags...)...)
+	}
+	collection := cluster.CreateCollection(client.Collection{Dimension: 2, LogGroupCount: 3, SealInterval: manualSealInterval})
+	model := versionModel{}
+	model.insertRange(t, cluster.Client, 0, 300, 1)
+	collection.Flush()
+	output, err := runRecover("--accept-data-loss")
+	require.NoError(t, err)
+	require.Contains(t, output, "Nothing was changed")
+
+	// With log-1 down, log-0 holds every acknowledged row.
+	cluster.KillNodes("log-1")
+	model.insertRange(t, cluster.Client, 200, 500, 2)
+	_, err = cluster.Client.Delete(t.Context(), "test", []string{"7"})
+	require.NoError(t, err)
+	delete(model, "7")
+	cluster.KillNodes("log-2")
+	cluster.DeleteNodeData("log-1")
+	require.NoError(t, cluster.LaunchNode("log-1"))
+	output, err = runRecover()
+	require.ErrorContains(t, err, "--accept-data-loss")
+	require.Contains(t, output, "8 of 8 shards lost their quorum")
+	require.Contains(t, output, "Log node log-2 did not answer")
+
+	output, err = runRecover("--accept-data-loss")
+	require.NoError(t, err)
+	require.Contains(t, output, "Recovered collection")
+	session := cluster.NewClient(client.Config{})
+	model.requireContents(t, session)
+	model.insertRange(t, session, 450, 600, 3)
+
+	// The absent node returns with replicas of the replaced collection.
+	cluster.StartNodes("log-2")
+	_, err = session.Flush(t.Context(), "test")
+	require.NoError(t, err)
+	cluster.RestartNodes("query", "flush")
+	model.requireContents(t, session)
+	model.requireContents(t, cluster.Client)
+}
