@@ -2,13 +2,17 @@ package bucket
 
 import (
 	"context"
+	"path"
+	"strconv"
 
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
-const schemaName = "schema.json"
+func getSchemaKey(collectionID uint64) string {
+	return manifest.GetCollectionPrefix(collectionID) + "schema.json"
+}
 
 // Schema is the stored description of a collection.
 type Schema struct {
@@ -25,10 +29,35 @@ type Schema struct {
 
 // WriteSchema stores the schema of a collection that existed at revision, unless it is already stored.
 func WriteSchema(ctx context.Context, store objectstore.Store, collection *metapb.Collection, revision int64) error {
-	return createDocument(ctx, store, manifest.GetCollectionPrefix(collection.Id)+schemaName, Schema{
+	return createDocument(ctx, store, getSchemaKey(collection.Id), Schema{
 		documentHeader: documentHeader{formatVersion},
 		ID:             collection.Id, Name: collection.Name, Revision: revision,
 		Dimension: collection.Dimension, Metric: collection.Metric.String(),
 		ShardCount: collection.ShardCount, SealIntervalNanos: collection.SealIntervalNs,
 	})
+}
+
+// ReadSchema returns objectstore.ErrNotFound for a collection whose deletion has begun.
+func ReadSchema(ctx context.Context, store objectstore.Store, collectionID uint64) (schema Schema, err error) {
+	err = readDocument(ctx, store, getSchemaKey(collectionID), &schema)
+	return schema, err
+}
+
+// ListCollections returns the IDs of the collections that have objects.
+func ListCollections(ctx context.Context, store objectstore.Store) (collectionIDs []uint64, err error) {
+	prefixes, err := store.List(ctx, manifest.CollectionsPrefix)
+	for _, prefix := range prefixes {
+		if id, _ := strconv.ParseUint(path.Base(prefix), 16, 64); prefix == manifest.GetCollectionPrefix(id) {
+			collectionIDs = append(collectionIDs, id)
+		}
+	}
+	return collectionIDs, err
+}
+
+// DeleteCollection deletes the schema first, so that a restore skips a partly deleted collection.
+func DeleteCollection(ctx context.Context, store objectstore.Store, collectionID uint64) error {
+	if err := store.Delete(ctx, getSchemaKey(collectionID)); err != nil {
+		return err
+	}
+	return store.DeleteAll(ctx, manifest.GetCollectionPrefix(collectionID))
 }

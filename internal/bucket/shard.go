@@ -40,8 +40,13 @@ func (s Shard) CreateSegment(ctx context.Context, id manifest.SegmentID, appendR
 
 // OpenSegment returns a reader of the segment that entry describes. The reader uses ctx.
 func (s Shard) OpenSegment(ctx context.Context, entry manifest.Segment) (*segment.StreamReader, error) {
-	reader, err := s.openObject(ctx, entry.GetObjectKey(s.ID), entry.Size)
+	key := entry.GetObjectKey(s.ID)
+	reader, err := s.openObject(ctx, key, entry.Size)
 	if err != nil {
+		// A read past the end of a truncated object looks like an I/O error.
+		if size, sizeErr := s.Store.GetSize(ctx, key); sizeErr == nil && size != entry.Size {
+			err = fmt.Errorf("%w: size is %d bytes, expected %d", segment.ErrCorrupt, size, entry.Size)
+		}
 		return nil, err
 	}
 	return reader, reader.Verify(s.ID, s.Dimension, entry)

@@ -3,9 +3,12 @@ package flushnode
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 )
 
@@ -13,15 +16,22 @@ const maxSealSize node.ByteSize = 1 << 30
 
 // Config holds the settings of a flush node.
 type Config struct {
-	ObjectStore       string
-	BufferLimit       node.ByteSize
-	SealSize          node.ByteSize
-	UploadConcurrency int
+	ObjectStore           string
+	BufferLimit           node.ByteSize
+	SealSize              node.ByteSize
+	UploadConcurrency     int
+	TargetSegmentCount    int
+	CompactionConcurrency int
+	PurgeDelay            time.Duration
+	GarbageGracePeriod    time.Duration
 }
 
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
-	return Config{BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64}
+	return Config{
+		BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64,
+		TargetSegmentCount: 24, CompactionConcurrency: 4, PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute,
+	}
 }
 
 // RegisterFlags binds every field to a flag.
@@ -30,6 +40,10 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.BufferLimit, "buffer-limit", "memory for write buffers, capped at a quarter of --memory-limit; at the limit the node stops reading the log")
 	flags.Var(&c.SealSize, "seal-size", "size at which a shard's write buffer seals early, capped at a quarter of --buffer-limit")
 	flags.IntVar(&c.UploadConcurrency, "upload-concurrency", c.UploadConcurrency, "maximum number of concurrent seal uploads")
+	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a shard above which some are merged")
+	flags.IntVar(&c.CompactionConcurrency, "compaction-concurrency", c.CompactionConcurrency, "maximum number of concurrent small compaction jobs; half as many large ones run beside them")
+	flags.DurationVar(&c.PurgeDelay, "purge-delay", c.PurgeDelay, "time from the seal of a delete to the rewrite of the segments that hold the deleted row")
+	flags.DurationVar(&c.GarbageGracePeriod, "gc-grace-period", c.GarbageGracePeriod, "minimum time for which a replaced segment stays in the object store")
 }
 
 func (c *Config) validate() error {
@@ -42,6 +56,14 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--seal-size is %s, expected 1 B to %s", c.SealSize, maxSealSize)
 	case c.UploadConcurrency < 1:
 		return fmt.Errorf("--upload-concurrency is %d, expected at least 1", c.UploadConcurrency)
+	case c.TargetSegmentCount < 1:
+		return fmt.Errorf("--target-segment-count is %d, expected at least 1", c.TargetSegmentCount)
+	case c.CompactionConcurrency < 1:
+		return fmt.Errorf("--compaction-concurrency is %d, expected at least 1", c.CompactionConcurrency)
+	case c.PurgeDelay <= 0:
+		return fmt.Errorf("--purge-delay is %s, expected a positive duration", c.PurgeDelay)
+	case c.GarbageGracePeriod < 0:
+		return fmt.Errorf("--gc-grace-period is %s, expected at least 0s", c.GarbageGracePeriod)
 	}
 	return nil
 }
@@ -50,4 +72,19 @@ func (c *Config) validate() error {
 func (c *Config) applyMemoryLimit(memoryLimit node.ByteSize) {
 	c.BufferLimit = min(c.BufferLimit, memoryLimit/4)
 	c.SealSize = min(c.SealSize, c.BufferLimit/4)
+}
+
+// buildCompactionConfig gives the key tables of all concurrent jobs at most an eighth of memoryLimit.
+func (c *Config) buildCompactionConfig(memoryLimit node.ByteSize) shardowner.CompactionConfig {
+	smallJobCount, largeJobCount := int64(c.CompactionConcurrency), int64(c.CompactionConcurrency+1)/2
+	return shardowner.CompactionConfig{
+		TargetSegmentCount: c.TargetSegmentCount, PurgeDelay: c.PurgeDelay,
+		MemoryLimit:     min(shardowner.DefaultCompactionMemory, int64(memoryLimit)/8/(smallJobCount+largeJobCount)),
+		SmallJobPermits: semaphore.NewWeighted(smallJobCount), LargeJobPermits: semaphore.NewWeighted(largeJobCount),
+	}
+}
+
+// getIdleCollectionInterval returns how often the node looks for objects that were uploaded late.
+func (c *Config) getIdleCollectionInterval() time.Duration {
+	return min(max(c.PurgeDelay, time.Second), time.Hour)
 }

@@ -83,13 +83,13 @@ func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) 
 }
 
 func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action) error {
-	if action.Kind != shardowner.Commit {
+	if action.Kind == shardowner.Upload || action.Kind == shardowner.Adopt {
 		if err := n.uploadPermits.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer n.uploadPermits.Release(1)
 	}
-	return runAttempt(ctx, action.FailureCount, func(ctx context.Context) error { return action.Execute(ctx, &n.environment) })
+	return runAttempt(ctx, action.Size, action.FailureCount, func(ctx context.Context) error { return action.Execute(ctx, &n.environment) })
 }
 
 func (d *epochDriver) updateSubscription() {

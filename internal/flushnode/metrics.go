@@ -2,9 +2,11 @@ package flushnode
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 )
@@ -28,16 +30,19 @@ func (n *flushNode) registerMetrics() {
 	n.registerCounter("uploaded_rows_total", "Rows sent to the object store in seals, retries included.", &counters.UploadedRows)
 	n.registerCounter("uploaded_bytes_total", "Bytes sent to the object store in seals, retries included.", &counters.UploadedBytes)
 	n.registerCounter("adopted_rows_total", "Rows of seals that an earlier owner uploaded but did not commit.", &counters.AdoptedRows)
+	n.registerCounter("compactions_total", "Committed compactions.", &counters.Compactions)
+	n.registerCounter("compacted_bytes_total", "Bytes sent to the object store in compaction outputs.", &counters.CompactedBytes)
+	n.registerCounter("deleted_objects_total", "Objects deleted by garbage collection.", &counters.DeletedObjects)
 	n.registerCounter("corrupt_objects_total", "Reads of stored objects that failed verification.", &counters.CorruptObjects)
 
 	n.registerGauge("buffer_bytes", "Memory held by write buffers.", n.budget.usage.Load)
 	n.registerGauge("buffer_limit_bytes", "Limit of the memory held by write buffers.", func() int64 { return n.budget.limit })
 	n.registerGauge("shards", "Shards assigned to this node.", func() int64 { return int64(len(n.listWorkers())) })
-	n.registerGauge("segments", "Segments in the manifests of this node's shards.", func() int64 {
-		return n.sumSegments(func(manifest.Segment) int64 { return 1 })
-	})
-	n.registerGauge("segment_bytes", "Size of the segments in the manifests of this node's shards.", func() int64 {
-		return n.sumSegments(func(segment manifest.Segment) int64 { return segment.Size })
+	n.registerGauge("segments", "Segments in the manifests of this node's shards.", func() int64 { return n.summarizeManifests().segmentCount })
+	n.registerGauge("segment_bytes", "Size of the segments in the manifests of this node's shards.", func() int64 { return n.summarizeManifests().size })
+	n.registerGauge("max_shard_segments", "Highest segment count among this node's shards.", func() int64 { return n.summarizeManifests().maxSegmentCount })
+	n.registerGauge("oldest_delete_age_seconds", "Age of the oldest sealed delete whose row may still be in a segment.", func() int64 {
+		return int64(n.summarizeManifests().oldestDeleteAge.Seconds())
 	})
 }
 
@@ -49,13 +54,21 @@ func (n *flushNode) registerGauge(name, help string, getValue func() int64) {
 	n.runtime.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 }
 
-func (n *flushNode) sumSegments(getValue func(manifest.Segment) int64) (sum int64) {
+type manifestSummary struct {
+	segmentCount, maxSegmentCount, size int64
+	oldestDeleteAge                     time.Duration
+}
+
+func (n *flushNode) summarizeManifests() (summary manifestSummary) {
 	for _, worker := range n.listWorkers() {
-		worker.inspectMachine(func(machine *shardowner.Machine) {
-			for _, segment := range machine.GetManifest().Segments {
-				sum += getValue(segment)
-			}
-		})
+		var current manifest.Manifest
+		worker.inspectMachine(func(machine *shardowner.Machine) { current = machine.GetManifest() })
+		summary.segmentCount += int64(len(current.Segments))
+		summary.maxSegmentCount = max(summary.maxSegmentCount, int64(len(current.Segments)))
+		summary.size += compaction.SumSizes(current.Segments)
+		if oldestDelete := current.Statistics.OldestDeleteUnixMillis; oldestDelete != 0 {
+			summary.oldestDeleteAge = max(summary.oldestDeleteAge, time.Since(time.UnixMilli(oldestDelete)))
+		}
 	}
-	return sum
+	return summary
 }

@@ -22,16 +22,24 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
-const initialAttemptTimeout = 10 * time.Second
+const (
+	// A first attempt has initialAttemptTimeout, plus the time to transfer its bytes at minTransferRate per second.
+	initialAttemptTimeout = 10 * time.Second
+	minTransferRate       = 16 << 20
+	// handoverTimeout bounds the last seals at shutdown. The log holds the rows that they miss.
+	handoverTimeout = 2 * time.Second
+)
 
 type flushNode struct {
-	config        Config
-	runtime       *node.Runtime
-	log           *logclient.Client
-	environment   shardowner.Environment
-	budget        *memoryBudget
-	uploadPermits *semaphore.Weighted
-	metrics       metrics
+	config            Config
+	runtime           *node.Runtime
+	log               *logclient.Client
+	environment       shardowner.Environment
+	budget            *memoryBudget
+	uploadPermits     *semaphore.Weighted
+	metrics           metrics
+	compactionConfig  shardowner.CompactionConfig
+	dropCleanupNeeded chan struct{}
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	goroutines sync.WaitGroup
@@ -56,11 +64,13 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	n := &flushNode{
 		config: config, runtime: runtime, log: logclient.New(runtime),
-		environment:   shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults},
-		budget:        newMemoryBudget(int64(config.BufferLimit)),
-		uploadPermits: semaphore.NewWeighted(int64(config.UploadConcurrency)),
-		failureLog:    rate.NewLimiter(1, 10),
-		workers:       map[shard.ID]*shardWorker{},
+		environment:       shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults},
+		budget:            newMemoryBudget(int64(config.BufferLimit)),
+		uploadPermits:     semaphore.NewWeighted(int64(config.UploadConcurrency)),
+		compactionConfig:  config.buildCompactionConfig(runtime.MemoryLimit),
+		dropCleanupNeeded: make(chan struct{}, 1),
+		failureLog:        rate.NewLimiter(1, 10),
+		workers:           map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
 	n.registerMetrics()
@@ -71,10 +81,29 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
-	n.goroutines.Go(func() { n.relieveMemoryPressure(ctx) })
-	n.followPlacement(ctx)
-	n.goroutines.Wait()
+	n.serveShards(ctx)
 	return nil
+}
+
+// serveShards runs until ctx ends. It then seals all buffers, so that the next owners have little to replay.
+func (n *flushNode) serveShards(ctx context.Context) {
+	defer n.goroutines.Wait()
+	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWork()
+	for _, run := range []func(context.Context){n.followPlacement, n.relieveMemoryPressure, n.removeDroppedCollections} {
+		n.goroutines.Go(func() { run(workContext) })
+	}
+	<-ctx.Done()
+
+	handoverContext, cancel := context.WithTimeout(workContext, handoverTimeout)
+	defer cancel()
+	positions := map[*shardWorker]uint64{}
+	for _, worker := range n.listWorkers() {
+		positions[worker] = worker.sealBuffer()
+	}
+	for worker, position := range positions {
+		worker.waitUntilFlushed(handoverContext, position)
+	}
 }
 
 func (n *flushNode) claimBucket(ctx context.Context) error {
@@ -86,7 +115,7 @@ func (n *flushNode) claimBucket(ctx context.Context) error {
 // retryOperation repeats operation until it succeeds, the bucket is unusable or ctx ends.
 func (n *flushNode) retryOperation(ctx context.Context, name, subject string, operation func(context.Context) error) error {
 	for failureCount := 0; ; failureCount++ {
-		err := runAttempt(ctx, failureCount, operation)
+		err := runAttempt(ctx, 0, failureCount, operation)
 		if err == nil || errors.Is(err, bucket.ErrUnusable) {
 			return err
 		}
@@ -99,8 +128,9 @@ func (n *flushNode) retryOperation(ctx context.Context, name, subject string, op
 
 // runAttempt doubles the timeout with each failure, so that a hung request is replaced soon and a
 // slow one still completes.
-func runAttempt(ctx context.Context, failureCount int, operation func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, initialAttemptTimeout<<min(failureCount, 6))
+func runAttempt(ctx context.Context, size int64, failureCount int, operation func(context.Context) error) error {
+	timeout := initialAttemptTimeout + time.Duration(size/minTransferRate)*time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout<<min(failureCount, 6))
 	defer cancel()
 	return operation(ctx)
 }

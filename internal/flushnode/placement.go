@@ -15,8 +15,13 @@ import (
 // followPlacement runs one worker for each shard that is assigned to this node, until ctx ends.
 func (n *flushNode) followPlacement(ctx context.Context) {
 	collections := map[uint64]*ownedCollection{}
+	droppedCount := 0
 	for {
 		snapshot := n.runtime.Catalog.Snapshot()
+		if len(snapshot.Dropped) != droppedCount {
+			droppedCount = len(snapshot.Dropped)
+			notifyChannel(n.dropCleanupNeeded)
+		}
 		n.reconcileCollections(ctx, snapshot, collections)
 		n.reconcileWorkers(ctx, snapshot, collections)
 		select {
@@ -50,7 +55,10 @@ func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastor
 		if snapshot.Collections[id] == nil {
 			collection.cancelSchemaWrite()
 			delete(collections, id)
-			n.goroutines.Go(collection.writers.Wait)
+			n.goroutines.Go(func() {
+				collection.writers.Wait()
+				notifyChannel(n.dropCleanupNeeded)
+			})
 		}
 	}
 }

@@ -78,10 +78,11 @@ func (w *shardWorker) runEpoch(ctx context.Context) error {
 }
 
 func (w *shardWorker) buildMachineConfig() shardowner.Config {
-	schema := w.collection.schema
+	schema, config := w.collection.schema, w.node.config
 	return shardowner.Config{
 		Shard: w.id, ShardCount: schema.ShardCount, Dimension: int(schema.Dimension),
-		SealInterval: time.Duration(schema.SealIntervalNs), SealSize: int64(w.node.config.SealSize),
+		SealInterval: time.Duration(schema.SealIntervalNs), SealSize: int64(config.SealSize), Compaction: w.node.compactionConfig,
+		Garbage: shardowner.GarbageConfig{GracePeriod: config.GarbageGracePeriod, IdleInterval: config.getIdleCollectionInterval()},
 	}
 }
 

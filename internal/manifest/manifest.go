@@ -43,6 +43,18 @@ type Manifest struct {
 	// Segments tile (0, Checkpoint] in ascending order.
 	Checkpoint uint64
 	Segments   []Segment
+	Statistics Statistics
+}
+
+// Statistics schedule compaction. They are stored so that a new owner need not scan the shard.
+type Statistics struct {
+	// OldestDeleteUnixMillis is when the earliest delete was sealed whose key may still have bytes
+	// in the segments. It is zero if there is none.
+	OldestDeleteUnixMillis int64
+	// LiveSize estimates the bytes of the live rows at an earlier checkpoint. Writes through the
+	// position LiveSizeExpiry can supersede at most a fifth of them.
+	LiveSize       int64
+	LiveSizeExpiry uint64
 }
 
 // Validate checks that the segments are well formed and tile (0, Checkpoint].

@@ -62,8 +62,12 @@ func (l batchLayout) getKeySectionSize() int64 {
 	return padSize(4*(l.rowCount+1)) + padSize(l.keyBytes) + 8*l.rowCount + padSize(bitutil.BytesForBits(l.rowCount))
 }
 
+func (l batchLayout) getAttributeColumnOffset(dimension int) int64 {
+	return l.getKeySectionSize() + padSize(4*int64(dimension)*l.rowCount)
+}
+
 func (l batchLayout) getBodySize(dimension int) int64 {
-	return l.getKeySectionSize() + padSize(4*int64(dimension)*l.rowCount) + padSize(4*(l.rowCount+1)) + padSize(l.attributeBytes)
+	return l.getAttributeColumnOffset(dimension) + padSize(4*(l.rowCount+1)) + padSize(l.attributeBytes)
 }
 
 // encodeIndex returns the index up to, but excluding, the file checksum.

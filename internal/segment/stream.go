@@ -3,7 +3,10 @@ package segment
 import (
 	"fmt"
 
+	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
 )
 
 // ReadFunc fills buffer with the bytes of a segment at offset.
@@ -55,6 +58,28 @@ func (r *StreamReader) VerifyFile() error {
 // The columns are valid only during the call.
 func (r *StreamReader) VisitKeys(visit func(*KeyColumns) error) error {
 	return r.visitBatches(r.readKeyColumns, func(batch *Batch) error { return visit(&batch.KeyColumns) })
+}
+
+// VisitRowSizes is VisitKeys with the number of bytes that each row occupies. The sizes are only
+// estimates, because they depend on attribute offsets that it reads without their section's checksum.
+func (r *StreamReader) VisitRowSizes(visit func(columns *KeyColumns, sizes []int32) error) error {
+	// A row also has a position and two offsets.
+	fixedSize := int32(4*r.Dimension + 16)
+	entries := r.entries
+	return r.VisitKeys(func(columns *KeyColumns) error {
+		layout, bodyOffset := entries[0].getLayout(), int64(entries[0].BodyOffset)
+		entries = entries[1:]
+		offsets, sizes := make([]int32, layout.rowCount+1), make([]int32, layout.rowCount)
+		if layout.attributeBytes > 0 {
+			if err := r.read(arrow.GetBytes(offsets), bodyOffset+layout.getAttributeColumnOffset(r.Dimension)); err != nil {
+				return err
+			}
+		}
+		for row := range sizes {
+			sizes[row] = fixedSize + int32(len(columns.GetKey(row))) + min(max(offsets[row+1]-offsets[row], 0), record.MaxFieldSize)
+		}
+		return visit(columns, sizes)
+	})
 }
 
 // VisitBatches calls visit for each batch, which is valid only during the call.

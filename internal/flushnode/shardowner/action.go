@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -24,23 +26,35 @@ type Kind string
 
 // The kinds of actions.
 const (
-	Adopt  Kind = "adopt"
-	Upload Kind = "upload"
-	Commit Kind = "commit"
+	Adopt        Kind = "adopt"
+	Upload       Kind = "upload"
+	Commit       Kind = "commit"
+	Compact      Kind = "compact"
+	Estimate     Kind = "estimate_space"
+	CopyManifest Kind = "copy_manifest"
+	Collect      Kind = "collect_garbage"
 )
 
 // A slot runs one action at a time. Different slots run concurrently.
 const (
 	sealSlot = iota
 	commitSlot
+	compactionSlot
+	garbageSlot
 	slotCount
 )
 
 func (k Kind) getSlot() int {
-	if k == Commit {
+	switch k {
+	case Adopt, Upload:
+		return sealSlot
+	case Commit:
 		return commitSlot
+	case Compact, Estimate:
+		return compactionSlot
+	default:
+		return garbageSlot
 	}
-	return sealSlot
 }
 
 // Committer has the contract of metastore.Store.CommitManifest.
@@ -60,9 +74,10 @@ type Environment struct {
 // Counters accumulate the work of executed actions.
 type Counters struct {
 	// UploadedRows counts the rows of every attempt that sent a whole seal to the store.
-	UploadedRows, UploadedBytes atomic.Int64
-	AdoptedRows, Seals          atomic.Int64
-	CorruptObjects              atomic.Int64
+	UploadedRows, UploadedBytes    atomic.Int64
+	AdoptedRows, Seals             atomic.Int64
+	Compactions, CompactedBytes    atomic.Int64
+	DeletedObjects, CorruptObjects atomic.Int64
 }
 
 // Action is one I/O operation that a Machine requests.
@@ -70,12 +85,16 @@ type Action struct {
 	Kind Kind
 	// FailureCount is the number of earlier attempts that failed.
 	FailureCount int
+	// Size approximates the bytes that an upload or a compaction job transfers.
+	Size int64
 
 	shard     shard.ID
 	dimension int
 	operation operation
 	running   bool
 	retryTime time.Time
+	// permits, if not nil, has granted one permit that Complete releases.
+	permits *semaphore.Weighted
 }
 
 type operation interface {

@@ -17,7 +17,8 @@ type writeBuffer struct {
 	start, end uint64
 	chunks     [][]byte
 	// size is the total capacity of chunks.
-	size int64
+	size       int64
+	hasDeletes bool
 }
 
 func (b *writeBuffer) isEmpty() bool { return b.start == b.end }
@@ -33,6 +34,16 @@ func (b *writeBuffer) appendRecord(r record.Record) {
 	}
 	b.chunks[last] = append(binary.LittleEndian.AppendUint32(b.chunks[last], uint32(len(r.Bytes()))), r.Bytes()...)
 	b.end += uint64(r.RowCount())
+	b.hasDeletes = b.hasDeletes || containsDelete(r)
+}
+
+func containsDelete(r record.Record) bool {
+	for _, row := range r.Rows() {
+		if row.Deleted {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *writeBuffer) writeRows(writer *segment.Writer) error {

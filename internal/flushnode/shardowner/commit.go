@@ -8,32 +8,63 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 )
 
-// commit swaps the manifest for its next version.
+// commit swaps the manifest for its next version, which adds a seal, applies a merge, or does both or neither.
 type commit struct {
-	next manifest.Manifest
+	next              manifest.Manifest
+	hasSeal, hasMerge bool
 }
 
-func (m *Machine) planCommit() {
-	if m.slots[commitSlot] == nil && m.sealing.uncommitted != nil {
-		m.startAction(Commit, &commit{next: m.manifest.AppendSeal(*m.sealing.uncommitted)})
+func (m *Machine) planCommit(now time.Time) {
+	seal, merge := m.sealing.uncommitted, m.compaction.uncommitted
+	if m.slots[commitSlot] != nil || seal == nil && merge == nil && !m.commitRequested {
+		return
 	}
+	next := m.manifest
+	if merge != nil {
+		next = next.ReplaceSegments(merge.job.First, merge.job.Limit, merge.result)
+	}
+	if seal != nil {
+		next = next.AppendSeal(seal.Segment)
+		if seal.mayHoldDeletes {
+			m.compaction.recordDelete(now, seal.End)
+		}
+	}
+	next.Version, next.Statistics = m.manifest.Version+1, m.compaction.statistics
+	m.commitRequested = false
+	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, hasMerge: merge != nil})
 }
 
 func (c *commit) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
-	subject := objects.ID.String()
-	if err := environment.Faults.Inject(ctx, FaultBeforeCommit, subject); err != nil {
+	injectFault := func(point string) error {
+		if !c.hasSeal {
+			return nil
+		}
+		return environment.Faults.Inject(ctx, point, objects.ID.String())
+	}
+	if err := injectFault(FaultBeforeCommit); err != nil {
 		return err
 	}
 	if err := environment.Committer.CommitManifest(ctx, objects.ID, c.next); err != nil {
 		return err
 	}
-	if err := environment.Faults.Inject(ctx, FaultAfterCommit, subject); err != nil {
+	if err := injectFault(FaultAfterCommit); err != nil {
 		return err
 	}
-	environment.Counters.Seals.Add(1)
+	if c.hasSeal {
+		environment.Counters.Seals.Add(1)
+	}
+	if c.hasMerge {
+		environment.Counters.Compactions.Add(1)
+	}
 	return nil
 }
 
 func (c *commit) applyResult(m *Machine, _ time.Time) {
-	m.manifest, m.sealing.uncommitted = c.next, nil
+	m.manifest = c.next
+	if c.hasSeal {
+		m.sealing.uncommitted, m.sealing.pendingSequence = nil, 0
+	}
+	if c.hasMerge {
+		m.compaction.uncommitted, m.compaction.output = nil, manifest.SegmentID{}
+	}
 }

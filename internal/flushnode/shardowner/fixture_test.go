@@ -174,6 +174,6 @@ func (f *fixture) corruptObject(key string) {
 	data, err := objectstore.ReadAll(f.Context(), f.environment.Store, key)
 	require.NoError(f, err)
 	require.NoError(f, f.environment.Store.Delete(f.Context(), key))
-	clear(data[:len(data)/2])
+	clear(data[len(data)/2:])
 	require.NoError(f, objectstore.CreateFromBytes(f.Context(), f.environment.Store, key, data))
 }

@@ -29,7 +29,9 @@ type Config struct {
 	Dimension    int
 	SealInterval time.Duration
 	// SealSize is the buffer size in bytes at which the shard seals without waiting for SealInterval.
-	SealSize int64
+	SealSize   int64
+	Compaction CompactionConfig
+	Garbage    GarbageConfig
 }
 
 // Machine is not safe for concurrent use.
@@ -40,7 +42,11 @@ type Machine struct {
 	fenced   bool
 	// lastSequence numbers the object names that include the epoch.
 	lastSequence uint64
-	sealing      sealingState
+	// commitRequested asks for a new manifest version even if no segment changes.
+	commitRequested bool
+	sealing         sealingState
+	compaction      compactionState
+	garbage         garbageState
 	// slots holds the running or retrying action of each slot, or nil.
 	slots    [slotCount]*Action
 	deadline time.Time
@@ -49,6 +55,7 @@ type Machine struct {
 // New returns the machine of the epoch that fenced the shard and then read current.
 func New(config Config, current manifest.Manifest, now time.Time) *Machine {
 	m := &Machine{config: config, manifest: current, sealing: newSealingState(config, now)}
+	m.compaction.statistics = current.Statistics
 	m.startAction(Adopt, &adoption{checkpoint: current.Checkpoint})
 	return m
 }
@@ -66,7 +73,9 @@ func (m *Machine) Poll(now time.Time) []*Action {
 		return nil
 	}
 	m.planSeal(now)
-	m.planCommit()
+	m.planCompaction(now)
+	m.planCommit(now)
+	m.planGarbageCollection(now)
 	var due []*Action
 	for _, action := range m.slots {
 		if action != nil && !action.running && m.isDue(now, action.retryTime) {
@@ -85,6 +94,9 @@ func (m *Machine) GetDeadline() time.Time { return m.deadline }
 // that took effect, or that it did not execute.
 func (m *Machine) Complete(now time.Time, action *Action, err error) {
 	action.running = false
+	if action.permits != nil {
+		action.permits.Release(1)
+	}
 	switch {
 	case m.fenced:
 	case err == nil:
@@ -92,6 +104,9 @@ func (m *Machine) Complete(now time.Time, action *Action, err error) {
 		action.operation.applyResult(m, now)
 	case errors.Is(err, metastore.ErrFenced):
 		m.fenced = true
+	case action.Kind.getSlot() == compactionSlot:
+		m.slots[compactionSlot] = nil
+		m.compaction.abandonJob(now, err)
 	default:
 		// The same operation is repeated, so a commit with an unknown outcome is never replaced by another.
 		action.FailureCount++
@@ -104,14 +119,19 @@ func (m *Machine) isDue(now, dueTime time.Time) bool {
 	if !now.Before(dueTime) {
 		return true
 	}
-	if m.deadline.IsZero() || dueTime.Before(m.deadline) {
-		m.deadline = dueTime
-	}
+	m.lowerDeadline(dueTime)
 	return false
 }
 
-func (m *Machine) startAction(kind Kind, operation operation) {
+func (m *Machine) lowerDeadline(deadline time.Time) {
+	if m.deadline.IsZero() || deadline.Before(m.deadline) {
+		m.deadline = deadline
+	}
+}
+
+func (m *Machine) startAction(kind Kind, operation operation) *Action {
 	m.slots[kind.getSlot()] = &Action{Kind: kind, shard: m.config.Shard, dimension: m.config.Dimension, operation: operation}
+	return m.slots[kind.getSlot()]
 }
 
 // allocateSegmentID returns an ID that no other object has had or will have.

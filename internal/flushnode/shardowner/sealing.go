@@ -16,13 +16,20 @@ type sealingState struct {
 	reading       bool
 	buffer        writeBuffer
 	uploadingSize int64
-	uncommitted   *manifest.Segment
+	uncommitted   *uploadedSeal
+	// pendingSequence is nonzero while the rows go, or have gone uncommitted, to a name with the epoch.
+	pendingSequence uint64
 
 	// sealTime is when a nonempty buffer seals on age. It moves in steps of the seal interval.
 	sealTime time.Time
 	// nextRequest is the requested position that triggers the next seal, if it is past buffer.start.
 	// It lags highestRequest so that a series of rising requests cannot postpone the first.
 	nextRequest, highestRequest uint64
+}
+
+type uploadedSeal struct {
+	manifest.Segment
+	mayHoldDeletes bool
 }
 
 // newSealingState spreads the seals of a collection's shards evenly over the interval.
@@ -94,8 +101,8 @@ func (m *Machine) canSeal() bool {
 func (m *Machine) planSeal(now time.Time) {
 	s := &m.sealing
 	if m.canSeal() && (m.IsFull() || s.isRequestBuffered() || m.isDue(now, s.sealTime)) {
-		m.startAction(Upload, &upload{id: manifest.SegmentID{Start: s.buffer.start, End: s.buffer.end}, buffer: s.buffer})
-		s.uploadingSize = s.buffer.size
+		action := m.startAction(Upload, &upload{id: manifest.SegmentID{Start: s.buffer.start, End: s.buffer.end}, buffer: s.buffer})
+		action.Size, s.uploadingSize = s.buffer.size, s.buffer.size
 		s.startBuffer(s.buffer.end)
 	}
 }

@@ -43,9 +43,10 @@ func (u *upload) applyResult(m *Machine, _ time.Time) {
 	if u.conflictIsCorrupt {
 		// Deleting the object is unsafe: this owner may be deposed, and its delayed delete could
 		// remove an intact replacement that its successor has committed.
-		m.startAction(Upload, &upload{id: m.allocateSegmentID(u.id.Start, u.id.End), buffer: u.buffer})
+		id := m.allocateSegmentID(u.id.Start, u.id.End)
+		m.sealing.pendingSequence = id.Sequence
+		m.startAction(Upload, &upload{id: id, buffer: u.buffer}).Size = u.buffer.size
 		return
 	}
-	result := u.result // A pointer into u would retain the buffer.
-	m.sealing.uncommitted, m.sealing.uploadingSize = &result, 0
+	m.sealing.uncommitted, m.sealing.uploadingSize = &uploadedSeal{u.result, u.buffer.hasDeletes}, 0
 }

@@ -23,14 +23,17 @@ const (
 
 // Manifest is the body of an encoded manifest. docs/formats/manifest.md specifies the envelope.
 type Manifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Checkpoint    uint64                 `protobuf:"varint,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	Segments      []*Segment             `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Version            uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Epoch              uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Owner              string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Checkpoint         uint64                 `protobuf:"varint,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Segments           []*Segment             `protobuf:"bytes,5,rep,name=segments,proto3" json:"segments,omitempty"`
+	OldestDeleteUnixMs int64                  `protobuf:"varint,6,opt,name=oldest_delete_unix_ms,json=oldestDeleteUnixMs,proto3" json:"oldest_delete_unix_ms,omitempty"`
+	LiveSize           int64                  `protobuf:"varint,7,opt,name=live_size,json=liveSize,proto3" json:"live_size,omitempty"`
+	LiveSizeExpiry     uint64                 `protobuf:"varint,8,opt,name=live_size_expiry,json=liveSizeExpiry,proto3" json:"live_size_expiry,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -96,6 +99,27 @@ func (x *Manifest) GetSegments() []*Segment {
 		return x.Segments
 	}
 	return nil
+}
+
+func (x *Manifest) GetOldestDeleteUnixMs() int64 {
+	if x != nil {
+		return x.OldestDeleteUnixMs
+	}
+	return 0
+}
+
+func (x *Manifest) GetLiveSize() int64 {
+	if x != nil {
+		return x.LiveSize
+	}
+	return 0
+}
+
+func (x *Manifest) GetLiveSizeExpiry() uint64 {
+	if x != nil {
+		return x.LiveSizeExpiry
+	}
+	return 0
 }
 
 type Segment struct {
@@ -194,7 +218,7 @@ var File_internal_manifest_manifestpb_manifest_proto protoreflect.FileDescriptor
 
 const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
-	"+internal/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xa6\x01\n" +
+	"+internal/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xa0\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -202,7 +226,10 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\x04R\n" +
 	"checkpoint\x124\n" +
-	"\bsegments\x18\x05 \x03(\v2\x18.veclog.manifest.SegmentR\bsegments\"\xb0\x01\n" +
+	"\bsegments\x18\x05 \x03(\v2\x18.veclog.manifest.SegmentR\bsegments\x121\n" +
+	"\x15oldest_delete_unix_ms\x18\x06 \x01(\x03R\x12oldestDeleteUnixMs\x12\x1b\n" +
+	"\tlive_size\x18\a \x01(\x03R\bliveSize\x12(\n" +
+	"\x10live_size_expiry\x18\b \x01(\x04R\x0eliveSizeExpiry\"\xb0\x01\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +

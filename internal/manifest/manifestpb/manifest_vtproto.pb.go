@@ -30,6 +30,9 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Epoch = m.Epoch
 	r.Owner = m.Owner
 	r.Checkpoint = m.Checkpoint
+	r.OldestDeleteUnixMs = m.OldestDeleteUnixMs
+	r.LiveSize = m.LiveSize
+	r.LiveSizeExpiry = m.LiveSizeExpiry
 	if rhs := m.Segments; rhs != nil {
 		tmpContainer := make([]*Segment, len(rhs))
 		for k, v := range rhs {
@@ -105,6 +108,15 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 				return false
 			}
 		}
+	}
+	if this.OldestDeleteUnixMs != that.OldestDeleteUnixMs {
+		return false
+	}
+	if this.LiveSize != that.LiveSize {
+		return false
+	}
+	if this.LiveSizeExpiry != that.LiveSizeExpiry {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -182,6 +194,21 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LiveSizeExpiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LiveSizeExpiry))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LiveSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LiveSize))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.OldestDeleteUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestDeleteUnixMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Segments) > 0 {
 		for iNdEx := len(m.Segments) - 1; iNdEx >= 0; iNdEx-- {
@@ -313,6 +340,15 @@ func (m *Manifest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OldestDeleteUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestDeleteUnixMs))
+	}
+	if m.LiveSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LiveSize))
+	}
+	if m.LiveSizeExpiry != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LiveSizeExpiry))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -501,6 +537,63 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestDeleteUnixMs", wireType)
+			}
+			m.OldestDeleteUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestDeleteUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveSize", wireType)
+			}
+			m.LiveSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LiveSize |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveSizeExpiry", wireType)
+			}
+			m.LiveSizeExpiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LiveSizeExpiry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -854,6 +947,63 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestDeleteUnixMs", wireType)
+			}
+			m.OldestDeleteUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestDeleteUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveSize", wireType)
+			}
+			m.LiveSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LiveSize |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LiveSizeExpiry", wireType)
+			}
+			m.LiveSizeExpiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LiveSizeExpiry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,44 @@
+package flushnode
+
+import (
+	"context"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+)
+
+// removeDroppedCollections deletes the objects of dropped collections, until ctx ends. Every flush node
+// does so, and again once its own writers have ended, so the last writer removes the last object.
+// The periodic pass covers a writer that crashed in between.
+func (n *flushNode) removeDroppedCollections(ctx context.Context) {
+	for {
+		select {
+		case <-n.dropCleanupNeeded:
+		case <-time.After(n.config.getIdleCollectionInterval()):
+		case <-ctx.Done():
+			return
+		}
+		if n.retryOperation(ctx, "remove_dropped", "", n.deleteDroppedObjects) != nil {
+			return
+		}
+	}
+}
+
+func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
+	dropped := n.runtime.Catalog.Snapshot().Dropped
+	if len(dropped) == 0 {
+		return nil
+	}
+	collectionIDs, err := bucket.ListCollections(ctx, n.environment.Store)
+	if err != nil {
+		return err
+	}
+	for _, id := range collectionIDs {
+		if dropped[id] {
+			if err := bucket.DeleteCollection(ctx, n.environment.Store, id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package shardowner
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+)
+
+func newCompactingFixture(t testing.TB, targetSegmentCount int) *fixture {
+	f := newFixture(t)
+	f.config.Compaction = CompactionConfig{TargetSegmentCount: targetSegmentCount, PurgeDelay: 24 * time.Hour}
+	f.config.Garbage = GarbageConfig{GracePeriod: time.Minute, IdleInterval: time.Hour}
+	return f
+}
+
+func (f *fixture) sealKeys(m *Machine, keys ...string) {
+	f.writeKeys(keys...)
+	f.advanceClock(m, f.config.SealInterval)
+}
+
+func (f *fixture) isTextStored(text string) bool {
+	keys, err := f.environment.Store.List(f.Context(), manifest.GetShardPrefix(f.config.Shard))
+	require.NoError(f, err)
+	for _, key := range keys {
+		data, err := objectstore.ReadAll(f.Context(), f.environment.Store, key)
+		require.NoError(f, err)
+		if bytes.Contains(data, []byte(text)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *fixture) requireNoGarbage() {
+	f.Helper()
+	listing, err := f.getObjects().ListObjects(f.Context())
+	require.NoError(f, err)
+	require.Equal(f, []uint64{f.committed.Version}, listing.CopyVersions)
+	require.Len(f, listing.Segments, len(f.committed.Segments))
+}
+
+// With -v this prints the write amplification under overwrites in journal/compaction.md.
+func TestSegmentsStayWithinTwiceTheLiveSize(t *testing.T) {
+	const keyCount, sealRowCount, rowSize = 5000, 100, 4*64 + 16 + 8
+	for name, generateKey := range map[string]func(rowIndex int, random *rand.Rand) string{
+		"uniform": func(_ int, random *rand.Rand) string { return fmt.Sprintf("%08d", random.IntN(keyCount)) },
+		"zipf": func(_ int, random *rand.Rand) string {
+			return fmt.Sprintf("%08d", rand.NewZipf(random, 1.1, 1, keyCount-1).Uint64())
+		},
+		"sequential": func(rowIndex int, _ *rand.Rand) string { return fmt.Sprintf("%08d", rowIndex%keyCount) },
+		"delete":     func(_ int, random *rand.Rand) string { return fmt.Sprintf("-%08d", random.IntN(keyCount)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, random, liveKeys := newCompactingFixture(t, 24), rand.New(rand.NewPCG(1, 2)), map[string]bool{}
+			f.config.Dimension = 64
+			m := f.fenceShard()
+			for len(f.rows) < 10*keyCount {
+				keys := make([]string, sealRowCount)
+				for index := range keys {
+					if keys[index] = fmt.Sprintf("%08d", len(f.rows)+index); len(f.rows) >= keyCount {
+						keys[index] = generateKey(len(f.rows)+index, random)
+					}
+					if key := keys[index]; key[0] == '-' {
+						delete(liveKeys, key[1:])
+					} else {
+						liveKeys[key] = true
+					}
+				}
+				f.sealKeys(m, keys...)
+				require.LessOrEqual(t, len(f.committed.Segments), 24)
+				require.LessOrEqual(t, compaction.SumSizes(f.committed.Segments), int64(2*rowSize*len(liveKeys)+64<<10))
+			}
+			f.advanceClock(m, 2*time.Minute)
+			f.requireCheckpoint(10 * keyCount)
+			f.requireNoGarbage()
+			counters := &f.environment.Counters
+			writeAmplification := 1 + float64(counters.CompactedBytes.Load())/float64(counters.UploadedBytes.Load())
+			t.Logf("write amplification %.2f", writeAmplification)
+			require.Less(t, writeAmplification, 4.0)
+		})
+	}
+}
+
+func TestDeletedRowLeavesAnIdleShardAcrossATakeover(t *testing.T) {
+	f := newCompactingFixture(t, 24)
+	m := f.fenceShard()
+	f.sealKeys(m, "taken-down", "kept")
+	f.sealKeys(m, "-taken-down")
+	f.advanceClock(m, 23*time.Hour)
+	require.True(t, f.isTextStored("taken-down"))
+
+	m = f.fenceShard()
+	f.advanceClock(m, time.Hour+2*time.Minute)
+	require.False(t, f.isTextStored("taken-down"))
+	f.requireCheckpoint(3)
+
+	version := f.committed.Version
+	f.advanceClock(m, 100*time.Hour)
+	require.Equal(t, version, f.committed.Version, "a purged shard needs no further commit")
+}
+
+func TestDeleteDuringAPurgeGetsItsOwnPurge(t *testing.T) {
+	f := newCompactingFixture(t, 24)
+	m := f.fenceShard()
+	f.sealKeys(m, "first", "second", "-first")
+	f.now = f.now.Add(24 * time.Hour)
+	rewrite := f.takeAction(m, Compact)
+	f.sealKeys(m, "-second")
+	m.Complete(f.now, rewrite, f.executeAction(rewrite))
+	f.advanceClock(m, 24*time.Hour+2*time.Minute)
+	require.False(t, f.isTextStored("second"))
+	f.requireCheckpoint(4)
+}
+
+func TestReplacedSegmentsStayForTheGracePeriod(t *testing.T) {
+	f := newCompactingFixture(t, 1)
+	m := f.fenceShard()
+	var history []manifest.Manifest
+	for index := range 30 {
+		f.sealKeys(m, fmt.Sprint(index))
+		history = append(history, f.committed)
+		f.requireManifestMatchesLog(history[max(0, index-6)])
+	}
+	require.Positive(t, f.environment.Counters.DeletedObjects.Load())
+}
+
+func TestShardWaitsForAPermit(t *testing.T) {
+	f, permits := newCompactingFixture(t, 1), semaphore.NewWeighted(1)
+	f.config.Compaction.SmallJobPermits = permits
+	m := f.fenceShard()
+	require.True(t, permits.TryAcquire(1))
+	f.sealKeys(m, "a")
+	f.sealKeys(m, "b")
+	require.Len(t, f.committed.Segments, 2)
+	permits.Release(1)
+	f.advanceClock(m, permitRetryDelay)
+	require.Len(t, f.committed.Segments, 1)
+	require.True(t, permits.TryAcquire(1))
+}
+
+func TestDamagedSegmentIsKeptAndLaterOnesAreMerged(t *testing.T) {
+	f := newCompactingFixture(t, 6)
+	m := f.fenceShard()
+	f.sealKeys(m, "a")
+	f.sealKeys(m, "b")
+	damaged := f.committed.Segments[1]
+	f.corruptObject(damaged.GetObjectKey(f.config.Shard))
+	for index := range 200 {
+		f.sealKeys(m, fmt.Sprint(index))
+		require.LessOrEqual(t, len(f.committed.Segments), 6)
+	}
+	require.True(t, f.committed.Contains(damaged.SegmentID))
+	require.Positive(t, f.environment.Counters.CorruptObjects.Load())
+}
+
+func TestCorruptManifestCopyIsSuperseded(t *testing.T) {
+	f := newCompactingFixture(t, 24)
+	m := f.fenceShard()
+	f.sealKeys(m, "a")
+	f.corruptObject(manifest.GetCopyKey(f.config.Shard, 1))
+	f.advanceClock(m, 2*time.Hour)
+	require.EqualValues(t, 2, f.committed.Version)
+	f.requireNoGarbage()
+}
+
+func TestRecoveryReportsMissingObjects(t *testing.T) {
+	f := newCompactingFixture(t, 1)
+	m := f.fenceShard()
+	f.sealKeys(m, "a")
+	f.sealKeys(m, "a")
+	f.advanceClock(m, 2*time.Minute)
+	require.NoError(t, f.environment.Store.Delete(t.Context(), manifest.GetCopyKey(f.config.Shard, f.committed.Version)))
+	_, err := f.getObjects().RecoverSegments(t.Context())
+	require.ErrorContains(t, err, "intact segments end at position 0")
+}

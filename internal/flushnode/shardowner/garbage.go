@@ -1,0 +1,140 @@
+package shardowner
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+)
+
+// GarbageConfig holds the parameters of garbage collection.
+type GarbageConfig struct {
+	// GracePeriod is the least time between a segment's removal from the manifest and its deletion.
+	GracePeriod time.Duration
+	// IdleInterval separates the cycles of a shard whose manifest does not change. Those find uploads
+	// that landed after their writer gave up. Zero disables garbage collection.
+	IdleInterval time.Duration
+}
+
+// garbageState tracks the cycle: take a basis, store a copy of its manifest, wait for the grace
+// period, then delete what is garbage according to that basis.
+type garbageState struct {
+	// basis belongs to the current cycle, or else to the last.
+	basis garbageBasis
+	// copied is set from the confirmation of the copy to the end of the cycle.
+	copied bool
+	// dueTime is the time of the deletion if copied is set, and otherwise that of the next idle cycle.
+	dueTime time.Time
+}
+
+// garbageBasis is a snapshot of the owner's state. What it classifies as garbage stays garbage, even
+// if the owner is deposed and its deletes are delayed without limit.
+type garbageBasis struct {
+	// manifest is committed, and has the owner's epoch.
+	manifest manifest.Manifest
+	// Each output of this epoch through settledSequence is in manifest, or is never committed again.
+	settledSequence uint64
+}
+
+func (b garbageBasis) isGarbage(id manifest.SegmentID) bool {
+	switch {
+	case b.manifest.Contains(id):
+		return false
+	case id.IsSeal():
+		// A seal enters a manifest only at the checkpoint, which never decreases.
+		return id.Start < b.manifest.Checkpoint
+	case id.Epoch == b.manifest.Epoch:
+		return id.Sequence <= b.settledSequence
+	default:
+		// Only its writer commits an output. Earlier epochs are fenced; later ones are not.
+		return id.Epoch < b.manifest.Epoch
+	}
+}
+
+func (m *Machine) getSettledSequence() uint64 {
+	settled := m.lastSequence
+	for _, pending := range []uint64{m.compaction.output.Sequence, m.sealing.pendingSequence} {
+		if pending != 0 {
+			settled = min(settled, pending-1)
+		}
+	}
+	return settled
+}
+
+func (m *Machine) planGarbageCollection(now time.Time) {
+	g := &m.garbage
+	if m.config.Garbage.IdleInterval == 0 || m.slots[garbageSlot] != nil || m.manifest.Version == 0 {
+		return
+	}
+	if g.copied {
+		if m.isDue(now, g.dueTime) {
+			m.startAction(Collect, &collection{basis: g.basis})
+		}
+		return
+	}
+	basis := garbageBasis{m.manifest, m.getSettledSequence()}
+	if basis.manifest.Version != g.basis.manifest.Version || basis.settledSequence != g.basis.settledSequence || m.isDue(now, g.dueTime) {
+		g.basis = basis
+		m.startAction(CopyManifest, &manifestCopy{manifest: basis.manifest})
+	}
+}
+
+// manifestCopy confirms that the bucket holds a copy of a committed manifest.
+type manifestCopy struct {
+	manifest          manifest.Manifest
+	conflictIsCorrupt bool
+}
+
+func (o *manifestCopy) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
+	err := objects.WriteManifestCopy(ctx, o.manifest)
+	if o.conflictIsCorrupt = errors.Is(err, manifest.ErrMalformed); o.conflictIsCorrupt {
+		environment.Counters.CorruptObjects.Add(1)
+		return nil
+	}
+	return err
+}
+
+func (o *manifestCopy) applyResult(m *Machine, now time.Time) {
+	if o.conflictIsCorrupt {
+		// The next version has another name.
+		m.commitRequested, m.garbage.dueTime = true, now.Add(m.config.Garbage.IdleInterval)
+		return
+	}
+	m.garbage.copied, m.garbage.dueTime = true, now.Add(m.config.Garbage.GracePeriod)
+}
+
+// collection deletes the garbage of one basis.
+type collection struct {
+	basis garbageBasis
+}
+
+func (o *collection) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
+	listing, err := objects.ListObjects(ctx)
+	if err != nil {
+		return err
+	}
+	var keys []string
+	for _, version := range listing.CopyVersions {
+		if version < o.basis.manifest.Version {
+			keys = append(keys, manifest.GetCopyKey(objects.ID, version))
+		}
+	}
+	for _, id := range listing.Segments {
+		if o.basis.isGarbage(id) {
+			keys = append(keys, id.GetObjectKey(objects.ID))
+		}
+	}
+	for _, key := range keys {
+		if err := objects.Store.Delete(ctx, key); err != nil {
+			return err
+		}
+		environment.Counters.DeletedObjects.Add(1)
+	}
+	return nil
+}
+
+func (o *collection) applyResult(m *Machine, now time.Time) {
+	m.garbage.copied, m.garbage.dueTime = false, now.Add(m.config.Garbage.IdleInterval)
+}

@@ -1,0 +1,79 @@
+package shardowner
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/segment"
+)
+
+// merge runs a compaction job.
+type merge struct {
+	job compaction.Job
+	id  manifest.SegmentID
+
+	result manifest.Segment
+	// skipped is set, instead of result, if the job would have copied its only input unchanged.
+	skipped bool
+}
+
+func (o *merge) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
+	selection, err := o.job.SelectRows(ctx, objects)
+	if err != nil {
+		return environment.Counters.countDamage(err)
+	}
+	inputs := o.job.GetInputs()
+	if o.skipped = len(inputs) == 1 && selection.RowCount() == inputs[0].RowCount; o.skipped {
+		return nil
+	}
+	o.result, err = objects.CreateSegment(ctx, o.id, func(writer *segment.Writer) error {
+		return selection.VisitRows(ctx, objects, writer.Append)
+	})
+	environment.Counters.CompactedBytes.Add(o.result.Size)
+	return environment.Counters.countDamage(err)
+}
+
+func (o *merge) applyResult(m *Machine, _ time.Time) {
+	c := &m.compaction
+	c.failureCount = 0
+	if o.job.Exhaustive {
+		if c.rewrites[0].Start = o.id.End; o.id.End >= c.rewrites[0].End {
+			c.rewrites = c.rewrites[1:]
+		}
+	}
+	if o.skipped {
+		c.output = manifest.SegmentID{}
+	} else {
+		c.uncommitted = o
+	}
+}
+
+// spaceEstimation measures the live rows of a manifest.
+type spaceEstimation struct {
+	manifest    manifest.Manifest
+	memoryLimit int64
+	result      compaction.SpaceEstimate
+}
+
+func (o *spaceEstimation) execute(ctx context.Context, environment *Environment, objects bucket.Shard) (err error) {
+	o.result, err = compaction.EstimateSpace(ctx, objects, o.manifest, o.memoryLimit)
+	return environment.Counters.countDamage(err)
+}
+
+func (o *spaceEstimation) applyResult(m *Machine, _ time.Time) {
+	c := &m.compaction
+	c.failureCount, c.estimatedVersion, c.rewrites = 0, o.manifest.Version, o.result.Rewrites
+	c.statistics.LiveSize, c.statistics.LiveSizeExpiry = o.result.LiveSize, o.result.Expiry
+}
+
+// countDamage returns err, and counts it if it reports a damaged segment.
+func (c *Counters) countDamage(err error) error {
+	if _, damaged := errors.AsType[*compaction.DamagedSegmentError](err); damaged {
+		c.CorruptObjects.Add(1)
+	}
+	return err
+}
