@@ -10,7 +10,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
 
-const identityKey = "cluster.json"
+const (
+	identityKey = "cluster.json"
+	probeKey    = "create-probe"
+)
 
 // Identity pairs a bucket with one cluster.
 type Identity struct {
@@ -45,6 +48,9 @@ func Claim(ctx context.Context, store objectstore.Store, clusterID string, regis
 		return fmt.Errorf("%w: it belongs to cluster %s, and this is cluster %s; use an empty object store, and `veclog restore` to load this one",
 			ErrUnusable, identity.ClusterID, clusterID)
 	}
+	if err := verifyConditionalCreate(ctx, store); err != nil {
+		return err
+	}
 	registeredID, err := registry.RegisterBucketID(ctx, identity.BucketID)
 	if err == nil && registeredID != identity.BucketID {
 		err = fmt.Errorf("%w: it has bucket ID %s, but the cluster uses %s; all nodes must share one object store",
@@ -78,4 +84,16 @@ func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterI
 		return Identity{}, fmt.Errorf("%w: it is empty, but the cluster uses the one with bucket ID %s; all nodes must share one object store",
 			ErrUnusable, registeredID)
 	}
+}
+
+// verifyConditionalCreate refuses a server that ignores If-None-Match, as older S3 implementations do.
+func verifyConditionalCreate(ctx context.Context, store objectstore.Store) error {
+	for range 2 {
+		if err := objectstore.CreateFromBytes(ctx, store, probeKey, []byte{'\n'}); errors.Is(err, objectstore.ErrExists) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it overwrote %s despite If-None-Match", ErrUnusable, probeKey)
 }

@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,14 @@ func TestConcurrentClaimsOfTwoEmptyBucketsHaveOneWinner(t *testing.T) {
 	registry := new(memoryRegistry)
 	registry.beforeRegister = func() { require.NoError(t, Claim(t.Context(), objectstore.NewMemory(), "cluster", registry)) }
 	requireRefusal(t, Claim(t.Context(), objectstore.NewMemory(), "cluster", registry), "all nodes must share one object store")
+}
+
+type overwritingStore struct{ objectstore.Store }
+
+func (s overwritingStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	return cmp.Or(s.Delete(ctx, key), s.Store.Create(ctx, key, write))
+}
+
+func TestClaimRefusesAStoreThatOverwrites(t *testing.T) {
+	requireRefusal(t, Claim(t.Context(), overwritingStore{objectstore.NewMemory()}, "cluster", new(memoryRegistry)), "despite If-None-Match")
 }

@@ -55,7 +55,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	config.applyMemoryLimit(runtime.MemoryLimit)
-	store, err := objectstore.Open(config.ObjectStore, runtime.Faults)
+	store, err := objectstore.OpenWithSpoolDirectory(config.ObjectStore, runtime.Faults, runtime.DataDirectory)
 	if err != nil {
 		return err
 	}

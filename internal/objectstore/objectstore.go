@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"os"
 	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/faults"
@@ -28,7 +29,7 @@ type Store interface {
 	Create(ctx context.Context, key string, write func(io.Writer) error) error
 	// Get opens an object for reading.
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
-	// ReadAt fills buffer with the object's bytes at offset. It fails if the object ends earlier.
+	// ReadAt fills a nonempty buffer with the object's bytes at offset. It fails if the object ends earlier.
 	ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error
 	// GetSize returns the size of an object in bytes.
 	GetSize(ctx context.Context, key string) (int64, error)
@@ -41,8 +42,13 @@ type Store interface {
 	DeleteAll(ctx context.Context, prefix string) error
 }
 
-// Open returns the store at a file:// URL. It performs no I/O. The injector may be nil.
+// Open returns the store at a file:// or s3:// URL. It performs no I/O. The injector may be nil.
 func Open(storeURL string, injector *faults.Injector) (Store, error) {
+	return OpenWithSpoolDirectory(storeURL, injector, os.TempDir())
+}
+
+// OpenWithSpoolDirectory is Open with the directory in which an S3 store holds objects during their upload.
+func OpenWithSpoolDirectory(storeURL string, injector *faults.Injector, spoolDirectory string) (Store, error) {
 	parsed, err := url.Parse(storeURL)
 	if err != nil {
 		return nil, fmt.Errorf("object store URL: %w", errors.Unwrap(err))
@@ -51,8 +57,10 @@ func Open(storeURL string, injector *faults.Injector) (Store, error) {
 	switch parsed.Scheme {
 	case "file":
 		backend, err = openDirectory(parsed)
+	case "s3":
+		backend, err = openS3(parsed, spoolDirectory)
 	default:
-		err = fmt.Errorf("scheme is %q, expected file", parsed.Scheme)
+		err = fmt.Errorf("scheme is %q, expected file or s3", parsed.Scheme)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("object store URL %q: %w", parsed.Redacted(), err)

@@ -88,8 +88,8 @@ func TestRandomSchedulesKeepTheBucketRestorable(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &schedule{fixture: newCompactingFixture(t, 3), random: rand.New(rand.NewPCG(seed, 0))}
-			// Rows this large exceed the size below which space is not estimated.
-			s.config.Dimension = 2048
+			// Small rows are merged for their segment count, and large rows rewritten for their space.
+			s.config.Dimension = []int{2, 2048}[seed%2]
 			s.config.Compaction.PurgeDelay = time.Duration(1+s.random.IntN(10)) * time.Minute
 			s.config.Garbage = GarbageConfig{IdleInterval: 20 * time.Second}
 			s.machines = []*Machine{s.fenceShard()}

@@ -1,0 +1,171 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// s3AttemptCount is low because every caller retries with its own backoff.
+	s3AttemptCount        = 3
+	s3IdleConnectionCount = 128
+	s3DeleteConcurrency   = 16
+)
+
+// s3Store uploads every object with one conditional PUT. Multipart uploads would leave invisible
+// parts after a crash, and minio-go's PutObject omits the condition when it completes one.
+type s3Store struct {
+	client *minio.Core
+	bucket string
+	// root is empty or ends with a slash.
+	root           string
+	spoolDirectory string
+}
+
+func openS3(location *url.URL, spoolDirectory string) (Store, error) {
+	if location.User != nil {
+		return nil, errors.New("credentials belong in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	store := &s3Store{bucket: location.Host, spoolDirectory: spoolDirectory}
+	if root := strings.Trim(location.Path, "/"); root != "" {
+		store.root = root + "/"
+	}
+	parameters, err := url.ParseQuery(location.RawQuery)
+	if err := errors.Join(err, s3utils.CheckValidBucketName(store.bucket), validateOptionalPrefix(store.root)); err != nil {
+		return nil, err
+	}
+	for name := range parameters {
+		if name != "endpoint" && name != "region" && name != "credentials" {
+			return nil, fmt.Errorf("parameter is %q, expected endpoint, region or credentials", name)
+		}
+	}
+	store.client, err = newS3Client(parameters)
+	return store, err
+}
+
+func newS3Client(parameters url.Values) (*minio.Core, error) {
+	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"),
+		os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("the endpoint must be http://HOST[:PORT] or https://HOST[:PORT]")
+	}
+	options := &minio.Options{
+		Secure: endpoint.Scheme == "https", MaxRetries: s3AttemptCount,
+		Region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION"), "us-east-1"),
+	}
+	switch source := parameters.Get("credentials"); source {
+	case "", "env":
+		options.Creds = credentials.NewEnvAWS()
+	case "iam":
+		options.Creds = credentials.NewIAM("")
+	default:
+		return nil, fmt.Errorf("credentials is %q, expected env or iam", source)
+	}
+	transport, err := minio.DefaultTransport(options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost, options.Transport = s3IdleConnectionCount, transport
+	return minio.NewCore(endpoint.Host, options)
+}
+
+func convertS3Error(err error) error {
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey:
+		return ErrNotFound
+	case response.StatusCode == http.StatusPreconditionFailed:
+		// Status 409 is not this: it reports a concurrent upload, which may yet fail.
+		return ErrExists
+	}
+	return err
+}
+
+func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	content, digest := &spool{directory: s.spoolDirectory}, sha256.New()
+	defer content.discard()
+	if err := errors.Join(write(io.MultiWriter(content, digest)), ctx.Err()); err != nil {
+		return err
+	}
+	// DisableContentSha256 turns off only the signing of chunks. The server verifies the digest of the whole body.
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	_, err := s.client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size, "", hex.EncodeToString(digest.Sum(nil)), options)
+	return convertS3Error(err)
+}
+
+func (s *s3Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.root+key, minio.GetObjectOptions{})
+	return body, convertS3Error(err)
+}
+
+func (s *s3Store) ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
+		return err
+	}
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.root+key, options)
+	if err != nil {
+		return convertS3Error(err)
+	}
+	defer body.Close()
+	_, err = io.ReadFull(body, buffer)
+	return err
+}
+
+func (s *s3Store) GetSize(ctx context.Context, key string) (int64, error) {
+	object, err := s.client.StatObject(ctx, s.bucket, s.root+key, minio.StatObjectOptions{})
+	return object.Size, convertS3Error(err)
+}
+
+func (s *s3Store) List(ctx context.Context, prefix string) ([]string, error) {
+	keys, err := s.listKeys(ctx, prefix, false)
+	slices.Sort(keys)
+	// Some servers and consoles store a directory marker under the prefix itself.
+	return slices.DeleteFunc(keys, func(key string) bool { return key == prefix }), err
+}
+
+func (s *s3Store) listKeys(ctx context.Context, prefix string, recursive bool) (keys []string, err error) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + prefix, Recursive: recursive}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		keys = append(keys, strings.TrimPrefix(object.Key, s.root))
+	}
+	// The iterator ends without an error if ctx ends between two pages.
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return keys, nil
+}
+
+func (s *s3Store) Delete(ctx context.Context, key string) error {
+	return s.client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
+}
+
+func (s *s3Store) DeleteAll(ctx context.Context, prefix string) error {
+	keys, err := s.listKeys(ctx, prefix, true)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(s3DeleteConcurrency)
+	for _, key := range keys {
+		group.Go(func() error { return s.Delete(ctx, key) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,53 @@
+// Package s3test provides S3 buckets on loopback for tests.
+package s3test
+
+import (
+	"crypto/rand"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/require"
+)
+
+// addressVariable holds the loopback ip:port of a real S3 server. .ci/with-seaweedfs sets it.
+const addressVariable = "VECLOG_TEST_S3_ADDRESS"
+
+// CreateFakeBucket returns the URL of an empty bucket on a new in-process server.
+func CreateFakeBucket(t *testing.T) string {
+	server := httptest.NewServer(gofakes3.New(s3mem.New()).Server())
+	t.Cleanup(server.Close)
+	return createBucket(t, server.Listener.Addr().String())
+}
+
+// CreateServerBucket returns the URL of an empty bucket on the real server, or skips the test if there is none.
+func CreateServerBucket(t *testing.T) string {
+	address := os.Getenv(addressVariable)
+	if address == "" {
+		t.Skip(addressVariable + " is not set")
+	}
+	require.True(t, netip.MustParseAddrPort(address).Addr().IsLoopback(), "%s is %s, expected a loopback address", addressVariable, address)
+	return createBucket(t, address)
+}
+
+// createBucket also replaces the AWS credentials of this process and its children. It cannot use
+// t.Setenv, which excludes parallel tests.
+func createBucket(t *testing.T, address string) string {
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "veclog-test", "AWS_SECRET_ACCESS_KEY": "veclog-test-secret",
+		"AWS_SESSION_TOKEN": "", "AWS_EC2_METADATA_DISABLED": "true",
+	} {
+		require.NoError(t, os.Setenv(name, value))
+	}
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewEnvAWS(), Region: "us-east-1"})
+	require.NoError(t, err)
+	bucket := strings.ToLower(rand.Text())
+	require.NoError(t, client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}))
+	return "s3://" + bucket + "/test/objects?region=us-east-1&endpoint=http://" + address
+}
