@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newBootstrapCommand(),
 		newDrainCommand(),
 		newRecoverCommand(),
+		newRestoreCommand(),
 		newCollectionCommand(),
 		newInsertCommand(),
 		newSearchCommand(),
