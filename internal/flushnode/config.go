@@ -24,12 +24,13 @@ type Config struct {
 	CompactionConcurrency int
 	PurgeDelay            time.Duration
 	GarbageGracePeriod    time.Duration
+	HandoverTimeout       time.Duration
 }
 
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
 	return Config{
-		BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64,
+		BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64, HandoverTimeout: 2 * time.Second,
 		TargetSegmentCount: 24, CompactionConcurrency: 4, PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute,
 	}
 }
@@ -40,6 +41,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.BufferLimit, "buffer-limit", "memory for write buffers, capped at a quarter of --memory-limit; at the limit the node stops reading the log")
 	flags.Var(&c.SealSize, "seal-size", "size at which a shard's write buffer seals early, capped at a quarter of --buffer-limit")
 	flags.IntVar(&c.UploadConcurrency, "upload-concurrency", c.UploadConcurrency, "maximum number of concurrent seal uploads")
+	flags.DurationVar(&c.HandoverTimeout, "handover-timeout", c.HandoverTimeout, "time limit for sealing the buffers after SIGTERM; the next owners replay the rest from the log")
 	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a shard above which some are merged")
 	flags.IntVar(&c.CompactionConcurrency, "compaction-concurrency", c.CompactionConcurrency, "maximum number of concurrent small compaction jobs; half as many large ones run beside them")
 	flags.DurationVar(&c.PurgeDelay, "purge-delay", c.PurgeDelay, "time from the seal of a delete to the rewrite of the segments that hold the deleted row")

@@ -26,8 +26,6 @@ const (
 	// A first attempt has initialAttemptTimeout, plus the time to transfer its bytes at minTransferRate per second.
 	initialAttemptTimeout = 10 * time.Second
 	minTransferRate       = 16 << 20
-	// handoverTimeout bounds the last seals at shutdown. The log holds the rows that they miss.
-	handoverTimeout = 2 * time.Second
 )
 
 type flushNode struct {
@@ -95,7 +93,7 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	}
 	<-ctx.Done()
 
-	handoverContext, cancel := context.WithTimeout(workContext, handoverTimeout)
+	handoverContext, cancel := context.WithTimeout(workContext, n.config.HandoverTimeout)
 	defer cancel()
 	positions := map[*shardWorker]uint64{}
 	for _, worker := range n.listWorkers() {
