@@ -82,7 +82,9 @@ func TestDeletedRowsAndDroppedCollectionsLeaveTheObjectStore(t *testing.T) {
 // G1. VECLOG_TEST_HANDOFFS=92000 runs an hour of production's handoffs.
 func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 	t.Parallel()
-	const shardCount, targetSegmentCount, sampleCount = 16, 8, 10
+	const shardCount, targetSegmentCount, sampleCount = 16, 8, 4
+	// etcd keeps up to two minutes of history.
+	const etcdHistoryPeriod = 2 * time.Minute
 	handoffCount, err := strconv.Atoi(cmp.Or(os.Getenv("VECLOG_TEST_HANDOFFS"), "3000"))
 	require.NoError(t, err)
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: map[string][]string{
@@ -90,25 +92,31 @@ func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 	}})
 	collection := cluster.CreateCollection(client.Collection{ShardCount: shardCount, SealInterval: 20 * time.Millisecond})
 	background := collection.StartLoad(load.Config{DeleteFraction: 0.1, ReaderCount: 1})
-	var databaseSizes []float64
+	start, peakDatabaseSizes := time.Now(), map[time.Duration]float64{}
 	for sample := 1; sample <= sampleCount; sample++ {
 		for cluster.SumMetric("query-0", "veclog_query_handoffs_total") < float64(sample*handoffCount/sampleCount) {
 			cluster.WaitForMetricIncrease("query-0", "veclog_query_handoffs_total", 100)
-			databaseSizes = append(databaseSizes, cluster.SumMetric("meta", "veclog_meta_database_bytes"))
+			period := time.Since(start).Truncate(etcdHistoryPeriod)
+			peakDatabaseSizes[period] = max(peakDatabaseSizes[period], cluster.SumMetric("meta", "veclog_meta_database_bytes"))
 		}
-		fileCount, mappingCount := len(listStoredObjects(t, cluster)), countFileMappings(t, cluster.SelectNodes("query-0")[0])
-		start := time.Now()
-		if sample%5 == 0 {
-			cluster.RestartNodes("flush")
-			collection.Flush()
-		}
-		t.Logf("sample %d: %d files, %d mappings, etcd %.0f bytes, restart %s",
-			sample, fileCount, mappingCount, databaseSizes[len(databaseSizes)-1], time.Since(start).Round(time.Millisecond))
-		require.Less(t, fileCount, 64*shardCount)
-		require.Less(t, mappingCount, 32*shardCount)
+		var fileCount, mappingCount int
+		harness.WaitUntil(t, "files and mappings are within their bounds, under load", func() bool {
+			fileCount, mappingCount = len(listStoredObjects(t, cluster)), countFileMappings(t, cluster.SelectNodes("query-0")[0])
+			return fileCount < 32*shardCount && mappingCount < 2*targetSegmentCount*shardCount
+		})
+		restartTime := time.Now()
+		cluster.RestartNodes("flush-0", "query-1")
+		collection.Flush()
+		cluster.WaitForMetricIncrease("query-1", "veclog_query_handoffs_total", shardCount)
+		t.Logf("sample %d: %d files, %d mappings, restart in %s, peak etcd bytes by period %v",
+			sample, fileCount, mappingCount, time.Since(restartTime).Round(time.Millisecond), peakDatabaseSizes)
 	}
 	background.StopAndVerify()
 	verifyFromObjectStore(cluster, collection)
+	// Only a long run has a second period.
+	for period := etcdHistoryPeriod; peakDatabaseSizes[period] > 0; period += etcdHistoryPeriod {
+		require.Less(t, peakDatabaseSizes[period], 1.3*peakDatabaseSizes[0], "etcd size after %s", period)
+	}
 }
 
 // countFileMappings returns the number of mappings of files in the node's data directory, or 0 without /proc.

@@ -75,15 +75,20 @@ func checkAbsentObject(t *testing.T, store Store) {
 	requireListing(t, store, "")
 }
 
+// checkConcurrentCreate has few writers per key, because SeaweedFS takes seconds for each one that contends.
 func checkConcurrentCreate(t *testing.T, store Store) {
-	for round := range 10 {
-		key, results := fmt.Sprint("key-", round), make([]error, 8)
-		var writers sync.WaitGroup
-		for index := range results {
-			writers.Go(func() { results[index] = CreateFromBytes(t.Context(), store, key, []byte{byte(index)}) })
+	var resultsByKey [20][3]error
+	var writers sync.WaitGroup
+	for key := range resultsByKey {
+		for index := range resultsByKey[key] {
+			writers.Go(func() {
+				resultsByKey[key][index] = CreateFromBytes(t.Context(), store, fmt.Sprint(key), []byte{byte(index)})
+			})
 		}
-		writers.Wait()
-		data, err := ReadAll(t.Context(), store, key)
+	}
+	writers.Wait()
+	for key, results := range resultsByKey {
+		data, err := ReadAll(t.Context(), store, fmt.Sprint(key))
 		require.NoError(t, err)
 		for index, result := range results {
 			if index == int(data[0]) {
