@@ -15,7 +15,8 @@ import (
 // schedule interleaves the actions of several epochs of one shard at random.
 type schedule struct {
 	*fixture
-	random *rand.Rand
+	random   *rand.Rand
+	keyCount int
 	// machines ends with the current owner. The others are deposed, but may not know.
 	machines []*Machine
 	pending  []*pendingAction
@@ -36,7 +37,7 @@ func (s *schedule) runStep() {
 	case choice < 1:
 		s.machines = append(s.machines, s.fenceShard())
 	case choice < 10:
-		s.writeKeys(fmt.Sprint([]string{"key-", "key-", "-key-"}[s.random.IntN(3)], s.random.IntN(6)))
+		s.writeKeys(fmt.Sprintf([]string{"key-%03d", "key-%03d", "-key-%03d"}[s.random.IntN(3)], s.random.IntN(s.keyCount)))
 	case choice < 20:
 		s.now = s.now.Add(time.Duration(s.random.IntN(20)) * time.Second)
 	case choice < 50:
@@ -89,7 +90,9 @@ func TestRandomSchedulesKeepTheBucketRestorable(t *testing.T) {
 			t.Parallel()
 			s := &schedule{fixture: newCompactingFixture(t, 3), random: rand.New(rand.NewPCG(seed, 0))}
 			// Small rows are merged for their segment count, and large rows rewritten for their space.
-			s.config.Dimension = []int{2, 2048}[seed%2]
+			s.config.Dimension = []int{2, 128, 2048}[seed%3]
+			// With many keys the first segment grows, so that merges leave it out and must keep tombstones.
+			s.keyCount = []int{6, 100}[seed%2]
 			s.config.Compaction.PurgeDelay = time.Duration(1+s.random.IntN(10)) * time.Minute
 			s.config.Garbage = GarbageConfig{IdleInterval: 20 * time.Second}
 			s.machines = []*Machine{s.fenceShard()}
