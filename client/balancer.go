@@ -16,13 +16,13 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// monitorInterval is how long an endpoint with calls in progress may be silent before it is probed.
+// monitorInterval is how long an attempt is in progress, at least, before its gateway is probed.
 const monitorInterval = 50 * time.Millisecond
 
 // balancer spreads attempts over connections and moves them off a gateway that stops responding.
 //
 // A slow call says nothing about its gateway: it may be a large search or be waiting for an election.
-// So a silent gateway is probed with a call that does no work, and only a failed probe cancels attempts.
+// So the gateway is probed with a call that does no work, and only a failed probe cancels attempts.
 type balancer struct {
 	// Adjacent endpoints belong to different gateways.
 	endpoints    []*endpoint
@@ -37,7 +37,10 @@ type endpoint struct {
 	address    string
 	connection *grpc.ClientConn
 
-	activeCount   atomic.Int64
+	// An attempt in progress is counted in activeCounts[tickCount%2] as of its start. The monitor advances
+	// tickCount and waits; what remains in the other element has been in progress for that long.
+	tickCount     atomic.Uint64
+	activeCounts  [2]atomic.Int64
 	responseCount atomic.Uint64
 	// unresponsive is set by a transport error or a failed probe, and cleared by a successful probe.
 	unresponsive atomic.Bool
@@ -108,23 +111,36 @@ func (b *balancer) pickEndpoint(failedAddress string) *endpoint {
 
 func (b *balancer) monitorEndpoint(ctx context.Context, e *endpoint) {
 	for {
-		responseCount := e.responseCount.Load()
+		earlierAttemptCount := &e.activeCounts[(e.tickCount.Add(1)-1)%2]
 		if !sleep(ctx, monitorInterval) {
 			return
 		}
-		isSilent := func() bool { return e.responseCount.Load() == responseCount }
-		if e.isResponsive() && (e.activeCount.Load() == 0 || !isSilent()) {
+		if e.isResponsive() && earlierAttemptCount.Load() == 0 {
 			continue
 		}
-		if e.sendProbe(ctx, b.probeTimeout) == nil {
-			e.unresponsive.Store(false)
-		} else if isSilent() {
-			e.unresponsive.Store(true)
-			if slices.ContainsFunc(b.endpoints, func(other *endpoint) bool { return other.address != e.address && other.isResponsive() }) {
-				b.abandonGateway(e.address)
-			}
+		responseCount := e.responseCount.Load()
+		isServing, err := e.sendProbe(ctx, b.probeTimeout)
+		if err != nil && e.responseCount.Load() != responseCount {
+			// The probe is queued behind calls that are making progress.
+			continue
+		}
+		e.unresponsive.Store(!isServing)
+		if !isServing && b.probeAlternative(ctx, e.address) {
+			b.abandonGateway(e.address)
 		}
 	}
+}
+
+// probeAlternative reports whether a gateway other than address is serving now. Without this check, a
+// stall of this process or of all log nodes would cancel attempts that have nowhere better to go.
+func (b *balancer) probeAlternative(ctx context.Context, address string) bool {
+	alternative := b.pickEndpoint(address)
+	if alternative.address == address || !alternative.isResponsive() {
+		return false
+	}
+	isServing, _ := alternative.sendProbe(ctx, b.probeTimeout)
+	alternative.unresponsive.Store(!isServing)
+	return isServing
 }
 
 // abandonGateway cancels the attempts on every connection to address.
@@ -139,15 +155,16 @@ func (b *balancer) abandonGateway(address string) {
 
 func (e *endpoint) isResponsive() bool { return !e.unresponsive.Load() }
 
-// sendProbe returns nil if the gateway process replied within timeout, even with an error.
-func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) error {
+// sendProbe fails unless the gateway process replies within timeout. A gateway that is shutting down or
+// cannot reach the log replies that it is not serving.
+func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) (isServing bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	response, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
-		return fmt.Errorf("gateway %s does not respond: %s", e.address, status.Convert(err).Message())
+		return false, fmt.Errorf("gateway %s does not respond: %s", e.address, status.Convert(err).Message())
 	}
-	return nil
+	return response.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING, nil
 }
 
 // runAttempt calls send with a context that ends if the balancer abandons the gateway.
@@ -159,8 +176,9 @@ func (e *endpoint) runAttempt(ctx context.Context, send func(context.Context) er
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(generation.ctx, cancel)()
-	e.activeCount.Add(1)
-	defer e.activeCount.Add(-1)
+	activeCount := &e.activeCounts[e.tickCount.Load()%2]
+	activeCount.Add(1)
+	defer activeCount.Add(-1)
 
 	err := send(attemptCtx)
 	switch errorStatus := status.Convert(err); {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -56,6 +57,27 @@ func TestCallsLeavePausedGatewayAndReturn(t *testing.T) {
 		}
 	}()
 	require.Eventually(t, isFirstGatewayUsed, time.Minute, time.Millisecond)
+}
+
+func TestCallsLeaveGatewayThatIsNotServing(t *testing.T) {
+	notServing := health.NewServer()
+	notServing.Shutdown()
+	startGateway := func(healthServer *health.Server, responseDelay time.Duration) string {
+		return serveGatewayWithHealth(t, listenOnLoopback(t), healthServer, func(ctx context.Context, _ any) (any, error) {
+			sleep(ctx, responseDelay)
+			return &veclogv1.CountResponse{}, ctx.Err()
+		})
+	}
+	for name, addresses := range map[string][]string{
+		"another gateway is serving": {startGateway(notServing, time.Hour), startGateway(health.NewServer(), 0)},
+		"no gateway is serving":      {startGateway(notServing, 5*monitorInterval), startGateway(notServing, 5*monitorInterval)},
+	} {
+		c := newTestClient(t, Config{Addresses: addresses})
+		for range addresses {
+			_, err := c.Count(t.Context(), "photos")
+			require.NoError(t, err, name)
+		}
+	}
 }
 
 func TestSlowCallStaysOnResponsiveGateway(t *testing.T) {

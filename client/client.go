@@ -73,7 +73,10 @@ func (c *Client) Ping(ctx context.Context) error {
 	defer cancel()
 	results := make(chan error, len(c.balancer.endpoints))
 	for _, e := range c.balancer.endpoints {
-		go func() { results <- e.sendProbe(ctx, c.timeout) }()
+		go func() {
+			_, err := e.sendProbe(ctx, c.timeout)
+			results <- err
+		}()
 	}
 	var errs []error
 	for range c.balancer.endpoints {

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -28,10 +30,18 @@ func listenOnLoopback(t *testing.T) net.Listener {
 }
 
 func serveGateway(t *testing.T, listener net.Listener, handle requestHandler) (address string) {
-	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+	return serveGatewayWithHealth(t, listener, health.NewServer(), handle)
+}
+
+func serveGatewayWithHealth(t *testing.T, listener net.Listener, healthServer *health.Server, handle requestHandler) (address string) {
+	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+		if info.Server == healthServer {
+			return next(ctx, request)
+		}
 		return handle(ctx, request)
 	}))
 	veclogv1.RegisterVeclogServer(server, veclogv1.UnimplementedVeclogServer{})
+	grpc_health_v1.RegisterHealthServer(server, healthServer)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
 
 // Query describes a search. Exactly one of Vector and Key is required.
@@ -62,7 +63,7 @@ func (c *Client) Search(ctx context.Context, collection string, query Query, opt
 		return SearchResult{}, err
 	}
 	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
-		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: decodeAttributes(hit.Attributes)}
+		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(hit.Attributes)}
 	})
 	return SearchResult{Hits: hits, Position: response.Position}, nil
 }

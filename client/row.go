@@ -2,19 +2,12 @@ package client
 
 import (
 	"encoding/binary"
-	"encoding/json"
-	"fmt"
 	"math"
 	"slices"
-	"strings"
-
-	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
-
-// maxExactInteger is the magnitude up to which float64 represents every integer.
-const maxExactInteger = 1 << 53
 
 // Row is a vector with its primary key and attributes.
 type Row struct {
@@ -29,12 +22,12 @@ func encodeInsertRequest(collection string, rows []Row) (*veclogv1.InsertRequest
 	request := &veclogv1.InsertRequest{Collection: collection, Rows: make([]*veclogv1.Row, len(rows)), PackedVectors: packVectors(rows)}
 	messages := make([]veclogv1.Row, len(rows))
 	for index, row := range rows {
-		attributes, err := encodeAttributes(row.Attributes)
+		object, err := attributes.FromMap(row.Attributes)
 		if err != nil {
-			return nil, newInvalidArgumentError("rows[%d].attributes: %v", index, err)
+			return nil, newInvalidArgumentError("rows[%d].%v", index, err)
 		}
 		message := &messages[index]
-		message.Key, message.Attributes = row.Key, attributes
+		message.Key, message.Attributes = row.Key, object
 		if request.PackedVectors == nil {
 			message.Vector = row.Vector
 		}
@@ -62,65 +55,6 @@ func packVectors(rows []Row) []byte {
 	return packed
 }
 
-func encodeAttributes(attributes map[string]any) (*structpb.Struct, error) {
-	if len(attributes) == 0 {
-		return nil, nil
-	}
-	fields := make(map[string]*structpb.Value, len(attributes))
-	for name, value := range attributes {
-		encoded, err := encodeAttributeValue(value)
-		if err != nil {
-			return nil, fmt.Errorf("attribute %q: %w", name, err)
-		}
-		fields[name] = encoded
-	}
-	return &structpb.Struct{Fields: fields}, nil
-}
-
-func encodeAttributeValue(value any) (*structpb.Value, error) {
-	if list, isList := value.([]string); isList {
-		return structpb.NewValue(convertSlice(list, func(element string) any { return element }))
-	}
-	if isOversizedInteger(value) {
-		return nil, fmt.Errorf("integer %v exceeds 2^53 and would be rounded; store it as a string", value)
-	}
-	return structpb.NewValue(value)
-}
-
-func isOversizedInteger(value any) bool {
-	switch value := value.(type) {
-	case int:
-		return isOversizedInteger(int64(value))
-	case int64:
-		return value > maxExactInteger || value < -maxExactInteger
-	case uint:
-		return isOversizedInteger(uint64(value))
-	case uint64:
-		return value > maxExactInteger
-	case json.Number:
-		// Int64 saturates on overflow.
-		integer, _ := value.Int64()
-		return !strings.ContainsAny(string(value), ".eE") && isOversizedInteger(integer)
-	default:
-		return false
-	}
-}
-
 func decodeRow(row *veclogv1.Row) Row {
-	return Row{Key: row.Key, Vector: row.Vector, Attributes: decodeAttributes(row.Attributes)}
-}
-
-func decodeAttributes(attributes *structpb.Struct) map[string]any {
-	if len(attributes.GetFields()) == 0 {
-		return nil
-	}
-	result := make(map[string]any, len(attributes.Fields))
-	for name, value := range attributes.Fields {
-		if list := value.GetListValue(); list != nil {
-			result[name] = convertSlice(list.Values, (*structpb.Value).GetStringValue)
-		} else {
-			result[name] = value.AsInterface()
-		}
-	}
-	return result
+	return Row{Key: row.Key, Vector: row.Vector, Attributes: attributes.ToMap(row.Attributes)}
 }

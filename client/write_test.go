@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
 
 func TestRetryRepeatsSequenceAfterServerDelay(t *testing.T) {
@@ -127,7 +128,9 @@ func TestLowestPendingSequence(t *testing.T) {
 				p.finishWrite(pending[index])
 				pending = slices.Delete(pending, index, index+1)
 			},
-			"": func(t *rapid.T) { require.Equal(t, append(slices.Clip(pending), nextSequence)[0], p.lowestPending.Load()) },
+			"": func(t *rapid.T) {
+				require.Equal(t, append(slices.Clip(pending), nextSequence)[0], p.lowestPending.Load())
+			},
 		})
 	})
 }
@@ -141,11 +144,11 @@ func TestVectorsOfUnequalLengthAreNotPacked(t *testing.T) {
 }
 
 func TestAttributeEncoding(t *testing.T) {
-	encoded, err := encodeAttributes(map[string]any{"tags": []string{"a"}, "width": 1 << 53, "ratio": json.Number("1e300"), "safe": true})
+	encoded, err := attributes.FromMap(map[string]any{"tags": []string{"a"}, "width": 1 << 53, "ratio": json.Number("1e300"), "safe": true})
 	require.NoError(t, err)
-	require.Equal(t, map[string]any{"tags": []string{"a"}, "width": float64(1 << 53), "ratio": 1e300, "safe": true}, decodeAttributes(encoded))
+	require.Equal(t, map[string]any{"tags": []string{"a"}, "width": float64(1 << 53), "ratio": 1e300, "safe": true}, attributes.ToMap(encoded))
 	for _, value := range []any{1<<53 + 1, uint64(1 << 63), json.Number("-9007199254740993"), json.Number("123456789012345678901234567890")} {
 		_, failure := encodeInsertRequest("photos", []Row{{}, {Attributes: map[string]any{"id": value}}})
-		require.ErrorContains(t, failure, `rows[1].attributes: attribute "id": integer`)
+		require.ErrorContains(t, failure, `rows[1].attributes["id"]: integer`)
 	}
 }

@@ -1348,6 +1348,127 @@ func (x *CountResponse) GetPosition() string {
 	return ""
 }
 
+type ExportShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Positions     []string               `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	Consistency   string                 `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportShardRequest) Reset() {
+	*x = ExportShardRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportShardRequest) ProtoMessage() {}
+
+func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
+func (*ExportShardRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ExportShardRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *ExportShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ExportShardRequest) GetPositions() []string {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ExportShardRequest) GetConsistency() string {
+	if x != nil {
+		return x.Consistency
+	}
+	return ""
+}
+
+type ExportShardResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set only in the first message, which has no rows: the position token of the view.
+	Position      string `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Rows          []*Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportShardResponse) Reset() {
+	*x = ExportShardResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportShardResponse) ProtoMessage() {}
+
+func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
+func (*ExportShardResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ExportShardResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *ExportShardResponse) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type FlushRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -1357,7 +1478,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1490,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1503,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -1401,7 +1522,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1534,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1547,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -1445,7 +1566,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1578,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1591,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -1497,7 +1618,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1630,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1643,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -1583,7 +1704,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1716,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1729,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -1628,7 +1749,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1761,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1774,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -1680,7 +1801,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1813,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1826,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -1743,7 +1864,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1876,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1889,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -1828,7 +1949,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1961,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1974,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 type GetStatusResponse struct {
@@ -1869,7 +1990,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2002,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2015,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -1947,7 +2068,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2080,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2093,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2058,7 +2179,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2191,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2204,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -2125,7 +2246,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2258,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2271,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -2177,7 +2298,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2310,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2323,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -2239,7 +2360,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2372,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2385,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2347,7 +2468,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2480,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2493,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -2524,7 +2645,17 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vconsistency\x18\x03 \x01(\tR\vconsistency\"H\n" +
 	"\rCountResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCount\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\tR\bposition\".\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\"\x8a\x01\n" +
+	"\x12ExportShardRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tpositions\x18\x03 \x03(\tR\tpositions\x12 \n" +
+	"\vconsistency\x18\x04 \x01(\tR\vconsistency\"U\n" +
+	"\x13ExportShardResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\tR\bposition\x12\"\n" +
+	"\x04rows\x18\x02 \x03(\v2\x0e.veclog.v1.RowR\x04rows\".\n" +
 	"\fFlushRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -2620,7 +2751,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\xe1\a\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\xb1\b\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
@@ -2630,7 +2761,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x06Delete\x12\x18.veclog.v1.DeleteRequest\x1a\x18.veclog.v1.WriteResponse\x12=\n" +
 	"\x06Search\x12\x18.veclog.v1.SearchRequest\x1a\x19.veclog.v1.SearchResponse\x124\n" +
 	"\x03Get\x12\x15.veclog.v1.GetRequest\x1a\x16.veclog.v1.GetResponse\x12:\n" +
-	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12:\n" +
+	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12N\n" +
+	"\vExportShard\x12\x1d.veclog.v1.ExportShardRequest\x1a\x1e.veclog.v1.ExportShardResponse0\x01\x12:\n" +
 	"\x05Flush\x12\x17.veclog.v1.FlushRequest\x1a\x18.veclog.v1.FlushResponse\x12I\n" +
 	"\n" +
 	"ListShards\x12\x1c.veclog.v1.ListShardsRequest\x1a\x1d.veclog.v1.ListShardsResponse\x12@\n" +
@@ -2650,7 +2782,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DrainNodeRequest)(nil),          // 0: veclog.v1.DrainNodeRequest
 	(*DrainNodeResponse)(nil),         // 1: veclog.v1.DrainNodeResponse
@@ -2674,80 +2806,85 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*GetResponse)(nil),               // 19: veclog.v1.GetResponse
 	(*CountRequest)(nil),              // 20: veclog.v1.CountRequest
 	(*CountResponse)(nil),             // 21: veclog.v1.CountResponse
-	(*FlushRequest)(nil),              // 22: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),             // 23: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),         // 24: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                     // 25: veclog.v1.Shard
-	(*ListShardsResponse)(nil),        // 26: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),            // 27: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 28: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                // 29: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),          // 30: veclog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 31: veclog.v1.GetStatusResponse
-	(*NodeStatus)(nil),                // 32: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),           // 33: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),             // 34: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),          // 35: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),               // 36: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),               // 37: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 38: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 39: google.protobuf.Struct
+	(*ExportShardRequest)(nil),        // 22: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),       // 23: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),              // 24: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),             // 25: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),         // 26: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                     // 27: veclog.v1.Shard
+	(*ListShardsResponse)(nil),        // 28: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),            // 29: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 30: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                // 31: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),          // 32: veclog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 33: veclog.v1.GetStatusResponse
+	(*NodeStatus)(nil),                // 34: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 35: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 36: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 37: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 38: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 39: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 40: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 41: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	38, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	38, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	40, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	40, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	2,  // 2: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	39, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	41, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
 	9,  // 4: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	10, // 5: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
 	10, // 6: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
 	13, // 7: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	39, // 8: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	41, // 8: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
 	16, // 9: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
 	9,  // 10: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	25, // 11: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	36, // 12: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	29, // 13: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	32, // 14: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	35, // 15: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	33, // 16: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	34, // 17: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	34, // 18: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	2,  // 19: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	36, // 20: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	3,  // 21: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	4,  // 22: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	6,  // 23: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	7,  // 24: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	11, // 25: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	12, // 26: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	15, // 27: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	18, // 28: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	20, // 29: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	22, // 30: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	24, // 31: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	27, // 32: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	30, // 33: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	0,  // 34: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	2,  // 35: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	5,  // 36: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	2,  // 37: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	8,  // 38: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	14, // 39: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	14, // 40: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	17, // 41: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	19, // 42: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	21, // 43: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	23, // 44: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	26, // 45: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	28, // 46: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	31, // 47: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	1,  // 48: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	35, // [35:49] is the sub-list for method output_type
-	21, // [21:35] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 11: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	27, // 12: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	38, // 13: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	31, // 14: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	34, // 15: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	37, // 16: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	35, // 17: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	36, // 18: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	36, // 19: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	2,  // 20: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	38, // 21: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	3,  // 22: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	4,  // 23: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	6,  // 24: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	7,  // 25: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	11, // 26: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	12, // 27: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	15, // 28: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	18, // 29: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	20, // 30: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	22, // 31: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	24, // 32: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	26, // 33: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	29, // 34: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	32, // 35: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	0,  // 36: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	2,  // 37: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	5,  // 38: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	2,  // 39: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	8,  // 40: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	14, // 41: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	14, // 42: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	17, // 43: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	19, // 44: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	21, // 45: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	23, // 46: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	25, // 47: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	28, // 48: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	30, // 49: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	33, // 50: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	1,  // 51: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -2763,7 +2900,7 @@ func file_api_veclogv1_veclog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

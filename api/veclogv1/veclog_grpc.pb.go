@@ -28,6 +28,7 @@ const (
 	Veclog_Search_FullMethodName             = "/veclog.v1.Veclog/Search"
 	Veclog_Get_FullMethodName                = "/veclog.v1.Veclog/Get"
 	Veclog_Count_FullMethodName              = "/veclog.v1.Veclog/Count"
+	Veclog_ExportShard_FullMethodName        = "/veclog.v1.Veclog/ExportShard"
 	Veclog_Flush_FullMethodName              = "/veclog.v1.Veclog/Flush"
 	Veclog_ListShards_FullMethodName         = "/veclog.v1.Veclog/ListShards"
 	Veclog_Explain_FullMethodName            = "/veclog.v1.Veclog/Explain"
@@ -59,6 +60,8 @@ type VeclogClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Returns the number of live keys.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Streams the live rows of one consistent view of a shard. It is available over gRPC only.
+	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
 	// Returns once every write acknowledged before the call is in object storage.
 	Flush(ctx context.Context, in *FlushRequest, opts ...grpc.CallOption) (*FlushResponse, error)
 	// Returns the placement and progress of every shard.
@@ -169,6 +172,25 @@ func (c *veclogClient) Count(ctx context.Context, in *CountRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *veclogClient) ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Veclog_ServiceDesc.Streams[0], Veclog_ExportShard_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ExportShardRequest, ExportShardResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Veclog_ExportShardClient = grpc.ServerStreamingClient[ExportShardResponse]
+
 func (c *veclogClient) Flush(ctx context.Context, in *FlushRequest, opts ...grpc.CallOption) (*FlushResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FlushResponse)
@@ -243,6 +265,8 @@ type VeclogServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Returns the number of live keys.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Streams the live rows of one consistent view of a shard. It is available over gRPC only.
+	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
 	// Returns once every write acknowledged before the call is in object storage.
 	Flush(context.Context, *FlushRequest) (*FlushResponse, error)
 	// Returns the placement and progress of every shard.
@@ -289,6 +313,9 @@ func (UnimplementedVeclogServer) Get(context.Context, *GetRequest) (*GetResponse
 }
 func (UnimplementedVeclogServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedVeclogServer) ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error {
+	return status.Error(codes.Unimplemented, "method ExportShard not implemented")
 }
 func (UnimplementedVeclogServer) Flush(context.Context, *FlushRequest) (*FlushResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Flush not implemented")
@@ -488,6 +515,17 @@ func _Veclog_Count_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_ExportShard_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ExportShardRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(VeclogServer).ExportShard(m, &grpc.GenericServerStream[ExportShardRequest, ExportShardResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Veclog_ExportShardServer = grpc.ServerStreamingServer[ExportShardResponse]
+
 func _Veclog_Flush_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FlushRequest)
 	if err := dec(in); err != nil {
@@ -642,6 +680,12 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Veclog_DrainNode_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ExportShard",
+			Handler:       _Veclog_ExportShard_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/veclogv1/veclog.proto",
 }

@@ -46,6 +46,10 @@ func newGRPCServer(api veclogv1.VeclogServer, healthServer *health.Server, autho
 	for index, method := range description.Methods {
 		description.Methods[index].Handler = wrapWithStrictDecoding(method.Handler)
 	}
+	description.Streams = slices.Clone(description.Streams)
+	for index, method := range description.Streams {
+		description.Streams[index].Handler = func(server any, stream grpc.ServerStream) error { return method.Handler(server, strictStream{stream}) }
+	}
 	server.RegisterService(&description, api)
 	healthServer.SetServingStatus(description.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
 	grpc_health_v1.RegisterHealthServer(server, healthServer)
@@ -61,14 +65,22 @@ type strictRequest struct {
 
 func wrapWithStrictDecoding(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		return handler(server, ctx, func(message any) error {
-			request := strictRequest{message: message.(decode.Request)}
-			if err := receive(&request); err != nil {
-				return err
-			}
-			return request.err
-		}, interceptor)
+		return handler(server, ctx, func(message any) error { return receiveStrictRequest(receive, message) }, interceptor)
 	}
+}
+
+type strictStream struct{ grpc.ServerStream }
+
+func (s strictStream) RecvMsg(message any) error {
+	return receiveStrictRequest(s.ServerStream.RecvMsg, message)
+}
+
+func receiveStrictRequest(receive func(any) error, message any) error {
+	request := strictRequest{message: message.(decode.Request)}
+	if err := receive(&request); err != nil {
+		return err
+	}
+	return request.err
 }
 
 type requestCodec struct{ codec.Codec }

@@ -31,7 +31,7 @@ func (l *byteLimiter) release(byteCount int) {
 
 // limiters keeps the classes apart, so that stalled inserts cause no refusal of a delete, a read or a status call.
 type limiters struct {
-	insert, delete, read, control, httpBody *byteLimiter
+	insert, delete, read, export, control, httpBody *byteLimiter
 }
 
 func newLimiters(limit int64) limiters {
@@ -39,6 +39,7 @@ func newLimiters(limit int64) limiters {
 		insert:   &byteLimiter{class: "insert", limit: limit},
 		delete:   &byteLimiter{class: "delete", limit: limit},
 		read:     &byteLimiter{class: "read", limit: limit},
+		export:   &byteLimiter{class: "export", limit: limit},
 		control:  &byteLimiter{class: "control", limit: limit},
 		httpBody: &byteLimiter{class: "http_body", limit: limit},
 	}

@@ -166,7 +166,7 @@ func (s *service) resolveQueryVector(ctx context.Context, plan *readPlan, reques
 		}
 		return request.Vector, nil
 	}
-	if err := validateKey(request.Key); err != nil {
+	if err := shard.ValidateKey(request.Key); err != nil {
 		return nil, newInvalidError("key: %v", err)
 	}
 	// This read advances the served position, so the search sees the row in this version or a later one.

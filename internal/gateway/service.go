@@ -98,7 +98,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 	}
 	addMethods(limiters.insert, defaultTimeout, maxWriteTimeout, "Insert")
 	addMethods(limiters.delete, defaultTimeout, maxWriteTimeout, "Delete")
-	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count")
+	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count", "ExportShard")
 	addMethods(limiters.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "DrainNode", "Explain", "GetStatus")
 	addMethods(limiters.control, longTimeout, maxTimeout, "CreateCollection", "Flush")
 	return s

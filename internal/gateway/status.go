@@ -158,7 +158,7 @@ func (s *service) explainKey(ctx context.Context, request *veclogv1.ExplainReque
 	if err != nil {
 		return nil, err
 	}
-	if err := validateKey(request.Key); err != nil {
+	if err := shard.ValidateKey(request.Key); err != nil {
 		return nil, newInvalidError("key: %v", err)
 	}
 	shardStatus := s.inspectShards(ctx, target.schema, []uint32{shard.RouteKey(request.Key, target.schema.ShardCount)})[0]

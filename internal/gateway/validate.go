@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"unicode/utf8"
 	"unsafe"
 
@@ -9,23 +8,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 const (
-	maxKeySize       = 512
 	maxRequestIDSize = 512
 )
-
-func validateKey(key string) error {
-	if len(key) < 1 || len(key) > maxKeySize {
-		return fmt.Errorf("value %.64q has %d bytes, expected 1 to %d", key, len(key), maxKeySize)
-	}
-	if !utf8.ValidString(key) {
-		return fmt.Errorf("value %.64q is not valid UTF-8", key)
-	}
-	return nil
-}
 
 // validateKeys checks the keys of a delete or a get. The decoder has enforced the upper limit on their count.
 func validateKeys(keys []string) error {
@@ -33,7 +22,7 @@ func validateKeys(keys []string) error {
 		return newInvalidError("keys: list is empty, expected 1 to %d keys", decode.MaxRowCount)
 	}
 	for index, key := range keys {
-		if err := validateKey(key); err != nil {
+		if err := shard.ValidateKey(key); err != nil {
 			return newInvalidError("keys[%d]: %v", index, err)
 		}
 	}
@@ -74,7 +63,7 @@ func buildInsertRows(request *veclogv1.InsertRequest, space vector.Space) ([]rec
 	rows := make([]record.Row, len(request.Rows))
 	var attributeBuffer []byte
 	for index, row := range request.Rows {
-		err := validateKey(row.Key)
+		err := shard.ValidateKey(row.Key)
 		if err != nil {
 			return nil, newInvalidError("rows[%d].key: %v", index, err)
 		}

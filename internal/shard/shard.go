@@ -3,6 +3,7 @@ package shard
 
 import (
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -20,6 +21,20 @@ func (id ID) String() string {
 // FormatCollectionID returns the form of a collection ID used in the API, object names and metadata keys.
 func FormatCollectionID(collectionID uint64) string {
 	return fmt.Sprintf("%016x", collectionID)
+}
+
+// MaxKeySize is the largest primary key in bytes.
+const MaxKeySize = 512
+
+// ValidateKey checks the size and encoding of a primary key.
+func ValidateKey(key string) error {
+	if len(key) < 1 || len(key) > MaxKeySize {
+		return fmt.Errorf("value %.64q has %d bytes, expected 1 to %d", key, len(key), MaxKeySize)
+	}
+	if !utf8.ValidString(key) {
+		return fmt.Errorf("value %.64q is not valid UTF-8", key)
+	}
+	return nil
 }
 
 // RouteKey returns the index of the shard that holds key.

@@ -947,6 +947,103 @@ func (x *LocateKeyResponse) GetIsSpilled() bool {
 	return false
 }
 
+type ExportShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportShardRequest) Reset() {
+	*x = ExportShardRequest{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportShardRequest) ProtoMessage() {}
+
+func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
+func (*ExportShardRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ExportShardRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+type ExportShardResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set only in the first message, which has no rows.
+	AppliedPosition uint64 `protobuf:"varint,1,opt,name=applied_position,json=appliedPosition,proto3" json:"applied_position,omitempty"`
+	Rows            []*Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ExportShardResponse) Reset() {
+	*x = ExportShardResponse{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportShardResponse) ProtoMessage() {}
+
+func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
+func (*ExportShardResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ExportShardResponse) GetAppliedPosition() uint64 {
+	if x != nil {
+		return x.AppliedPosition
+	}
+	return 0
+}
+
+func (x *ExportShardResponse) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 var File_internal_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_querypb_query_proto_rawDesc = "" +
@@ -1025,11 +1122,17 @@ const file_internal_rpc_querypb_query_proto_rawDesc = "" +
 	"\vsegment_key\x18\x03 \x01(\tR\n" +
 	"segmentKey\x12\x1d\n" +
 	"\n" +
-	"is_spilled\x18\x04 \x01(\bR\tisSpilled2\xe6\x02\n" +
+	"is_spilled\x18\x04 \x01(\bR\tisSpilled\"K\n" +
+	"\x12ExportShardRequest\x125\n" +
+	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"g\n" +
+	"\x13ExportShardResponse\x12)\n" +
+	"\x10applied_position\x18\x01 \x01(\x04R\x0fappliedPosition\x12%\n" +
+	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows2\xbc\x03\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12:\n" +
 	"\x03Get\x12\x18.veclog.query.GetRequest\x1a\x19.veclog.query.GetResponse\x12@\n" +
-	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12L\n" +
+	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12T\n" +
+	"\vExportShard\x12 .veclog.query.ExportShardRequest\x1a!.veclog.query.ExportShardResponse0\x01\x12L\n" +
 	"\tGetStatus\x12\x1e.veclog.query.GetStatusRequest\x1a\x1f.veclog.query.GetStatusResponse\x12L\n" +
 	"\tLocateKey\x12\x1e.veclog.query.LocateKeyRequest\x1a\x1f.veclog.query.LocateKeyResponseB9Z7github.com/gunnarsen-visual/veclog/internal/rpc/querypbb\x06proto3"
 
@@ -1045,23 +1148,25 @@ func file_internal_rpc_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_querypb_query_proto_rawDescData
 }
 
-var file_internal_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_rpc_querypb_query_proto_goTypes = []any{
-	(*Selection)(nil),         // 0: veclog.query.Selection
-	(*Coverage)(nil),          // 1: veclog.query.Coverage
-	(*SearchRequest)(nil),     // 2: veclog.query.SearchRequest
-	(*Hit)(nil),               // 3: veclog.query.Hit
-	(*SearchResponse)(nil),    // 4: veclog.query.SearchResponse
-	(*GetRequest)(nil),        // 5: veclog.query.GetRequest
-	(*Row)(nil),               // 6: veclog.query.Row
-	(*GetResponse)(nil),       // 7: veclog.query.GetResponse
-	(*CountRequest)(nil),      // 8: veclog.query.CountRequest
-	(*CountResponse)(nil),     // 9: veclog.query.CountResponse
-	(*GetStatusRequest)(nil),  // 10: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),       // 11: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil), // 12: veclog.query.GetStatusResponse
-	(*LocateKeyRequest)(nil),  // 13: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil), // 14: veclog.query.LocateKeyResponse
+	(*Selection)(nil),           // 0: veclog.query.Selection
+	(*Coverage)(nil),            // 1: veclog.query.Coverage
+	(*SearchRequest)(nil),       // 2: veclog.query.SearchRequest
+	(*Hit)(nil),                 // 3: veclog.query.Hit
+	(*SearchResponse)(nil),      // 4: veclog.query.SearchResponse
+	(*GetRequest)(nil),          // 5: veclog.query.GetRequest
+	(*Row)(nil),                 // 6: veclog.query.Row
+	(*GetResponse)(nil),         // 7: veclog.query.GetResponse
+	(*CountRequest)(nil),        // 8: veclog.query.CountRequest
+	(*CountResponse)(nil),       // 9: veclog.query.CountResponse
+	(*GetStatusRequest)(nil),    // 10: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),         // 11: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),   // 12: veclog.query.GetStatusResponse
+	(*LocateKeyRequest)(nil),    // 13: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),   // 14: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),  // 15: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil), // 16: veclog.query.ExportShardResponse
 }
 var file_internal_rpc_querypb_query_proto_depIdxs = []int32{
 	0,  // 0: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
@@ -1074,21 +1179,25 @@ var file_internal_rpc_querypb_query_proto_depIdxs = []int32{
 	1,  // 7: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
 	11, // 8: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
 	11, // 9: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	2,  // 10: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	5,  // 11: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	8,  // 12: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	10, // 13: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	13, // 14: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	4,  // 15: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	7,  // 16: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	9,  // 17: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	12, // 18: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	14, // 19: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 10: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	6,  // 11: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	2,  // 12: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	5,  // 13: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	8,  // 14: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	15, // 15: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	10, // 16: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	13, // 17: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	4,  // 18: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	7,  // 19: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	9,  // 20: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	16, // 21: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	12, // 22: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	14, // 23: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_querypb_query_proto_init() }
@@ -1103,7 +1212,7 @@ func file_internal_rpc_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_querypb_query_proto_rawDesc), len(file_internal_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Query_Search_FullMethodName    = "/veclog.query.Query/Search"
-	Query_Get_FullMethodName       = "/veclog.query.Query/Get"
-	Query_Count_FullMethodName     = "/veclog.query.Query/Count"
-	Query_GetStatus_FullMethodName = "/veclog.query.Query/GetStatus"
-	Query_LocateKey_FullMethodName = "/veclog.query.Query/LocateKey"
+	Query_Search_FullMethodName      = "/veclog.query.Query/Search"
+	Query_Get_FullMethodName         = "/veclog.query.Query/Get"
+	Query_Count_FullMethodName       = "/veclog.query.Query/Count"
+	Query_ExportShard_FullMethodName = "/veclog.query.Query/ExportShard"
+	Query_GetStatus_FullMethodName   = "/veclog.query.Query/GetStatus"
+	Query_LocateKey_FullMethodName   = "/veclog.query.Query/LocateKey"
 )
 
 // QueryClient is the client API for Query service.
@@ -35,6 +36,8 @@ type QueryClient interface {
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
+	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
 	// Describes the shards that the node holds, without waiting for any.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// Reports which copy holds a key, without waiting for freshness.
@@ -79,6 +82,25 @@ func (c *queryClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *queryClient) ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Query_ServiceDesc.Streams[0], Query_ExportShard_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ExportShardRequest, ExportShardResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Query_ExportShardClient = grpc.ServerStreamingClient[ExportShardResponse]
+
 func (c *queryClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetStatusResponse)
@@ -108,6 +130,8 @@ type QueryServer interface {
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
+	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
 	// Describes the shards that the node holds, without waiting for any.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// Reports which copy holds a key, without waiting for freshness.
@@ -130,6 +154,9 @@ func (UnimplementedQueryServer) Get(context.Context, *GetRequest) (*GetResponse,
 }
 func (UnimplementedQueryServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedQueryServer) ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error {
+	return status.Error(codes.Unimplemented, "method ExportShard not implemented")
 }
 func (UnimplementedQueryServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -212,6 +239,17 @@ func _Query_Count_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Query_ExportShard_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ExportShardRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(QueryServer).ExportShard(m, &grpc.GenericServerStream[ExportShardRequest, ExportShardResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Query_ExportShardServer = grpc.ServerStreamingServer[ExportShardResponse]
+
 func _Query_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -276,6 +314,12 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Query_LocateKey_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ExportShard",
+			Handler:       _Query_ExportShard_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "internal/rpc/querypb/query.proto",
 }

@@ -1,0 +1,65 @@
+package querynode
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+)
+
+const (
+	maxExportMessageSize     = 1 << 20
+	maxExportMessageRowCount = 4096
+)
+
+// ExportShard implements querypb.QueryServer. It holds one view until the stream ends, so the gateway
+// cancels a stream that makes no progress.
+func (n *queryNode) ExportShard(request *querypb.ExportShardRequest, stream querypb.Query_ExportShardServer) error {
+	if err := n.admitRead(); err != nil {
+		return err
+	}
+	defer n.finishRead()
+	if shardCount := len(request.Selection.GetShards()); shardCount != 1 {
+		return status.Errorf(codes.InvalidArgument, "selection has %d shards, expected 1", shardCount)
+	}
+	_, shards, err := n.selectShards(stream.Context(), request.Selection)
+	if err != nil {
+		return err
+	}
+	if len(shards) == 1 {
+		if view, _, isReadable := shards[0].acquireView(nil); isReadable {
+			defer view.Release()
+			return sendLiveRows(view, stream)
+		}
+	}
+	return status.Errorf(codes.Unavailable, "query node %s has no fresh view of shard %d", n.name, request.Selection.Shards[0])
+}
+
+// sendLiveRows sends messages that alias view. That is safe because Send encodes before it returns.
+func sendLiveRows(view replica.View, stream querypb.Query_ExportShardServer) error {
+	if err := stream.Send(&querypb.ExportShardResponse{AppliedPosition: view.Applied()}); err != nil {
+		return err
+	}
+	var list replica.SourceList
+	list.Reset([]replica.View{view})
+	response, responseSize := &querypb.ExportShardResponse{}, 0
+	for sourceIndex, source := range list.Sources {
+		rows := &list.Rows[sourceIndex]
+		for rowIndex := source.Start; rowIndex < source.End; rowIndex++ {
+			if !rows.IsVisible(rowIndex) {
+				continue
+			}
+			stored := view.GetRow(rows.GetPosition(rowIndex))
+			row := &querypb.Row{Key: string(stored.Key), Vector: stored.Vector, Attributes: stored.Attributes}
+			response.Rows, responseSize = append(response.Rows, row), responseSize+row.SizeVT()
+			if responseSize >= maxExportMessageSize || len(response.Rows) == maxExportMessageRowCount {
+				if err := stream.Send(response); err != nil {
+					return err
+				}
+				response, responseSize = &querypb.ExportShardResponse{}, 0
+			}
+		}
+	}
+	return stream.Send(response)
+}
