@@ -28,7 +28,7 @@ type model struct {
 	droppedPositions map[uint64]bool
 
 	replica  *replica.Replica
-	segments map[manifest.SegmentID]*replica.Segment
+	segments replicatest.SegmentSet
 	oldViews []replica.View
 	// spillingChunks are being written to disk.
 	spillingChunks []*replica.Chunk
@@ -42,8 +42,8 @@ func newModel(dimension, keyCount int, hashMask uint64) *model {
 		manifests:        []manifest.Manifest{{}},
 		objects:          make(map[manifest.SegmentID][]byte),
 		droppedPositions: make(map[uint64]bool),
-		segments:         make(map[manifest.SegmentID]*replica.Segment),
 	}
+	m.segments = replicatest.SegmentSet{Allocator: &m.allocator, Space: m.space}
 	m.replica = replica.New(replica.Config{
 		Space: m.space, Allocator: &m.allocator, MinChunkSize: 512, MaxChunkSize: 4096,
 		HashKey: func(key []byte) uint64 { return xxhash.Sum64(key) | hashMask },
@@ -118,22 +118,9 @@ func (m *model) compactSegments(t require.TestingT, first, limit int) {
 	m.manifests = append(m.manifests, latest.ReplaceSegments(first, limit, m.storeSegment(t, id)))
 }
 
-// loadSegments keeps only the segments of target loaded, as a query node does.
-func (m *model) loadSegments(t require.TestingT, target manifest.Manifest) (segments []*replica.Segment) {
-	for id, loaded := range m.segments {
-		if !target.Contains(id) {
-			loaded.Release()
-			delete(m.segments, id)
-		}
-	}
-	for _, entry := range target.Segments {
-		if m.segments[entry.SegmentID] == nil {
-			loaded, err := m.allocator.LoadSegment(m.space, m.log.ShardID, entry, m.objects[entry.SegmentID])
-			require.NoError(t, err)
-			m.segments[entry.SegmentID] = loaded
-		}
-		segments = append(segments, m.segments[entry.SegmentID])
-	}
+func (m *model) loadSegments(t require.TestingT, target manifest.Manifest) []*replica.Segment {
+	segments, err := m.segments.LoadManifest(target, func(id manifest.SegmentID) ([]byte, error) { return m.objects[id], nil })
+	require.NoError(t, err)
 	return segments
 }
 

@@ -1,12 +1,6 @@
 package replicatest
 
-import (
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/segment"
-	"github.com/gunnarsen-visual/veclog/internal/shard"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
-)
+import "github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 
 // Allocator implements replica.Allocator for one goroutine. It poisons new and freed buffers, so that
 // a use after free fails a view check, and counts them to detect leaks.
@@ -40,20 +34,6 @@ func (a *Allocator) Copy(data []byte) (buffer []byte, free func()) {
 	buffer = a.Allocate(len(data))
 	copy(buffer, data)
 	return buffer, func() { a.Free(buffer) }
-}
-
-// LoadSegment verifies a copy of data, which the segment's last Release frees.
-func (a *Allocator) LoadSegment(space vector.Space, shardID shard.ID, entry manifest.Segment, data []byte) (*replica.Segment, error) {
-	buffer, free := a.Copy(data)
-	file, err := segment.Decode(buffer)
-	if err == nil {
-		err = file.Verify(shardID, space.Dimension, entry)
-	}
-	if err != nil {
-		free()
-		return nil, err
-	}
-	return replica.NewSegment(space, entry, file, free), nil
 }
 
 // SpillChunks replaces chunks in target with copies, and releases the caller's references to them.

@@ -48,14 +48,19 @@ func (l *Log) GetRecordAfter(position uint64) record.Record {
 // Replay returns the position of each key that is live at position applied.
 func (l *Log) Replay(applied uint64) map[string]uint64 {
 	livePositions := make(map[string]uint64)
-	for index, row := range l.rows[:applied] {
-		if row.Deleted {
-			delete(livePositions, string(row.Key))
-		} else {
-			livePositions[string(row.Key)] = uint64(index) + 1
-		}
+	for position := uint64(1); position <= applied; position++ {
+		l.ReplayRow(livePositions, position)
 	}
 	return livePositions
+}
+
+// ReplayRow applies the row at position to livePositions.
+func (l *Log) ReplayRow(livePositions map[string]uint64, position uint64) {
+	if row := &l.rows[position-1]; row.Deleted {
+		delete(livePositions, string(row.Key))
+	} else {
+		livePositions[string(row.Key)] = position
+	}
 }
 
 // CheckView returns an error unless a scan of view sees exactly the rows of a replay through its applied position.

@@ -4,7 +4,10 @@ import (
 	"bytes"
 
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 // EncodeSegment returns the segment id with those rows of its range for which isStored is true.
@@ -22,4 +25,57 @@ func (l *Log) EncodeSegment(id manifest.SegmentID, isStored func(position uint64
 	entry, err := writer.Close()
 	entry.SegmentID = id
 	return entry, buffer.Bytes(), err
+}
+
+// SegmentSet holds one reference to each loaded segment of a shard, as a query node's loader does.
+type SegmentSet struct {
+	Allocator *Allocator
+	Space     vector.Space
+	ShardID   shard.ID
+	loaded    map[manifest.SegmentID]*replica.Segment
+}
+
+// ReleaseExcept releases the segments that m does not name.
+func (s *SegmentSet) ReleaseExcept(m manifest.Manifest) {
+	for id, loaded := range s.loaded {
+		if !m.Contains(id) {
+			loaded.Release()
+			delete(s.loaded, id)
+		}
+	}
+}
+
+// LoadManifest returns the segments of m in order, and releases all others.
+func (s *SegmentSet) LoadManifest(m manifest.Manifest, readObject func(manifest.SegmentID) ([]byte, error)) (segments []*replica.Segment, err error) {
+	s.ReleaseExcept(m)
+	for _, entry := range m.Segments {
+		if s.loaded[entry.SegmentID] == nil {
+			data, err := readObject(entry.SegmentID)
+			if err == nil {
+				err = s.addSegment(entry, data)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		segments = append(segments, s.loaded[entry.SegmentID])
+	}
+	return segments, nil
+}
+
+func (s *SegmentSet) addSegment(entry manifest.Segment, data []byte) error {
+	buffer, free := s.Allocator.Copy(data)
+	file, err := segment.Decode(buffer)
+	if err == nil {
+		err = file.Verify(s.ShardID, s.Space.Dimension, entry)
+	}
+	if err != nil {
+		free()
+		return err
+	}
+	if s.loaded == nil {
+		s.loaded = make(map[manifest.SegmentID]*replica.Segment)
+	}
+	s.loaded[entry.SegmentID] = replica.NewSegment(s.Space, entry, file, free)
+	return nil
 }

@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// appendRecord commits a record, and tells each subscriber after its own delay.
+func (c *cluster) appendRecord() {
+	rows := make([]record.Row, 1+c.random.IntN(3))
+	for index := range rows {
+		c.acknowledgeTimes = append(c.acknowledgeTimes, c.now)
+		rows[index] = c.drawRow(len(c.acknowledgeTimes))
+	}
+	c.log.Append(rows...)
+	head := c.log.Head()
+	c.traceEvent("log: head %d", head)
+	for _, o := range c.owners {
+		o.scheduleHandler(c.drawLatency(), func() { o.receiveRecords(head) })
+	}
+	for _, q := range c.queryNodes {
+		q.scheduleHandler(c.drawLatency(), func() { q.receiveRecords(head) })
+	}
+}
+
+func (c *cluster) drawRow(position int) record.Row {
+	row := record.Row{Key: []byte{byte('0' + c.random.IntN(c.parameters.keyCount))}, Deleted: c.random.Float64() < c.parameters.deleteRate}
+	if !row.Deleted {
+		row.Vector = vector.AsBytes([]float32{float32(position), c.random.Float32()})
+		row.Attributes = bytes.Repeat([]byte{byte(position)}, c.random.IntN(c.parameters.maxAttributeSize+1))
+	}
+	return row
+}
+
+// getHeadBefore returns the last position that was acknowledged before moment.
+func (c *cluster) getHeadBefore(moment time.Duration) uint64 {
+	count, _ := slices.BinarySearch(c.acknowledgeTimes, moment)
+	return uint64(count)
+}
+
+func (c *cluster) scheduleTruncation(checkpoint uint64) {
+	c.scheduleEvent(c.drawDuration(2*sealInterval), func() { c.truncatedPosition = max(c.truncatedPosition, checkpoint) })
+}

@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	requestTimeout = 2 * time.Second
+	// maxFaultDuration bounds pauses and the delay of a request, so that the healed phase can outlast them.
+	maxFaultDuration = 90 * time.Second
+)
+
+var (
+	errTimeout = errors.New("request timed out")
+	errCrashed = errors.New("process has crashed")
+)
+
+// process is one incarnation of a node. It can be paused, and it can crash.
+type process struct {
+	*cluster
+	isCrashed  bool
+	resumeTime time.Duration
+}
+
+func (p *process) waitWhilePaused() {
+	for p.now < p.resumeTime {
+		p.sleep(p.resumeTime - p.now)
+	}
+}
+
+// scheduleHandler runs handle after delay and after any pause, unless the process has crashed.
+func (p *process) scheduleHandler(delay time.Duration, handle func()) {
+	p.scheduleEvent(delay, func() {
+		switch {
+		case p.isCrashed:
+		case p.now < p.resumeTime:
+			p.scheduleHandler(p.resumeTime-p.now, handle)
+		default:
+			handle()
+		}
+	})
+}
+
+// callServer is a remote call from a task. execute runs at the server: once, never, or long after
+// the caller has timed out or crashed. If it runs and the caller cannot know, ambiguousBranch is recorded.
+func (p *process) callServer(ambiguousBranch Branch, execute func() error) error {
+	if p.isCrashed {
+		return errCrashed
+	}
+	err := errTimeout
+	if p.drawFault(p.parameters.requestFailureRate) {
+		if ambiguousBranch != noBranch && p.random.IntN(3) > 0 {
+			p.scheduleEvent(p.drawDuration([]time.Duration{requestTimeout, maxFaultDuration}[p.random.IntN(2)]), func() {
+				p.recordBranchIf(execute() == nil, ambiguousBranch)
+			})
+		}
+		p.sleep(requestTimeout)
+	} else {
+		p.sleep(p.drawLatency())
+		err = execute()
+		p.sleep(p.drawLatency())
+	}
+	if p.waitWhilePaused(); p.isCrashed {
+		return errCrashed
+	}
+	return err
+}
+
+// readFromServer is callServer for a request without side effects.
+func (p *process) readFromServer(execute func() error) error { return p.callServer(noBranch, execute) }

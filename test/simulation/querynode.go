@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
+)
+
+// queryNode is a query process that drives one replica.Replica, in the order of the real shard loader.
+type queryNode struct {
+	process
+	index     int
+	replica   *replica.Replica
+	freshness replica.Freshness
+	segments  replicatest.SegmentSet
+	// receivedHead is the last position that the subscription has delivered.
+	receivedHead   uint64
+	latestManifest manifest.Manifest
+	isLoading      bool
+}
+
+func (c *cluster) startQueryNode(index int) *queryNode {
+	// The second mask makes the hashes of different keys collide.
+	hashMask := drawChoice(c.random, ^uint64(0), 3<<30)
+	q := &queryNode{
+		process:  process{cluster: c},
+		index:    index,
+		segments: replicatest.SegmentSet{Allocator: &c.allocator, Space: space, ShardID: shardID},
+		replica: replica.New(replica.Config{
+			Space: space, Allocator: &c.allocator, MinChunkSize: 512, MaxChunkSize: 1024,
+			HashKey: func(key []byte) uint64 { return xxhash.Sum64(key) & hashMask },
+		}),
+	}
+	c.traceEvent("query %d: start", index)
+	q.receiveRecords(c.log.Head())
+	q.requestManifest()
+	return q
+}
+
+func (q *queryNode) crash() {
+	q.isCrashed = true
+	q.replica.Close()
+	q.segments.ReleaseExcept(manifest.Manifest{})
+}
+
+func (q *queryNode) receiveRecords(head uint64) {
+	q.receivedHead = max(q.receivedHead, head)
+	if q.replica.Applied() < q.truncatedPosition {
+		q.recordBranchIf(q.replica.Applied() > 0, branchTruncatedReplica)
+		q.requestManifest()
+	} else {
+		for applied := q.replica.Applied(); applied < q.receivedHead; applied = q.replica.Applied() {
+			checkNoError(q.replica.Apply(applied+1, q.log.GetRecordAfter(applied)))
+		}
+	}
+	q.freshness.ObserveApplied(q.replica.Applied())
+	q.checkFreshness()
+	q.readView()
+	switch q.random.IntN(8) {
+	case 0:
+		q.startSpill()
+	case 1, 2:
+		q.requestHead()
+	}
+}
+
+// readView checks the current view. Sometimes it holds the view, as a slow search does, and checks it again later.
+func (q *queryNode) readView() {
+	view := q.replica.AcquireView()
+	q.checkView(view)
+	if q.random.IntN(8) > 0 {
+		view.Release()
+		return
+	}
+	q.scheduleEvent(q.drawDuration(3*sealInterval), func() {
+		q.recordBranchIf(!q.isCrashed && q.replica.Manifest().Checkpoint > view.Manifest().Checkpoint, branchViewAcrossHandoff)
+		q.checkView(view)
+		view.Release()
+	})
+}
+
+func (q *queryNode) requestHead() {
+	requestTime := q.now
+	q.scheduleEvent(q.drawLatency(), func() {
+		head := q.log.Head()
+		q.scheduleHandler(q.drawLatency(), func() {
+			q.freshness.ObserveHead(head, requestTime, q.replica.Applied())
+			q.checkFreshness()
+		})
+	})
+}
+
+func (q *queryNode) checkFreshness() {
+	freshTime := q.freshness.GetFreshTime()
+	checkCondition(q.replica.Applied() >= q.getHeadBefore(freshTime), "replica at position %d claims to be fresh as of %s", q.replica.Applied(), freshTime)
+}
+
+func (q *queryNode) startSpill() {
+	if q.random.IntN(2) == 0 {
+		q.replica.FreezeActiveChunk()
+	}
+	chunks, checkpoint := q.replica.RetainFrozenChunks(2048), q.replica.Manifest().Checkpoint
+	q.scheduleEvent(q.drawDuration(sealInterval/2), func() {
+		if q.isCrashed || len(chunks) == 0 {
+			replica.ReleaseAll(chunks)
+			return
+		}
+		q.recordBranchIf(q.replica.Manifest().Checkpoint > checkpoint, branchSpillAcrossHandoff)
+		q.allocator.SpillChunks(q.replica, chunks)
+		q.readView()
+	})
+}
+
+func (q *queryNode) requestManifest() {
+	current := q.committed
+	q.scheduleHandler(q.drawLatency(), func() { q.receiveManifest(current) })
+}
+
+func (q *queryNode) receiveManifest(m manifest.Manifest) {
+	if m.Version <= q.latestManifest.Version {
+		return
+	}
+	if q.latestManifest = m; !q.isLoading {
+		q.isLoading = true
+		q.startTask(func() {
+			for !q.isCrashed && q.latestManifest.Version > q.replica.Manifest().Version {
+				q.loadManifest(q.latestManifest)
+			}
+			q.isLoading = false
+		})
+	}
+}
+
+func (q *queryNode) loadManifest(m manifest.Manifest) {
+	segments, err := q.segments.LoadManifest(m, func(id manifest.SegmentID) ([]byte, error) {
+		return remoteStore{process: &q.process}.readObject(context.Background(), id.GetObjectKey(shardID))
+	})
+	if err != nil {
+		q.recordBranchIf(errors.Is(err, objectstore.ErrNotFound), branchCollectedSegment)
+		q.sleep(time.Second)
+		return
+	}
+	if q.tryInstall(m, segments) {
+		return
+	}
+	q.recordBranchIf(q.replica.Applied() >= q.truncatedPosition, branchCheckpointAhead)
+	if q.sleep(q.drawDuration(sealInterval)); q.isCrashed || q.tryInstall(m, segments) {
+		return
+	}
+	q.traceEvent("query %d: rebuild from position %d at version %d", q.index, q.replica.Applied(), m.Version)
+	q.recordBranchIf(q.replica.Applied() > 0, branchIncrementalRebuild)
+	q.replica.Rebuild(m, segments)
+	q.readView()
+	q.receiveRecords(q.receivedHead)
+}
+
+// tryInstall returns false if the replica has not applied the checkpoint of m.
+func (q *queryNode) tryInstall(m manifest.Manifest, segments []*replica.Segment) bool {
+	previous := q.replica.Manifest()
+	err := q.replica.Install(m, segments)
+	if errors.Is(err, replica.ErrCheckpointAhead) {
+		return false
+	}
+	checkNoError(err)
+	q.traceEvent("query %d: install version %d at position %d", q.index, m.Version, q.replica.Applied())
+	if m.Checkpoint > previous.Checkpoint {
+		q.result.HandoffCount++
+	}
+	q.recordBranchIf(m.Version > previous.Version+1, branchSkippedVersion)
+	q.recordBranchIf(q.countRowsAfter(m, previous.Checkpoint) < m.Checkpoint-previous.Checkpoint, branchCompactedGrowing)
+	q.readView()
+	return true
+}
+
+func (c *cluster) countRowsAfter(m manifest.Manifest, position uint64) (rowCount uint64) {
+	for _, entry := range m.Segments {
+		positions := c.uploadedPositions[entry.SegmentID]
+		index, _ := slices.BinarySearch(positions, position+1)
+		rowCount += uint64(len(positions) - index)
+	}
+	return rowCount
+}
