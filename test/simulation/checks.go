@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -49,8 +50,8 @@ func (c *cluster) checkUploadedSegment(id manifest.SegmentID, data []byte) {
 		}
 		positions = append(positions, batch.Positions...)
 	}
-	_, isNameUsed := c.uploadedPositions[id]
-	checkCondition(id.IsSeal() || !isNameUsed, "the name of compaction output %v was reused", id)
+	previous, isNameUsed := c.uploadedPositions[id]
+	checkCondition(!isNameUsed || slices.Equal(previous, positions), "the name of segment %v was reused for other rows", id)
 	checkCondition(!id.IsSeal() || uint64(len(positions)) == id.End-id.Start, "seal %v has only %d rows", id, len(positions))
 	c.uploadedPositions[id] = positions
 	c.recordBranchIf(len(positions) == 0, branchEmptySegment)

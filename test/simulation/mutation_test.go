@@ -30,7 +30,7 @@ var mutations = []mutation{
 	{"growing rows dropped late", replicaDirectory + "layout.go", "max(c.firstPosition, m.Checkpoint+1)", "c.firstPosition"},
 	{"handoff ahead of the log", replicaDirectory + "handoff.go", "case m.Checkpoint > r.applied:", "case false:"},
 	{"superseded set shared with views", replicaDirectory + "positionset.go", "s.generation++", ""},
-	{"view holds no chunk", replicaDirectory + "handoff.go", "chunks = chunks[1:]", "clear(chunks[0].data); chunks = chunks[1:]"},
+	{"chunk freed under a view", replicaDirectory + "handoff.go", "chunks = chunks[1:]", "clear(chunks[0].data); chunks = chunks[1:]"},
 	{"rebuild keeps deleted keys", replicaDirectory + "rebuild.go", "r.unindexDroppedRows(previous)", ""},
 	{"fresh before the head is applied", replicaDirectory + "freshness.go", "if head <= applied {", "if head <= applied+1 {"},
 	{"tombstone dropped early", "compaction/job.go", "!j.Exhaustive && j.First > 0", "false"},
