@@ -83,7 +83,11 @@ func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) 
 }
 
 func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action) error {
-	if action.Kind == shardowner.Upload || action.Kind == shardowner.Adopt {
+	switch action.Kind {
+	case shardowner.Compact, shardowner.Estimate:
+		// The store limits each request. A limit on the whole job would discard the progress of a slow one again and again.
+		return action.Execute(ctx, &n.environment)
+	case shardowner.Upload, shardowner.Adopt:
 		if err := n.uploadPermits.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -25,6 +26,9 @@ const (
 	s3AttemptCount        = 3
 	s3IdleConnectionCount = 128
 	s3DeleteConcurrency   = 16
+	s3RequestTimeout      = time.Minute
+	// s3MinTransferRate is in bytes per second.
+	s3MinTransferRate = 1 << 20
 )
 
 // s3Store uploads every object with one conditional PUT. Multipart uploads would leave invisible
@@ -84,6 +88,11 @@ func newS3Client(parameters url.Values) (*minio.Core, error) {
 	return minio.NewCore(endpoint.Host, options)
 }
 
+// limitRequestTime ends a request that has stalled, for callers that have no deadline of their own.
+func limitRequestTime(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, s3RequestTimeout+time.Duration(size/s3MinTransferRate)*time.Second)
+}
+
 func convertS3Error(err error) error {
 	switch response := minio.ToErrorResponse(err); {
 	case response.Code == minio.NoSuchKey:
@@ -101,6 +110,8 @@ func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) 
 	if err := errors.Join(write(io.MultiWriter(content, digest)), ctx.Err()); err != nil {
 		return err
 	}
+	ctx, cancel := limitRequestTime(ctx, content.size)
+	defer cancel()
 	// DisableContentSha256 turns off only the signing of chunks. The server verifies the digest of the whole body.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
@@ -114,6 +125,8 @@ func (s *s3Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 }
 
 func (s *s3Store) ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error {
+	ctx, cancel := limitRequestTime(ctx, int64(len(buffer)))
+	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"testing"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -58,20 +59,34 @@ func decodeRows(data []byte) (rows []testRow, err error) {
 	return rows, nil
 }
 
-func openStream(data []byte, readBytes *int) (*StreamReader, error) {
+func openStream(data []byte, readBytes *atomic.Int64) (*StreamReader, error) {
 	return NewStreamReader(func(buffer []byte, offset int64) error {
-		*readBytes += copy(buffer, data[offset:offset+int64(len(buffer)):len(data)])
+		readBytes.Add(int64(copy(buffer, data[offset:offset+int64(len(buffer)):len(data)])))
 		return nil
 	}, int64(len(data)))
 }
 
 func streamRows(data []byte) (rows []testRow, err error) {
-	reader, err := openStream(data, new(int))
+	reader, err := openStream(data, new(atomic.Int64))
 	if err != nil {
 		return nil, err
 	}
 	err = reader.VisitBatches(func(batch *Batch) error {
 		rows = appendBatchRows(rows, batch)
+		return nil
+	})
+	return rows, err
+}
+
+func scanKeyRows(data []byte) (rows []testRow, err error) {
+	reader, err := openStream(data, new(atomic.Int64))
+	if err != nil {
+		return nil, err
+	}
+	err = reader.VisitRowSizes(func(columns *KeyColumns, _ []int32) error {
+		for index, position := range columns.Positions {
+			rows = append(rows, testRow{position: position, deleted: columns.IsDeleted(index), key: string(columns.GetKey(index))})
+		}
 		return nil
 	})
 	return rows, err
@@ -150,14 +165,19 @@ func TestDecodeDetectsEveryBitFlipAndTruncation(t *testing.T) {
 	data := encodeSample(t, 2, 5, 100)
 	expected, err := decodeRows(data)
 	require.NoError(t, err)
+	expectedKeys, err := scanKeyRows(data)
+	require.NoError(t, err)
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
 		_, err := Decode(data)
 		require.ErrorIs(t, err, ErrCorrupt, "bit %d", bit)
 		// A StreamReader skips the Arrow metadata, so a flip there leaves its rows intact.
+		if actual, err := scanKeyRows(data); err == nil {
+			require.Equal(t, expectedKeys, actual, "bit %d", bit)
+		}
 		if actual, err := streamRows(data); err == nil {
 			require.Equal(t, expected, actual, "bit %d", bit)
-			reader, err := openStream(data, new(int))
+			reader, err := openStream(data, new(atomic.Int64))
 			require.NoError(t, err)
 			require.ErrorIs(t, reader.VerifyFile(), ErrCorrupt, "bit %d", bit)
 		}
@@ -179,20 +199,22 @@ func TestDecodeAliasesBoundedBatches(t *testing.T) {
 	require.Zero(t, file.Batches[0].Vectors[768])
 }
 
-func TestVisitKeysSkipsVectors(t *testing.T) {
-	data := encodeSample(t, 768, 4000, targetBodySize)
-	var readBytes, rowCount int
+func TestKeyScanSkipsVectors(t *testing.T) {
+	data := encodeSample(t, 768, 4000, 300_000)
+	var readBytes atomic.Int64
+	var rowCount int
 	reader, err := openStream(data, &readBytes)
 	require.NoError(t, err)
-	require.NoError(t, reader.VisitKeys(func(columns *KeyColumns) error {
+	require.NoError(t, reader.VisitRowSizes(func(columns *KeyColumns, sizes []int32) error {
 		for index := range columns.RowCount() {
 			require.Equal(t, fmt.Sprint("key-", rowCount), string(columns.GetKey(index)))
+			require.EqualValues(t, 4*768+16+len(columns.GetKey(index))+[]int{3, 3, 0}[rowCount%3], sizes[index])
 			rowCount++
 		}
 		return nil
 	}))
 	require.Equal(t, 4000, rowCount)
-	require.Less(t, readBytes, len(data)/100)
+	require.Less(t, int(readBytes.Load()), len(data)/100)
 }
 
 func TestWriterRejectsInvalidRows(t *testing.T) {
@@ -228,7 +250,7 @@ func repairChecksums(data []byte) {
 func checkHostileSegment(t *testing.T, data []byte) {
 	data = bytes.Clone(data)
 	repairChecksums(data)
-	for _, read := range []func([]byte) ([]testRow, error){decodeRows, streamRows} {
+	for _, read := range []func([]byte) ([]testRow, error){decodeRows, streamRows, scanKeyRows} {
 		rows, err := read(data)
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)

@@ -85,7 +85,7 @@ type Action struct {
 	Kind Kind
 	// FailureCount is the number of earlier attempts that failed.
 	FailureCount int
-	// Size approximates the bytes that an upload or a compaction job transfers.
+	// Size approximates the bytes that an upload transfers.
 	Size int64
 
 	shard     shard.ID

@@ -148,8 +148,7 @@ func (m *Machine) tryStartWithPermit(now time.Time, kind Kind, operation operati
 		m.lowerDeadline(now.Add(permitRetryDelay >> min(max(excess, 0), 4)))
 		return false
 	}
-	action := m.startAction(kind, operation)
-	action.Size, action.FailureCount, action.permits = size, m.compaction.failureCount, permits
+	m.startAction(kind, operation).permits = permits
 	return true
 }
 
