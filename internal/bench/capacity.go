@@ -15,8 +15,9 @@ import (
 
 const (
 	capacitySearchDuration = 48 * time.Second
-	// maxExtraTrials limits the trials added when none has been sustained.
+	// maxExtraTrials limits the trials added while none is sustained, or the bounds differ by more than maxBoundRatio.
 	maxExtraTrials = 4
+	maxBoundRatio  = 1.25
 	// maxLagSlope is the growth of the median latency, in milliseconds per second, that still counts as flat.
 	// A queue grows at this slope when the offered rate exceeds the capacity by 2%.
 	maxLagSlope = 20
@@ -115,11 +116,14 @@ func (s capacitySearch) runTrials(ctx context.Context, config Config, progress i
 		if summary.Failure == "" {
 			best = report
 		}
-		if best != nil && len(trials) >= config.TrialCount {
+		sustained, unsustained := findBounds(trials)
+		isResolved := config.TrialCount == 1 || len(trials) >= config.TrialCount && unsustained <= maxBoundRatio*sustained
+		isExhausted := len(trials) >= config.TrialCount+maxExtraTrials || config.TrialCount == 1
+		if best != nil && (isResolved || isExhausted) {
 			best.Trials = trials
 			return best, nil
 		}
-		if len(trials) >= config.TrialCount+maxExtraTrials {
+		if isExhausted {
 			report.Trials = trials
 			return report, errors.New("no trial was sustained; the report describes the last")
 		}
@@ -152,9 +156,9 @@ func (s capacitySearch) estimateRate(ctx context.Context, t *target, config Conf
 	return report, nil
 }
 
-// chooseNextRate takes growing steps until the capacity is bracketed, and then bisects.
-func chooseNextRate(trials []TrialSummary) float64 {
-	sustained, unsustained := 0.0, math.Inf(1)
+// findBounds returns the highest sustained rate, or 0, and the lowest unsustained rate, or infinity.
+func findBounds(trials []TrialSummary) (sustained, unsustained float64) {
+	unsustained = math.Inf(1)
 	for _, trial := range trials {
 		if trial.Failure == "" {
 			sustained = max(sustained, trial.OfferedRate)
@@ -162,6 +166,12 @@ func chooseNextRate(trials []TrialSummary) float64 {
 			unsustained = min(unsustained, trial.OfferedRate)
 		}
 	}
+	return sustained, unsustained
+}
+
+// chooseNextRate takes growing steps until the capacity is bracketed, and then bisects.
+func chooseNextRate(trials []TrialSummary) float64 {
+	sustained, unsustained := findBounds(trials)
 	step := 1 + 0.3*float64(len(trials))
 	switch {
 	case sustained == 0:

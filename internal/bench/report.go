@@ -124,10 +124,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	for index, fault := range r.Faults {
 		fmt.Fprintf(table, "fault %d\t%v\n", index+1, fault)
 	}
-	fmt.Fprintf(table, "rows/s\t%.0f acknowledged of %.0f offered; rows refused %d, unknown %d, unsent %d; writes failed %d\n",
-		r.AcknowledgedRowsPerS, r.OfferedRowsPerS, r.RefusedRowCount, r.UnknownRowCount, r.UnsentRowCount, r.FailedWriteCount)
-	fmt.Fprintf(table, "searches/s\t%.0f completed of %.0f offered; failed %d; probes missed %d\n",
-		r.SearchesPerS, r.OfferedSearchesPerS, r.FailedSearchCount, r.FindableMissCount)
+	fmt.Fprintf(table, "rows/s\t%.0f acknowledged%s; rows refused %d, unknown %d, unsent %d; writes failed %d\n",
+		r.AcknowledgedRowsPerS, formatOfferedRate(r.OfferedRowsPerS), r.RefusedRowCount, r.UnknownRowCount, r.UnsentRowCount, r.FailedWriteCount)
+	fmt.Fprintf(table, "searches/s\t%.0f completed%s; failed %d; probes missed %d\n",
+		r.SearchesPerS, formatOfferedRate(r.OfferedSearchesPerS), r.FailedSearchCount, r.FindableMissCount)
 	writeLatency(table, "acknowledged", Latency(r.AckLatency))
 	writeLatency(table, "findable", Latency(r.FindableLatency))
 	writeLatency(table, "search", Latency(r.SearchLatency))
@@ -166,6 +166,13 @@ func (r *Report) writeResourceUse(table io.Writer) {
 		fmt.Fprintln(table)
 	}
 	fmt.Fprintf(table, "generator\t%.2f cores\n", r.GeneratorCPUSeconds/r.DurationSeconds)
+}
+
+func formatOfferedRate(rate float64) string {
+	if rate == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" of %.0f offered", rate)
 }
 
 func writeLatency(table io.Writer, name string, latency Latency) {

@@ -185,3 +185,25 @@ func BenchmarkWrite(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(nextKey), "ns/row")
 }
+
+func TestPlantedNeighborsAreNearest(t *testing.T) {
+	const rowCount = 20_500
+	store := simulatedStore{Checker: New(Config{Seed: 1, Dimension: MinPlantedDimension, ShardCount: 1})}
+	set := store.NewPlantedSet(rowCount)
+	var rows []Row
+	for key := range uint64(rowCount) {
+		rows = append(rows, Row{store.FormatKey(key), make([]float32, MinPlantedDimension)})
+		set.FillVector(rows[key].Vector, key)
+	}
+	checkQuery := func(index uint64, rows []Row) {
+		set.CheckSearch(index, store.searchRows(rows, Query{Vector: set.GetQueryVector(index), TopK: PlantedNeighborCount}))
+	}
+	checkQuery(0, rows)
+	checkQuery(PlantedQueryCount-1, rows)
+	set.CheckGet([]uint64{0, 1}, rows[:2])
+	require.Empty(t, getKinds(store.Checker))
+
+	checkQuery(0, rows[1:])
+	set.CheckGet([]uint64{0}, []Row{{rows[0].Key, rows[1].Vector}})
+	require.Equal(t, map[Kind]bool{MissingRow: true, WrongVersion: true}, getKinds(store.Checker))
+}

@@ -1,0 +1,74 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench"
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+const lightBenchLoad = " --shard-count 4 --seal-interval 300ms --rows-per-s 200 --searches-per-s 10 --probes-per-s 5 --request-timeout 2m"
+
+// runBench runs `veclog bench` with the words of commandLine followed by paths.
+func runBench(t *testing.T, commandLine string, paths ...string) (report bench.Report, output string, err error) {
+	output, err = harness.RunCommand(t, append(strings.Fields("bench --json "+commandLine), paths...)...)
+	require.NoError(t, json.Unmarshal([]byte(output), &report), "command error: %v", err)
+	return report, output, err
+}
+
+func TestBenchInjectsFaultsAndFindsNoViolation(t *testing.T) {
+	t.Parallel()
+	for workload, flags := range map[string]string{
+		"chaos": " --duration 10s --fault-start 0s --fault-duration 1s",
+		"stall": " --duration 3s --fault-start 500ms --fault-duration 1s",
+	} {
+		t.Run(workload, func(t *testing.T) {
+			harness.ReserveCores(t)
+			report, _, err := runBench(t, workload+flags+lightBenchLoad)
+			require.NoError(t, err)
+			require.Positive(t, report.FaultCount)
+			require.Positive(t, report.AcknowledgedRowCount)
+			require.Positive(t, report.CheckedKeyCount)
+			require.Positive(t, *report.ServerCPUSeconds)
+		})
+	}
+}
+
+func TestBenchSharesCollectionAndDetectsMissingRow(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	shared := " --collection shared --shard-count 4 --seal-interval 300ms --address " + cluster.GetGRPCAddresses()[0]
+	var paths []string
+	acknowledgedRowCount, probeCount := 0, int64(0)
+	for part := range 2 {
+		_, _, err := runBench(t, fmt.Sprintf("preload --rows 3001 --parts 2 --part %d", part)+shared)
+		require.NoError(t, err)
+		report, output, err := runBench(t, "peak --duration 1s"+lightBenchLoad+shared)
+		require.NoError(t, err)
+		acknowledgedRowCount, probeCount = acknowledgedRowCount+report.AcknowledgedRowCount, probeCount+report.FindableLatency.Count
+		paths = append(paths, filepath.Join(t.TempDir(), "report.json"))
+		require.NoError(t, os.WriteFile(paths[part], []byte(output), 0o600))
+	}
+	merged, _, err := runBench(t, "merge", paths...)
+	require.NoError(t, err)
+	require.Equal(t, acknowledgedRowCount, merged.AcknowledgedRowCount)
+	require.EqualValues(t, 10, probeCount)
+	require.Equal(t, probeCount, merged.FindableLatency.Count)
+
+	_, _, err = runBench(t, "verify --rows 3001 --allow-other-rows"+shared)
+	require.NoError(t, err)
+	_, err = cluster.NewClient(client.Config{}).Delete(harness.NewContext(t), "shared", []string{"p0"})
+	require.NoError(t, err)
+	report, _, err := runBench(t, "verify --rows 3001 --allow-other-rows"+shared)
+	require.ErrorContains(t, err, "missing row")
+	require.Positive(t, report.ViolationCount)
+}
