@@ -50,7 +50,8 @@ func (u *nodeUsage) addSample(sample NodeSample) {
 		return
 	}
 	if u.lastMetrics != nil {
-		if sample.Metrics[startTimeMetric] != u.lastMetrics[startTimeMetric] {
+		// The start time derives from the boot time, which a clock adjustment can shift by a second.
+		if sample.Metrics[startTimeMetric] > u.lastMetrics[startTimeMetric]+1.5 || sample.Metrics[cpuMetric] < u.lastMetrics[cpuMetric] {
 			clear(u.lastMetrics)
 		}
 		for name, value := range sample.Metrics {

@@ -62,7 +62,7 @@ func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
 	report := r.buildReport()
 	report.GeneratorCPUSeconds = getOwnCPUSeconds() - cpuSecondsBefore
 	if err == nil {
-		err = t.runFinalChecks(ctx, report)
+		err = errors.Join(t.runFinalChecks(ctx, report), t.cluster.checkHealth())
 	}
 	report.setViolations(t.session.Checker)
 	if config.Collection != "" {

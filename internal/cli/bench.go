@@ -67,7 +67,7 @@ func printBenchReport(output io.Writer, report *bench.Report, asJSON bool) (err 
 		err = report.WriteText(output)
 	}
 	if report.ViolationCount > 0 {
-		return fmt.Errorf("%d violations; the first is %s", report.ViolationCount, report.Violations[0])
+		return fmt.Errorf("%d violations, starting with %s", report.ViolationCount, report.Violations[:min(1, len(report.Violations))])
 	}
 	return err
 }

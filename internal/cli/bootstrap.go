@@ -10,12 +10,10 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/metamember"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
 func newBootstrapCommand() *cobra.Command {
 	config := metastore.Config{Logger: slog.New(slog.DiscardHandler)}
-	var securityConfig security.Config
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "bootstrap",
@@ -24,11 +22,6 @@ func newBootstrapCommand() *cobra.Command {
 			"On an existing cluster it only prints the cluster ID.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			policy, err := security.Open(securityConfig)
-			if err != nil {
-				return err
-			}
-			config.DialOptions = policy.GetDialOptions()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
 			clusterID, err := metamember.Bootstrap(ctx, config)
@@ -41,7 +34,7 @@ func newBootstrapCommand() *cobra.Command {
 	}
 	command.Flags().StringSliceVar(&config.Endpoints, "meta-endpoints", nil, "the --etcd-client-address of every meta node (required)")
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the meta nodes")
-	securityConfig.RegisterDirectoryFlag(command.Flags())
+	bindNodeCredentials(command, &config)
 	cobra.CheckErr(command.MarkFlagRequired("meta-endpoints"))
 	return command
 }

@@ -39,6 +39,7 @@ func newRecoverCommand() *cobra.Command {
 	flags.StringSliceVar(&options.meta.Endpoints, "meta-endpoints", nil, "client addresses of the meta nodes (required)")
 	flags.StringVar(&options.objectStoreURL, "object-store", "", "URL of the cluster's object store (required)")
 	flags.BoolVar(&options.acceptDataLoss, "accept-data-loss", false, "replace the collection, giving up the writes that only absent replicas hold")
+	bindNodeCredentials(command, &options.meta)
 	cobra.CheckErr(command.MarkFlagRequired("meta-endpoints"))
 	cobra.CheckErr(command.MarkFlagRequired("object-store"))
 	return command
