@@ -72,6 +72,19 @@ Uniform load makes all shards want their first large merge together. With one qu
 would block the small merges for over 30 seals. So small and large jobs have separate permits, and a shard never waits in a queue:
 if no large permit is free and it is three segments over the target, it takes the best small merge.
 
+Jobs first had a timeout that doubled with each failure. On review, a key scan of a full shard is 6,000 range reads, two minutes at an assumed 20 ms
+each, and any small merge in between reset the timeout, so the scan might never finish. Now each request has the timeout, and 32 key ranges are read at once.
+
+Single runs of the real code on a directory store, 24 inputs with 36-byte keys, a 64 MiB key table, two cores of a shared, loaded machine:
+
+| Input | Space estimate | Select rows | Write | Peak resident memory |
+|---|---|---|---|---|
+| 330,000 rows of 768 dimensions (1 GB) | 0.3 s | 0.2 s | 3.6 s | 109 MiB |
+| 7.8 million rows of 8 dimensions | 1.1 s | 7.4 s | 1.2 s | 181 MiB |
+
+A merge still reads its batches one at a time and uploads afterwards. On a store that gives one connection 80 MB/s, a merge of 4 GiB would take about
+two minutes (an estimate), and its shard would pass 32 segments until it ends. A second job per shard would prevent that; it is not built.
+
 ## Garbage collection
 
 The starting design deletes "objects that the owner retired", which suggests a list. Outputs are numbered, so one number replaces it:

@@ -37,7 +37,8 @@ seal in the bucket starts at a position that was once the checkpoint, so adoptio
 - *A corrupt object has the seal's name.* Adoption skips it, but on an idle shard the new owner produces the same range,
   conflicts, and could never finish. Deleting the object is unsafe: if this owner is deposed, its delayed delete
   can remove the intact object that its successor wrote and committed under that name. The rows are uploaded under an
-  epoch-qualified name instead.
+  epoch-qualified name instead. The simulation then found that restore took such an object, left by a deposed owner, as
+  proof of missing rows, and refused a healthy bucket. It now ignores outputs of epochs before the manifest copy's.
 - *A visible file is not yet durable.* A writer can die between `link` and the directory's `fsync`. Its successor lists
   or conflicts with the file, commits it, and a power loss removes it. So `List` and a conflicting `Create` sync the
   directory too. `TestConfirmedObjectsSurvivePowerLoss` kills the writer at every step.

@@ -53,9 +53,9 @@ func (s Shard) RecoverSegments(ctx context.Context) ([]manifest.Segment, error) 
 			return nil, err
 		}
 	}
-	// A seal that starts below the checkpoint is in base, or is garbage.
+	// A seal that starts below the checkpoint, like an output of an earlier epoch, is in base or is garbage.
 	candidates := slices.DeleteFunc(listing.Segments, func(id manifest.SegmentID) bool {
-		return id.End <= base.Checkpoint || id.IsSeal() && id.Start < base.Checkpoint
+		return id.End <= base.Checkpoint || id.IsSeal() && id.Start < base.Checkpoint || !id.IsSeal() && id.Epoch < base.Epoch
 	})
 	chain, end, err := s.findLongestChain(ctx, base.Checkpoint, candidates)
 	if err != nil {

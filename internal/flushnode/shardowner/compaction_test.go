@@ -183,3 +183,20 @@ func TestRecoveryReportsMissingObjects(t *testing.T) {
 	_, err := f.getObjects().RecoverSegments(t.Context())
 	require.ErrorContains(t, err, "intact segments end at position 0")
 }
+
+func TestRecoveryIgnoresARenamedSealOfADeposedOwner(t *testing.T) {
+	f := newCompactingFixture(t, 24)
+	f.writeKeys("a")
+	deposed := f.fenceShard()
+	upload := f.startUpload(deposed, "b")
+	require.NoError(t, objectstore.CreateFromBytes(t.Context(), f.environment.Store, manifest.SegmentID{End: 2}.GetObjectKey(f.config.Shard), nil))
+	deposed.Complete(f.now, upload, f.executeAction(upload))
+	require.NoError(t, f.executeAction(f.takeAction(deposed, Upload)))
+
+	// The successor seals only the first record, and copies that manifest.
+	successor := f.fenceShard()
+	successor.RequestSeal(1)
+	f.runUntilIdle(successor)
+	f.requireCheckpoint(1)
+	f.requireBucketRestoresLog()
+}
