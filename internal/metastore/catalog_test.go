@@ -128,6 +128,21 @@ func TestRegisterNodeReplacesALostLease(t *testing.T) {
 	require.Equal(t, "127.0.0.1:1", snapshot.Nodes["log-0"].Address)
 }
 
+func TestRegisterNodeRestoresItsRecordAfterADuplicateExits(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	waitForAddress := func(address string) {
+		waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return s.LiveNodes["a"] && s.Nodes["a"].Address == address })
+	}
+	server.Store.RegisterNode(t.Context(), &metapb.Node{Name: "a", Address: "original"})
+	waitForAddress("original")
+	duplicate := server.OpenStore(t)
+	duplicate.RegisterNode(t.Context(), &metapb.Node{Name: "a", Address: "duplicate"})
+	waitForAddress("duplicate")
+	duplicate.Close()
+	waitForAddress("original")
+}
+
 func TestElectionFencesThePreviousCoordinator(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -53,13 +54,27 @@ func (s *Store) holdLease(ctx context.Context, node *metapb.Node) error {
 		clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease.ID)),
 	}})
 	for err == nil && sleepContext(ctx, leaseRenewInterval) {
-		err = s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
-			// A member forwards renewals to the leader. Retry before the lease ends if that one is paused.
-			ctx, cancel := context.WithTimeout(ctx, LeaseTTL/3)
-			defer cancel()
-			_, err := client.KeepAliveOnce(ctx, lease.ID)
-			return err
-		})
+		err = s.renewLease(ctx, lease.ID, node.Name)
+	}
+	return err
+}
+
+// renewLease also fails if the liveness key is gone, which happens when a second process has registered
+// under the same name and exited.
+func (s *Store) renewLease(ctx context.Context, lease clientv3.LeaseID, nodeName string) error {
+	err := s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
+		// A member forwards renewals to the leader. Retry before the lease ends if that one is paused.
+		ctx, cancel := context.WithTimeout(ctx, LeaseTTL/3)
+		defer cancel()
+		_, err := client.KeepAliveOnce(ctx, lease)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	liveness, err := s.readRange(ctx, livenessPrefix+nodeName)
+	if err == nil && liveness.Count == 0 {
+		return fmt.Errorf("another process used the node name %q", nodeName)
 	}
 	return err
 }

@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	attemptTimeout = 5 * time.Second
-	retryDelay     = 50 * time.Millisecond
+	// The timeout of an attempt doubles on each expiry, so that a large listing can finish.
+	attemptTimeout    = 5 * time.Second
+	maxAttemptTimeout = time.Minute
+	retryDelay        = 50 * time.Millisecond
 )
 
 var (
@@ -79,14 +81,17 @@ func (s *Store) Close() {
 
 // callWithRetry repeats call, on the endpoint selected at the time, until it succeeds.
 func (s *Store) callWithRetry(ctx context.Context, call func(context.Context, *clientv3.Client) error) error {
-	for {
+	for timeout := attemptTimeout; ; {
 		selectionCtx, client, release := s.endpoints.acquireClient(ctx)
-		attemptCtx, cancel := context.WithTimeout(selectionCtx, attemptTimeout)
+		attemptCtx, cancel := context.WithTimeout(selectionCtx, timeout)
 		err := call(attemptCtx, client)
 		cancel()
 		release()
 		if err == nil || isPermanent(err) {
 			return err
+		}
+		if errors.Is(attemptCtx.Err(), context.DeadlineExceeded) {
+			timeout = min(2*timeout, maxAttemptTimeout)
 		}
 		if s.lifetime.Err() != nil {
 			return ErrClosed
