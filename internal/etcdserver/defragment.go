@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 const (
@@ -22,16 +24,27 @@ func (m *Member) DefragmentPeriodically(ctx context.Context, logger *slog.Logger
 		case <-ctx.Done():
 			return
 		}
-		fileBytes := m.Server.Backend().Size()
-		if !needsDefragmentation(fileBytes, m.Server.Backend().SizeInUse()) {
-			continue
-		}
-		if err := m.Server.Defragment(); err != nil {
+		if err := m.reclaimSpace(ctx); err != nil {
 			logger.Error("etcd defragmentation failed", "error", err)
-			continue
 		}
-		logger.Info("defragmented etcd", "bytes_before", fileBytes, "bytes_after", m.Server.Backend().Size())
 	}
+}
+
+// reclaimSpace also clears this member's quota alarm, which would otherwise refuse writes until an
+// operator cleared it. etcd raises it again if the file is still too large.
+func (m *Member) reclaimSpace(ctx context.Context) error {
+	if backend := m.Server.Backend(); needsDefragmentation(backend.Size(), backend.SizeInUse()) {
+		if err := m.Server.Defragment(); err != nil {
+			return err
+		}
+	}
+	for _, alarm := range m.Server.Alarms() {
+		if alarm.Alarm == etcdserverpb.AlarmType_NOSPACE && alarm.MemberID == uint64(m.Server.MemberID()) {
+			_, err := m.Server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+			return err
+		}
+	}
+	return nil
 }
 
 // needsDefragmentation allows for the used size halving at every compaction under a steady load.
