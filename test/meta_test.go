@@ -1,0 +1,206 @@
+package test
+
+import (
+	"bytes"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+// listEtcdVoters returns the member IDs by node name, as meta-2 reads them linearizably.
+func (c *loadedCluster) listEtcdVoters() map[string]uint64 {
+	c.t.Helper()
+	etcd, err := metastore.NewEtcdClient(c.GetMetaEndpoints()[2], nil)
+	require.NoError(c.t, err)
+	defer etcd.Close()
+	voters := map[string]uint64{}
+	harness.WaitUntil(c.t, "etcd lists its members", func() bool {
+		list, err := etcd.MemberList(harness.NewContext(c.t))
+		if err != nil {
+			return false
+		}
+		for _, member := range list.Members {
+			if !member.IsLearner {
+				voters[member.Name] = member.ID
+			}
+		}
+		return true
+	})
+	return voters
+}
+
+// rewriteFiles applies damage to every file that matches pattern in directory.
+func rewriteFiles(t *testing.T, directory, pattern string, damage func([]byte) []byte) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		damaged := damage(slices.Clone(content))
+		require.False(t, bytes.Equal(content, damaged), path)
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+	}
+}
+
+func TestMetaNodeWithADamagedDiskRejoinsUnderANewMemberID(t *testing.T) {
+	t.Parallel()
+	const database, log = "etcd/member/snap/db", "etcd/member/wal/*.wal"
+	replaceValues := func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("flush-0"), []byte("flush-9")) }
+	cluster := startLoadedCluster(t, devcluster.Config{})
+	directory := cluster.SelectNodes("meta-0")[0].DataDirectory
+	damages := map[string]func(){
+		"empty disk":      func() { cluster.DeleteNodeData("meta-0") },
+		"log records":     func() { rewriteFiles(t, directory, log, replaceValues) },
+		"truncated log":   func() { rewriteFiles(t, directory, log, func(content []byte) []byte { return content[:4096] }) },
+		"database values": func() { rewriteFiles(t, directory, database, replaceValues) },
+		"truncated database": func() {
+			rewriteFiles(t, directory, database, func(content []byte) []byte { return content[:3*os.Getpagesize()] })
+		},
+		"state file": func() {
+			rewriteFiles(t, directory, "etcd/member.json", func(content []byte) []byte { return content[1:] })
+		},
+		"database pages": func() {
+			rewriteFiles(t, directory, database, func(content []byte) []byte {
+				clear(content[2*os.Getpagesize():])
+				return content
+			})
+		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(damages)) {
+		t.Log("damage:", name)
+		before := cluster.listEtcdVoters()
+		cluster.KillNodes("meta-0")
+		damages[name]()
+		cluster.StartNodes("meta-0")
+		after := cluster.listEtcdVoters()
+		require.Len(t, after, 3, name)
+		require.NotEqual(t, before["meta-0"], after["meta-0"], name)
+		cluster.load.WaitForProgress()
+	}
+
+	before := cluster.listEtcdVoters()
+	cluster.StopNodes("meta-0")
+	cluster.StartNodes("meta-0")
+	require.Equal(t, before, cluster.listEtcdVoters(), "an intact disk keeps its member ID")
+	cluster.KillNodes("meta-1")
+	cluster.stopAndVerify()
+}
+
+func TestMetaNodeWithAnOldDiskCannotElectAStaleLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startLoadedCluster(t, devcluster.Config{})
+	victim, oldCopy := cluster.SelectNodes("meta-0")[0], filepath.Join(cluster.DataDirectory, "old-copy")
+	before := cluster.listEtcdVoters()
+	cluster.KillNodes("meta-0")
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(victim.DataDirectory)))
+	cluster.StartNodes("meta-0")
+	cluster.load.WaitForProgress()
+
+	// Only meta-0 and meta-1 store the next collection. The old meta-0 and meta-2 would be a quorum without it.
+	cluster.StopNodes("meta-2")
+	cluster.CreateCollection(client.Collection{Name: "acknowledged"})
+	cluster.KillNodes("meta-0", "meta-1")
+	cluster.DeleteNodeData("meta-0")
+	require.NoError(t, os.Rename(oldCopy, victim.DataDirectory))
+	require.NoError(t, cluster.LaunchNode("meta-2"))
+	require.NoError(t, cluster.LaunchNode("meta-0"))
+	harness.WaitUntil(t, "meta-0 refuses its disk", func() bool {
+		output, err := os.ReadFile(victim.LogFile)
+		return err == nil && bytes.Contains(output, []byte("the disk is old"))
+	})
+	cluster.load.WaitForProgress()
+
+	require.NoError(t, cluster.StartNode(harness.NewContext(t), "meta-0", "meta-1", "meta-2"))
+	require.NotEqual(t, before["meta-0"], cluster.listEtcdVoters()["meta-0"])
+	_, catalog := cluster.OpenMetadata()
+	require.Contains(t, catalog.Snapshot().CollectionsByName, "acknowledged")
+	cluster.stopAndVerify()
+}
+
+func TestDeposedCoordinatorChangesNothingWhenItReturns(t *testing.T) {
+	t.Parallel()
+	for fault, isPause := range map[string]bool{"pause": true, "partition": false} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			cluster := startLoadedCluster(t, devcluster.Config{})
+			deposed := cluster.catalog.Snapshot().Coordinator
+			// The fault interrupts the first coordinator while it moves shards to a new node.
+			added := cluster.addNode("query")
+			if isPause {
+				cluster.PauseNodes(deposed)
+			} else {
+				cluster.IsolateNode(deposed)
+				cluster.PartitionNodes(deposed, deposed)
+			}
+			cluster.collection.Flush()
+			harness.WaitUntil(t, "another coordinator is elected", func() bool { return cluster.catalog.Snapshot().Coordinator != deposed })
+			cluster.runDrain(added)
+			before, err := cluster.catalog.Sync(harness.NewContext(t))
+			require.NoError(t, err)
+
+			cluster.ResumeNodes(deposed)
+			cluster.ClearFaults()
+			harness.WaitUntil(t, deposed+" registers again", func() bool { return cluster.catalog.Snapshot().LiveNodes[deposed] })
+			cluster.stopAndVerify()
+			for id, current := range cluster.catalog.Snapshot().Placements {
+				require.True(t, current.EqualVT(before.Placements[id]))
+			}
+		})
+	}
+}
+
+func TestRequestsContinueWhileEveryMetaNodeIsDown(t *testing.T) {
+	t.Parallel()
+	for fault, stopNodes := range map[string]func(*harness.Cluster, ...string){"kill": (*harness.Cluster).KillNodes, "pause": (*harness.Cluster).PauseNodes} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			cluster := startLoadedCluster(t, devcluster.Config{})
+			stopNodes(cluster.Cluster, "meta")
+			for start := time.Now(); time.Since(start) < 2*metastore.LeaseTTL; {
+				cluster.load.WaitForProgress()
+			}
+			cluster.KillNodes("log-0", "query-0")
+			cluster.load.WaitForProgress()
+			cluster.ResumeNodes("meta")
+			cluster.StartNodes()
+			cluster.stopAndVerify()
+		})
+	}
+}
+
+func TestNodesIgnoreMetaNodesThatWereBootstrappedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startLoadedCluster(t, devcluster.Config{})
+	runBootstrap := func() string {
+		output, err := harness.RunCommand(t, "bootstrap", "--meta-endpoints", strings.Join(cluster.GetMetaEndpoints(), ","))
+		require.NoError(t, err, output)
+		return output
+	}
+	clusterID := cluster.catalog.Snapshot().ClusterID
+	require.Contains(t, runBootstrap(), clusterID)
+
+	cluster.KillNodes("meta")
+	cluster.DeleteNodeData("meta")
+	for _, node := range cluster.Nodes("meta") {
+		require.NoError(t, cluster.LaunchNode(node.Name))
+	}
+	require.NotContains(t, runBootstrap(), clusterID)
+	for _, node := range cluster.SelectNodes("log", "query", "flush", "gateway") {
+		harness.WaitUntil(t, node.Name+" raises the alarm", func() bool { return cluster.SumMetric(node.Name, "veclog_metadata_foreign_cluster") == 1 })
+	}
+	cluster.load.WaitForProgress()
+	cluster.load.StopAndVerify()
+}
