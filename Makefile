@@ -1,6 +1,11 @@
 GO ?= go
+PREFIX ?= /usr/local
+PROMTOOL ?= promtool
+DIST_DIR ?= dist
+PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: build run test test-race lint generate
+.PHONY: build run test test-race lint generate install dist check-install check-alerts
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/veclog ./cmd/veclog
@@ -18,6 +23,26 @@ lint: bin/tools/golangci-lint
 	@unformatted=$$(gofmt -l api client cmd internal test); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
 	$(GO) vet ./...
 	bin/tools/golangci-lint run
+
+install: build
+	install -d "$(DESTDIR)$(PREFIX)/bin"
+	install bin/veclog "$(DESTDIR)$(PREFIX)/bin"
+
+dist: $(PLATFORMS:%=dist-%)
+
+dist-%: PACKAGE = veclog-$(VERSION)-$*
+dist-%:
+	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO) build -trimpath -o $(DIST_DIR)/$(PACKAGE)/veclog ./cmd/veclog
+	cp -R README.md docs deploy $(DIST_DIR)/$(PACKAGE)
+	tar -czf $(DIST_DIR)/$(PACKAGE).tar.gz -C $(DIST_DIR) $(PACKAGE)
+	rm -r $(DIST_DIR)/$(PACKAGE)
+
+check-install:
+	deploy/check-install.sh
+
+check-alerts:
+	$(PROMTOOL) check rules deploy/prometheus/alerts.yml
+	$(PROMTOOL) test rules deploy/prometheus/alerts_test.yml
 
 generate: bin/tools/buf
 	bin/tools/buf generate
