@@ -58,6 +58,8 @@ func newRootCommand() *cobra.Command {
 		newCountCommand(),
 		newFlushCommand(),
 		newShardsCommand(),
+		newImportCommand(),
+		newExportCommand(),
 	)
 	return root
 }

@@ -1,0 +1,167 @@
+package rowfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+// jsonParser rejects invalid UTF-8 and repeated names, which encoding/json would accept and alter.
+type jsonParser struct {
+	decoder jsontext.Decoder
+	// These buffers are reused between rows.
+	components []float32
+	columns    []string
+}
+
+// ParseAttributes decodes a JSON object. Numbers stay json.Number, so that the client can reject an
+// integer that float64 would round.
+func ParseAttributes(text []byte) (map[string]any, error) {
+	var p jsonParser
+	p.decoder.Reset(bytes.NewBuffer(text))
+	members, err := p.readObject()
+	if err != nil {
+		return nil, err
+	}
+	return members, p.checkEnd()
+}
+
+func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row, err error) {
+	p.decoder.Reset(bytes.NewBuffer(line))
+	p.columns = p.columns[:0]
+	err = p.readMembers(func(column string) (err error) {
+		if options.isIgnored(column) {
+			return p.decoder.SkipValue()
+		}
+		p.columns = append(p.columns, column)
+		if column == options.VectorColumn {
+			row.Vector, err = p.readVector()
+			return err
+		}
+		value, err := p.readValue()
+		if err != nil {
+			return err
+		}
+		return options.setColumn(&row, column, value)
+	})
+	if err == nil {
+		err = p.checkEnd()
+	}
+	if err != nil {
+		return row, err
+	}
+	return row, options.checkColumns(p.columns)
+}
+
+func (p *jsonParser) checkEnd() error {
+	offset := p.decoder.InputOffset()
+	if _, err := p.decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("unexpected text after the JSON object, which ends at byte %d", offset)
+	}
+	return nil
+}
+
+// readContainer calls readElement until the array or object that begins with opening ends.
+func (p *jsonParser) readContainer(opening, closing jsontext.Kind, description string, readElement func() error) error {
+	if token, err := p.decoder.ReadToken(); err != nil {
+		return err
+	} else if token.Kind() != opening {
+		return fmt.Errorf("value starts with %.32q, expected %s", token.String(), description)
+	}
+	for p.decoder.PeekKind() != closing {
+		if err := readElement(); err != nil {
+			return err
+		}
+	}
+	_, err := p.decoder.ReadToken()
+	return err
+}
+
+func (p *jsonParser) readMembers(readMember func(name string) error) error {
+	return p.readContainer('{', '}', "a JSON object", func() error {
+		token, err := p.decoder.ReadToken()
+		if err != nil {
+			return err
+		}
+		name := token.String()
+		if err := readMember(name); err != nil {
+			return fmt.Errorf("%.64q: %w", name, err)
+		}
+		return nil
+	})
+}
+
+func (p *jsonParser) readObject() (map[string]any, error) {
+	members := map[string]any{}
+	return members, p.readMembers(func(name string) (err error) {
+		members[name], err = p.readValue()
+		return err
+	})
+}
+
+func (p *jsonParser) readVector() ([]float32, error) {
+	p.components = p.components[:0]
+	err := p.readContainer('[', ']', "a list of numbers", func() error {
+		text, err := p.decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		component, err := strconv.ParseFloat(string(text), 32)
+		if err != nil {
+			return fmt.Errorf("component %d is %.32s, expected a number in the float32 range", len(p.components), text)
+		}
+		p.components = append(p.components, float32(component))
+		return nil
+	})
+	return slices.Clone(p.components), err
+}
+
+func (p *jsonParser) readValue() (any, error) {
+	switch p.decoder.PeekKind() {
+	case '{':
+		return p.readObject()
+	case '[':
+		elements := []any{}
+		err := p.readContainer('[', ']', "a list", func() error {
+			element, err := p.readValue()
+			elements = append(elements, element)
+			return err
+		})
+		return elements, err
+	}
+	token, err := p.decoder.ReadToken()
+	switch token.Kind() {
+	case '"':
+		return token.String(), nil
+	case '0':
+		return json.Number(token.String()), nil
+	case 't', 'f':
+		return token.Bool(), nil
+	default:
+		return nil, err
+	}
+}
+
+// formatAttributes returns attributes in a form that survives an import. encoding/json would write a
+// large number as an integer, which is rejected above 2^53, and a nil list as null, which is skipped.
+func formatAttributes(attributes map[string]any) map[string]any {
+	formatted := make(map[string]any, len(attributes))
+	for name, value := range attributes {
+		if number, isNumber := value.(float64); isNumber && math.Abs(number) > 1<<53 {
+			value = json.Number(strconv.FormatFloat(number, 'e', -1, 64))
+		} else if list, isList := value.([]string); isList && list == nil {
+			value = []string{}
+		}
+		formatted[name] = value
+	}
+	return formatted
+}

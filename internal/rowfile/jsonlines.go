@@ -1,0 +1,122 @@
+package rowfile
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+const (
+	// maxLineSize leaves room for large ignored members. A row itself needs about 200 KiB at most.
+	maxLineSize = 64 << 20
+	// A chunk of lines is parsed on all cores, because parsing floats limits the import rate.
+	maxChunkSize      = 4 << 20
+	maxChunkLineCount = 8192
+)
+
+// newLineScanner splits UTF-8 text, or UTF-16 text with a byte order mark, at LF or CRLF.
+func newLineScanner(input io.Reader) *bufio.Scanner {
+	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, maxLineSize)
+	// The transformer returns 4 KiB at a time, and bufio.ScanLines alone would search a long line again for each.
+	searchedSize := 0
+	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		if !atEOF && bytes.IndexByte(data[searchedSize:], '\n') < 0 {
+			searchedSize = len(data)
+			return 0, nil, nil
+		}
+		searchedSize = 0
+		return bufio.ScanLines(data, atEOF)
+	})
+	return scanner
+}
+
+type jsonLine struct {
+	text []byte
+	row  Row
+	err  error
+}
+
+func readJSONLines(source inputFile, options ReadOptions, handleRow func(Row) error) error {
+	scanner, location := newLineScanner(source), Location{Number: 1, IsLine: true}
+	var chunk []jsonLine
+	for chunkSize := 0; scanner.Scan(); location.Number++ {
+		// Concatenated files can have a byte order mark on any line.
+		text := bytes.TrimPrefix(scanner.Bytes(), []byte("\uFEFF"))
+		if len(bytes.TrimSpace(text)) == 0 {
+			continue
+		}
+		chunk, chunkSize = append(chunk, jsonLine{text: bytes.Clone(text), row: Row{Location: location}}), chunkSize+len(text)
+		if chunkSize >= maxChunkSize || len(chunk) == maxChunkLineCount {
+			if err := parseChunk(source, chunk, options, handleRow); err != nil {
+				return err
+			}
+			chunk, chunkSize = chunk[:0], 0
+		}
+	}
+	scanErr := scanner.Err()
+	if errors.Is(scanErr, bufio.ErrTooLong) {
+		scanErr = fmt.Errorf("%s exceeds %d bytes, expected one JSON object per line", location, maxLineSize)
+	}
+	return cmp.Or(parseChunk(source, chunk, options, handleRow), scanErr)
+}
+
+func parseChunk(source inputFile, chunk []jsonLine, options ReadOptions, handleRow func(Row) error) error {
+	var workers sync.WaitGroup
+	for lines := range slices.Chunk(chunk, 1+len(chunk)/runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			var parser jsonParser
+			for index, line := range lines {
+				lines[index].row.Row, lines[index].err = parser.parseRow(line.text, options)
+			}
+		})
+	}
+	workers.Wait()
+	// A named pipe has no offset or size, and so no progress.
+	offset, _ := source.Seek(0, io.SeekCurrent)
+	for _, line := range chunk {
+		if syntaxErr, ok := errors.AsType[*jsontext.SyntacticError](line.err); ok {
+			return fmt.Errorf("%s: invalid JSON at byte %d: %w; expected one JSON object per line", line.row.Location, syntaxErr.ByteOffset, syntaxErr.Err)
+		} else if line.err != nil {
+			return fmt.Errorf("%s: %w", line.row.Location, line.err)
+		}
+		line.row.Progress = float64(offset) / float64(max(1, source.size))
+		if err := handleRow(line.row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type jsonLinesWriter struct{ encoder *json.Encoder }
+
+func newJSONLinesWriter(output io.Writer, _ int) (Writer, error) {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return jsonLinesWriter{encoder}, nil
+}
+
+func (w jsonLinesWriter) WriteRows(rows []client.Row) error {
+	for _, row := range rows {
+		row.Attributes = formatAttributes(row.Attributes)
+		if err := w.encoder.Encode(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (jsonLinesWriter) Close() error { return nil }

@@ -1,0 +1,91 @@
+package rowfile
+
+import (
+	"encoding/json"
+	"io"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+	"github.com/apache/arrow-go/v18/parquet"
+	"github.com/apache/arrow-go/v18/parquet/compress"
+	"github.com/apache/arrow-go/v18/parquet/pqarrow"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+// maxBatchSize is the size in bytes of an Arrow record batch or a Parquet row group.
+const maxBatchSize = 30 << 20
+
+type batchWriter interface {
+	Write(arrow.RecordBatch) error
+	Close() error
+}
+
+// tableWriter writes attributes as JSON text, because their names and types can differ from row to row.
+type tableWriter struct {
+	output       batchWriter
+	builder      *array.RecordBuilder
+	bufferedSize int
+}
+
+func newTableSchema(dimension int) *arrow.Schema {
+	return arrow.NewSchema([]arrow.Field{
+		{Name: KeyColumn, Type: arrow.BinaryTypes.String},
+		{Name: VectorColumn, Type: arrow.FixedSizeListOf(int32(dimension), arrow.PrimitiveTypes.Float32)},
+		{Name: attributesColumn, Type: arrow.BinaryTypes.String},
+	}, nil)
+}
+
+func newArrowWriter(output io.Writer, dimension int) (Writer, error) {
+	schema := newTableSchema(dimension)
+	writer, err := ipc.NewFileWriter(output, ipc.WithSchema(schema))
+	return &tableWriter{output: writer, builder: array.NewRecordBuilder(memory.DefaultAllocator, schema)}, err
+}
+
+func newParquetWriter(output io.Writer, dimension int) (Writer, error) {
+	schema := newTableSchema(dimension)
+	// Embeddings neither repeat nor compress.
+	properties := parquet.NewWriterProperties(parquet.WithDictionaryDefault(false),
+		parquet.WithCompressionFor(KeyColumn, compress.Codecs.Snappy), parquet.WithCompressionFor(attributesColumn, compress.Codecs.Snappy))
+	writer, err := pqarrow.NewFileWriter(schema, output, properties, pqarrow.NewArrowWriterProperties(pqarrow.WithStoreSchema()))
+	return &tableWriter{output: writer, builder: array.NewRecordBuilder(memory.DefaultAllocator, schema)}, err
+}
+
+func (w *tableWriter) WriteRows(rows []client.Row) error {
+	keys, vectors, attributes := w.builder.Field(0).(*array.StringBuilder), w.builder.Field(1).(*array.FixedSizeListBuilder), w.builder.Field(2).(*array.StringBuilder)
+	for _, row := range rows {
+		text, err := json.Marshal(formatAttributes(row.Attributes))
+		if err != nil {
+			return err
+		}
+		keys.Append(row.Key)
+		vectors.Append(true)
+		vectors.ValueBuilder().(*array.Float32Builder).AppendValues(row.Vector, nil)
+		attributes.BinaryBuilder.Append(text)
+		if w.bufferedSize += len(row.Key) + 4*len(row.Vector) + len(text); w.bufferedSize >= maxBatchSize {
+			if err := w.writeBatch(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *tableWriter) writeBatch() error {
+	batch := w.builder.NewRecordBatch()
+	defer batch.Release()
+	w.bufferedSize = 0
+	return w.output.Write(batch)
+}
+
+func (w *tableWriter) Close() error {
+	defer w.builder.Release()
+	if w.bufferedSize > 0 {
+		if err := w.writeBatch(); err != nil {
+			return err
+		}
+	}
+	return w.output.Close()
+}
