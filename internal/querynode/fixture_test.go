@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,6 +45,7 @@ type fixture struct {
 	config         Config
 	memoryLimit    int64
 	node           *queryNode
+	isReady        atomic.Bool
 	stopNode       func()
 }
 
@@ -72,6 +74,8 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) placeShards(placements ...*metapb.ShardPlacement) {
 	f.meta.PutPlacement(f.t, f.schema.Id, &metapb.Placement{Shards: placements})
+	_, err := f.meta.Catalog.Sync(f.t.Context())
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) startNode() *fixture {
@@ -87,7 +91,7 @@ func (f *fixture) startNode() *fixture {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		n.run(ctx, f.meta.Catalog)
+		n.run(ctx, f.meta.Catalog, func() { f.isReady.Store(true) })
 	}()
 	f.node, f.stopNode = n, func() {
 		cancel()

@@ -54,10 +54,10 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		memory:    memory,
 	})
 	querypb.RegisterQueryServer(runtime.Server, n)
-	if err := runtime.Serve(); err != nil {
+	if err := runtime.ServeUnready(); err != nil {
 		return err
 	}
-	n.run(ctx, runtime.Catalog)
+	n.run(ctx, runtime.Catalog, func() { runtime.SetReady(true) })
 	return nil
 }
 
@@ -130,8 +130,14 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	return n
 }
 
-func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog) {
+func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportReady func()) {
+	n.applyAssignment(ctx, n.buildAssignment(catalog.Snapshot(), time.Now()))
 	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		if n.waitUntilReady(ctx) {
+			reportReady()
+		}
+	})
 	tasks.Go(func() { n.followPlacement(ctx, catalog) })
 	tasks.Go(func() { n.pollHeads(ctx) })
 	tasks.Go(func() { n.spillExcessChunks(ctx) })

@@ -3,12 +3,41 @@ package querynode
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
+
+const (
+	readinessPollInterval = 20 * time.Millisecond
+	// catchUpTimeout lets a node become ready while the log is unavailable.
+	catchUpTimeout = 5 * time.Second
+)
+
+// waitUntilReady waits until the shards are loaded and have caught up, so that a rolling restart does
+// not stop their other replica too early. It waits for no shard whose load has failed.
+func (n *queryNode) waitUntilReady(ctx context.Context) bool {
+	n.waitForShards(ctx, func(served *servedShard) (isLoaded bool) {
+		served.accessReplica(func(*replica.Replica) { isLoaded = true })
+		return isLoaded
+	})
+	catchUpContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	n.waitForShards(catchUpContext, n.isFresh)
+	return ctx.Err() == nil
+}
+
+func (n *queryNode) waitForShards(ctx context.Context, condition func(*servedShard) bool) {
+	for loader := range n.getAssignment().iterateLoaders() {
+		served := loader.shard
+		for ctx.Err() == nil && !condition(served) && served.loadError.Load() == nil && n.getAssignment().getLoader(served.id) == loader {
+			waitForDelay(ctx, readinessPollInterval)
+		}
+	}
+}
 
 // GetStatus implements querypb.QueryServer.
 func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusRequest) (*querypb.GetStatusResponse, error) {

@@ -30,6 +30,7 @@ func TestStatusReportsLoadProgressAndKeyLocation(t *testing.T) {
 	f.faults.SetRules(faults.Rule{Point: objectstore.FaultGet, Action: faults.Fail})
 	f.startNode().waitUntil("the load error is reported", func() bool { return f.getShardStatus(0).LoadError != "" })
 	require.False(t, f.getShardStatus(0).IsFresh)
+	f.waitUntil("a failed load does not block readiness", f.isReady.Load)
 
 	f.faults.SetRules()
 	f.waitUntil("the shard is fresh", func() bool { return f.getShardStatus(0).IsFresh })
@@ -39,4 +40,15 @@ func TestStatusReportsLoadProgressAndKeyLocation(t *testing.T) {
 	require.Equal(t, []uint64{1, 2, 0}, []uint64{sealed.Position, growing.Position, f.locateKey(makeKey(0, 2)).Position})
 	require.Equal(t, f.manifests[0].Segments[0].GetObjectKey(f.log.shards[0].ShardID), sealed.SegmentKey)
 	require.Empty(t, growing.SegmentKey)
+}
+
+func TestNodeIsNotReadyWhileShardLoads(t *testing.T) {
+	f := newFixture(t)
+	f.insertRow(makeKey(0, 0), 1)
+	f.sealShard(0)
+	f.faults.SetRules(faults.Rule{Point: objectstore.FaultGet, Action: faults.Hang})
+	f.startNode().waitUntil("the other shard is fresh", func() bool { return f.getShardStatus(1).IsFresh })
+	require.False(t, f.isReady.Load())
+	f.faults.SetRules()
+	f.waitUntil("the node is ready", f.isReady.Load)
 }
