@@ -1,4 +1,7 @@
 GO ?= go
+
+# Enables the AVX-512 and AVX2 search kernels. Without it, the build has only the portable kernel.
+export GOEXPERIMENT ?= simd
 PREFIX ?= /usr/local
 PROMTOOL ?= promtool
 DIST_DIR ?= dist
