@@ -3,12 +3,13 @@ GO ?= go
 # Enables the AVX-512 and AVX2 search kernels. Without it, the build has only the portable kernel.
 export GOEXPERIMENT ?= simd
 PREFIX ?= /usr/local
+PYTHON ?= python3
 PROMTOOL ?= promtool
 DIST_DIR ?= dist
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 
-.PHONY: build run test test-race lint generate install dist check-install check-alerts
+.PHONY: build run test test-race test-python generate-python lint generate install dist check-install check-alerts
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/veclog ./cmd/veclog
@@ -21,6 +22,12 @@ test:
 
 test-race:
 	$(GO) test -race -timeout 60m ./...
+
+test-python: build
+	cd clients/python && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy && PYTHONPATH=src $(PYTHON) -m pytest
+
+generate-python:
+	$(PYTHON) -m grpc_tools.protoc --proto_path=veclog=api/veclogv1 --python_out=clients/python/src --pyi_out=clients/python/src api/veclogv1/veclog.proto
 
 lint: bin/tools/golangci-lint
 	@unformatted=$$(gofmt -l api client cmd internal test); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }

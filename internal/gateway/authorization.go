@@ -27,6 +27,7 @@ var requiredPermissions = indexPermissions([]callPermission{
 	{security.Read, veclogv1.Veclog_Search_FullMethodName, "POST /v1/collections/{collection=*}/search"},
 	{security.Read, veclogv1.Veclog_Get_FullMethodName, "POST /v1/collections/{collection=*}/get"},
 	{security.Read, veclogv1.Veclog_Count_FullMethodName, "POST /v1/collections/{collection=*}/count"},
+	{security.Read, veclogv1.Veclog_ExportShard_FullMethodName, ""},
 	{security.Read, veclogv1.Veclog_Explain_FullMethodName, "POST /v1/collections/{collection=*}/explain"},
 	{security.Read, veclogv1.Veclog_GetStatus_FullMethodName, "GET /v1/status"},
 	{security.Write, veclogv1.Veclog_Insert_FullMethodName, "POST /v1/collections/{collection=*}/insert"},

@@ -1,0 +1,273 @@
+"""The public Client."""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import Self, TypeVar
+
+import grpc
+import numpy as np
+from google.protobuf.message import Message
+from numpy.typing import ArrayLike
+
+from . import _conversion as conversion
+from . import veclog_pb2 as api
+from ._errors import InvalidArgumentError, NotFoundError
+from ._session import Session
+from ._transport import Response, Transport, run_with_retries
+from ._types import Collection, Consistency, CountResult, GetResult, Metric, SearchResult, Shard
+from ._writer import Writer
+
+ReadResponse = TypeVar("ReadResponse", api.SearchResponse, api.GetResponse, api.CountResponse)
+
+_MAX_REQUEST_ROW_COUNT = 10_000
+# Keeps a request below 64 MiB even if every row has the largest attributes.
+_MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES = 1000
+_MAX_REQUEST_COMPONENT_COUNT = 1 << 20
+
+
+class Client:
+    """A connection to a veclog cluster. It is thread-safe; create one per process.
+
+    A read sees every earlier write and read of the same Client. It also sees the writes of the tokens in its
+    `positions` argument and, with `consistency="strong"`, every write acknowledged to any client.
+    A failed call raises a VeclogError.
+
+    Args:
+        addresses: The gRPC host:port of each gateway, as a list or separated by commas.
+        timeout: Limit in seconds on each request, including its retries.
+        api_key: Sent as a bearer token. Without TLS, every address must be a loopback address.
+        tls: Use TLS and verify the gateways against gRPC's default certificate authorities.
+        tls_ca: Use TLS and verify the gateways against the certificate authority in this PEM file.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str] = "127.0.0.1:7401",
+        *,
+        timeout: float = 30,
+        api_key: str | None = None,
+        tls: bool = False,
+        tls_ca: str | os.PathLike[str] | None = None,
+    ) -> None:
+        if not timeout > 0:
+            raise ValueError(f"timeout is {timeout}, expected a positive number of seconds")
+        if isinstance(addresses, str):
+            addresses = [address.strip() for address in addresses.split(",")]
+        credentials = None
+        if tls or tls_ca is not None:
+            credentials = grpc.ssl_channel_credentials(None if tls_ca is None else Path(tls_ca).read_bytes())
+        self._timeout = timeout
+        self._transport = Transport(addresses, credentials, (api_key or "").strip())
+        self._session = Session()
+        self._writer = Writer(self._transport, self._session, timeout)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the connections."""
+        self._transport.close()
+
+    def create_collection(
+        self,
+        name: str,
+        *,
+        dimension: int,
+        metric: Metric,
+        shard_count: int | None = None,
+        seal_interval_seconds: float | None = None,
+    ) -> Collection:
+        """Create a collection and return once it is usable. Repeating an identical call succeeds."""
+        request = api.CreateCollectionRequest(name=name, dimension=dimension, metric=metric, shard_count=shard_count)
+        if seal_interval_seconds is not None:
+            request.seal_interval.FromTimedelta(timedelta(seconds=seal_interval_seconds))
+        return conversion.decode_collection(self._call_method("CreateCollection", request, api.Collection))
+
+    def list_collections(self) -> list[Collection]:
+        """Return all collections in name order."""
+        response = self._call_method("ListCollections", api.ListCollectionsRequest(), api.ListCollectionsResponse)
+        return [conversion.decode_collection(message) for message in response.collections]
+
+    def describe_collection(self, name: str) -> Collection:
+        """Return the schema of a collection."""
+        request = api.DescribeCollectionRequest(name=name)
+        return conversion.decode_collection(self._call_method("DescribeCollection", request, api.Collection))
+
+    def drop_collection(self, name: str) -> None:
+        """Delete a collection and all of its rows."""
+        collection_id, deadline = self.describe_collection(name).id, time.monotonic() + self._timeout
+
+        def run_attempt() -> None:
+            # A retry after a lost reply must neither fail nor drop a successor of the same name.
+            with contextlib.suppress(NotFoundError):
+                if self.describe_collection(name).id == collection_id:
+                    request = api.DropCollectionRequest(name=name)
+                    self._transport.send_request("DropCollection", request, api.DropCollectionResponse, deadline)
+
+        run_with_retries(run_attempt, deadline)
+        self._session.remove_collections(name, {int(collection_id, 16)})
+
+    def insert(
+        self,
+        collection: str,
+        keys: Iterable[str],
+        vectors: ArrayLike,
+        attributes: Iterable[Mapping[str, object] | None] | None = None,
+        *,
+        request_id: str = "",
+    ) -> str:
+        """Insert or replace any number of rows, and return their position token once all are durable.
+
+        Args:
+            collection: The name of the collection.
+            keys: One string for each row. If a key repeats, its last row wins.
+            vectors: Real numbers with shape (row_count, dimension). They are stored as float32.
+            attributes: For each row, None or a mapping to strings, numbers, booleans and lists of strings.
+            request_id: Lets a later call, from any process, resend the same rows safely for 5 minutes.
+        """
+        key_list = conversion.convert_keys(keys)
+        matrix = conversion.convert_array("vectors", vectors, axis_count=2)
+        attribute_list = [] if attributes is None else list(attributes)
+        if len(matrix) != len(key_list):
+            raise InvalidArgumentError(f"vectors has {len(matrix)} rows, expected one for each of {len(key_list)} keys")
+        if attributes is not None and len(attribute_list) != len(key_list):
+            raise InvalidArgumentError(
+                f"attributes has {len(attribute_list)} elements, expected one for each of {len(key_list)} keys"
+            )
+        max_row_count = _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES if attribute_list else _MAX_REQUEST_ROW_COUNT
+        return self._writer.write_rows(
+            collection,
+            key_list,
+            request_id,
+            min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // matrix.shape[1]),
+            lambda rows: conversion.build_insert_request(key_list[rows], matrix[rows], attribute_list[rows]),
+        )
+
+    def delete(self, collection: str, keys: Iterable[str], *, request_id: str = "") -> str:
+        """Delete rows by key, with the guarantees of insert. Deleting a missing key succeeds."""
+        key_list = conversion.convert_keys(keys)
+        return self._writer.write_rows(
+            collection,
+            key_list,
+            request_id,
+            _MAX_REQUEST_ROW_COUNT,
+            lambda rows: api.DeleteRequest(keys=key_list[rows]),
+        )
+
+    def flush(self, collection: str) -> str:
+        """Return a position token once every write acknowledged before the call is in object storage."""
+        response = self._call_method("Flush", api.FlushRequest(collection=collection), api.FlushResponse)
+        self._session.add_position(collection, response.position)
+        return response.position
+
+    def search(
+        self,
+        collection: str,
+        vector: ArrayLike | None = None,
+        *,
+        key: str | None = None,
+        top_k: int = 10,
+        filter: str | None = None,
+        max_distance: float | None = None,
+        positions: Iterable[str] = (),
+        consistency: Consistency = "bounded",
+    ) -> SearchResult:
+        """Return the exact top_k nearest neighbors of vector, or of the stored row with key.
+
+        filter is a CEL expression over `attributes`, applied before top-k. max_distance is inclusive.
+        """
+        request = api.SearchRequest(
+            collection=collection,
+            key=key,
+            top_k=top_k,
+            filter=filter,
+            max_distance=max_distance,
+            consistency=consistency,
+        )
+        if vector is not None:
+            request.MergeFromString(conversion.encode_query_vector(vector))
+        response = self._run_read("Search", request, api.SearchResponse, positions)
+        return SearchResult(
+            keys=[hit.key for hit in response.hits],
+            distances=np.array([hit.distance for hit in response.hits], np.float32),
+            attributes=[conversion.decode_attributes(hit.attributes) for hit in response.hits],
+            position=response.position,
+        )
+
+    def get(
+        self,
+        collection: str,
+        keys: Iterable[str],
+        *,
+        positions: Iterable[str] = (),
+        consistency: Consistency = "bounded",
+    ) -> GetResult:
+        """Return the rows that exist among at most 10,000 keys, with their vectors as written."""
+        request = api.GetRequest(collection=collection, keys=conversion.convert_keys(keys), consistency=consistency)
+        response = self._run_read("Get", request, api.GetResponse, positions)
+        found_keys = [row.key for row in response.rows]
+        attributes = [conversion.decode_attributes(row.attributes) for row in response.rows]
+        return GetResult(found_keys, conversion.extract_vectors(response.rows), attributes, response.position)
+
+    def count(
+        self, collection: str, *, positions: Iterable[str] = (), consistency: Consistency = "bounded"
+    ) -> CountResult:
+        """Return the number of live keys."""
+        request = api.CountRequest(collection=collection, consistency=consistency)
+        response = self._run_read("Count", request, api.CountResponse, positions)
+        return CountResult(response.row_count, response.position)
+
+    def list_shards(self, collection: str) -> list[Shard]:
+        """Return the placement and progress of every shard, in index order."""
+        response = self._call_method("ListShards", api.ListShardsRequest(collection=collection), api.ListShardsResponse)
+        return [
+            Shard(
+                index=shard.shard,
+                log_leader=shard.log_leader,
+                flush_node=shard.flush_node,
+                query_nodes=list(shard.query_nodes),
+                head=shard.head,
+                checkpoint=shard.checkpoint,
+                segment_count=shard.segment_count,
+            )
+            for shard in response.shards
+        ]
+
+    def _call_method(self, method: str, request: Message, response_class: type[Response]) -> Response:
+        deadline = time.monotonic() + self._timeout
+        return run_with_retries(
+            lambda: self._transport.send_request(method, request, response_class, deadline), deadline
+        )
+
+    def _run_read(
+        self,
+        method: str,
+        request: api.SearchRequest | api.GetRequest | api.CountRequest,
+        response_class: type[ReadResponse],
+        positions: Iterable[str],
+    ) -> ReadResponse:
+        name = request.collection
+        explicit_positions: list[str] = conversion.convert_strings("positions", positions)
+        while True:
+            session_positions: dict[int, str] = self._session.get_positions(name)
+            request.positions[:] = [*explicit_positions, *session_positions.values()]
+            try:
+                response = self._call_method(method, request, response_class)
+            except InvalidArgumentError:
+                if not session_positions:
+                    raise
+                # The session's IDs were all seen before this call, so none can be newer than the current one.
+                dropped_ids = session_positions.keys() - {int(self.describe_collection(name).id, 16)}
+                if not dropped_ids:
+                    raise
+                self._session.remove_collections(name, dropped_ids)
+            else:
+                self._session.add_position(name, response.position)
+                return response

@@ -1,0 +1,148 @@
+"""Conversion between Python values and protobuf messages."""
+
+import math
+import reprlib
+from collections.abc import Iterable, Mapping, Sequence
+from typing import cast
+
+import numpy as np
+from google.protobuf.any_pb2 import Any
+from google.protobuf.struct_pb2 import Struct, Value
+from numpy.typing import ArrayLike, NDArray
+
+from . import veclog_pb2 as api
+from ._errors import InvalidArgumentError
+from ._types import Attributes, Collection, Metric
+
+_MAX_EXACT_INTEGER = 1 << 53
+_WIRE_FLOAT = np.dtype("<f4")
+
+
+def convert_strings(name: str, values: Iterable[str]) -> list[str]:
+    """Return values as a list. A lone string is rejected, because it would be split into characters."""
+    if isinstance(values, str | bytes):
+        raise InvalidArgumentError(f"{name} is {reprlib.repr(values)}, expected a list of strings")
+    strings = list(values)
+    for index, value in enumerate(strings):
+        if not isinstance(value, str) or not (value.isascii() or _is_encodable(value)):
+            raise InvalidArgumentError(f"{name}[{index}] is {reprlib.repr(value)}, expected a valid Unicode string")
+    return strings
+
+
+def _is_encodable(text: str) -> bool:
+    # os.listdir represents undecodable bytes as lone surrogates, which UTF-8 cannot encode.
+    return text.encode(errors="ignore").decode() == text
+
+
+def convert_keys(keys: Iterable[str]) -> list[str]:
+    """Return keys as a list with at least one element."""
+    key_list = convert_strings("keys", keys)
+    if not key_list:
+        raise InvalidArgumentError("keys is empty, expected at least one key")
+    return key_list
+
+
+def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.generic]:
+    """Return values as an array of real numbers, without copying one that already is."""
+    try:
+        array = np.asarray(values)
+        if array.dtype == object:
+            # A pandas column of vectors is an array of arrays.
+            array = np.array(array.tolist())
+    except ValueError as error:
+        raise InvalidArgumentError(f"{name} is not a rectangular array: {error}") from None
+    if array.dtype.kind not in "fiu" or array.ndim != axis_count or array.size == 0:
+        expected_shape = "(dimension,)" if axis_count == 1 else "(row_count, dimension)"
+        raise InvalidArgumentError(
+            f"{name} has dtype {array.dtype} and shape {array.shape}, expected numbers with shape {expected_shape}"
+        )
+    return array
+
+
+def encode_query_vector(vector: ArrayLike) -> bytes:
+    """Return the encoding of a SearchRequest that has only a vector."""
+    components = convert_array("vector", vector, axis_count=1).astype(_WIRE_FLOAT).tobytes()
+    # Packed floats are encoded like bytes, and Any.value has the same field number as SearchRequest.vector.
+    return Any(value=components).SerializeToString()
+
+
+def build_insert_request(
+    keys: Sequence[str], vectors: NDArray[np.generic], attributes: Sequence[Mapping[str, object] | None]
+) -> api.InsertRequest:
+    """Encode rows. attributes is empty or has one element for each key."""
+    request = api.InsertRequest(packed_vectors=vectors.astype(_WIRE_FLOAT, copy=False).tobytes())
+    add_row = request.rows.add
+    rows = [add_row(key=key) for key in keys]
+    for index, values in enumerate(attributes):
+        if values is not None and not isinstance(values, Mapping):
+            raise InvalidArgumentError(f"rows[{index}].attributes is {reprlib.repr(values)}, expected a dict or None")
+        fields = rows[index].attributes.fields
+        for name, value in (values or {}).items():
+            try:
+                # None and NaN are how tables represent an attribute that a row does not have.
+                if value is not None and not (isinstance(value, float | np.floating) and math.isnan(value)):
+                    _encode_attribute(fields[name], value)
+            except (TypeError, ValueError) as error:
+                raise InvalidArgumentError(f"rows[{index}].attributes[{name!r}]: {error}") from None
+    return request
+
+
+def _encode_attribute(message: Value, value: object) -> None:
+    if isinstance(value, np.generic | np.ndarray) and value.dtype.kind not in "mM":
+        value = value.tolist()
+    if isinstance(value, str):
+        message.string_value = value
+    elif isinstance(value, bool):
+        message.bool_value = value
+    elif isinstance(value, int) and abs(value) > _MAX_EXACT_INTEGER:
+        raise ValueError(f"integer {value} exceeds 2^53 and would be rounded; store it as a string")
+    elif isinstance(value, int | float):
+        message.number_value = value
+    elif isinstance(value, list | tuple) and all(isinstance(element, str) for element in value):
+        message.list_value.SetInParent()
+        message.list_value.extend(value)
+    else:
+        raise TypeError(f"value is {reprlib.repr(value)}, expected a string, number, boolean or list of strings")
+
+
+def decode_attributes(message: Struct) -> Attributes:
+    """Decode the attributes of one row."""
+    return {name: _decode_attribute(value) for name, value in sorted(message.fields.items())}
+
+
+def _decode_attribute(message: Value) -> str | float | bool | list[str]:
+    match message.WhichOneof("kind"):
+        case "string_value":
+            return message.string_value
+        case "bool_value":
+            return message.bool_value
+        case "number_value":
+            return message.number_value
+        case _:
+            return [element.string_value for element in message.list_value.values]
+
+
+def extract_vectors(rows: Sequence[api.Row]) -> NDArray[np.float32]:
+    """Return the vectors as a matrix, and clear the other fields of rows."""
+    dimension = len(rows[0].vector) if rows else 0
+    packed = bytearray()
+    for row in rows:
+        # The encoding of a row with no other field ends with its raw components. Reading the
+        # repeated field instead would create a Python float for each of them.
+        row.ClearField("key")
+        row.ClearField("attributes")
+        row.DiscardUnknownFields()
+        packed += row.SerializeToString()[-dimension * _WIRE_FLOAT.itemsize :]
+    return np.frombuffer(packed, _WIRE_FLOAT).astype(np.float32, copy=False).reshape(len(rows), dimension)
+
+
+def decode_collection(message: api.Collection) -> Collection:
+    """Decode a schema."""
+    return Collection(
+        name=message.name,
+        dimension=message.dimension,
+        metric=cast(Metric, message.metric),
+        shard_count=message.shard_count,
+        seal_interval_seconds=message.seal_interval.ToTimedelta().total_seconds(),
+        id=message.id,
+    )

@@ -1,0 +1,93 @@
+"""Exception classes and their conversion from gRPC errors."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import grpc
+from google.rpc import error_details_pb2, status_pb2
+
+from . import veclog_pb2 as api
+
+
+class VeclogError(Exception):
+    """A call failed. The class and message describe its last attempt.
+
+    Attributes:
+        retryable: Whether the same call can succeed later.
+        retry_delay: The delay in seconds that the server asked for, or 0.
+        refused_rows: Indexes of the rows of a write that no attempt wrote.
+        unknown_rows: Indexes of the rows of a write that may commit, even later.
+        position: Token of the other rows of a write, which are durable. Empty if there are none.
+    """
+
+    def __init__(self, message: str) -> None:
+        super().__init__(message)
+        self.message = message
+        self.retryable = False
+        self.retry_delay = 0.0
+        self.refused_rows: list[int] = []
+        self.unknown_rows: list[int] = []
+        self.position = ""
+
+    def __str__(self) -> str:
+        if not self.unknown_rows and not self.position:
+            return self.message
+        counts = f"refused rows: {len(self.refused_rows)}, rows with unknown outcome: {len(self.unknown_rows)}"
+        return f"{self.message} ({counts})"
+
+
+class InvalidArgumentError(VeclogError, ValueError):
+    """The input is invalid. The message names the row, field and value."""
+
+
+class NotFoundError(VeclogError):
+    """The collection, or the key of a search by key, does not exist."""
+
+
+class ConflictError(VeclogError):
+    """A collection of this name exists with another schema."""
+
+
+class AccessDeniedError(VeclogError):
+    """The API key is missing or unknown, or does not permit the call."""
+
+
+class OverloadedError(VeclogError):
+    """The cluster refused the call until the timeout. The message names the limit."""
+
+
+class UnavailableError(VeclogError):
+    """No gateway, log leader or fresh replica answered before the timeout."""
+
+
+_CLASSES_BY_CODE: dict[grpc.StatusCode, type[VeclogError]] = {
+    grpc.StatusCode.INVALID_ARGUMENT: InvalidArgumentError,
+    grpc.StatusCode.NOT_FOUND: NotFoundError,
+    grpc.StatusCode.ALREADY_EXISTS: ConflictError,
+    grpc.StatusCode.UNAUTHENTICATED: AccessDeniedError,
+    grpc.StatusCode.PERMISSION_DENIED: AccessDeniedError,
+    grpc.StatusCode.RESOURCE_EXHAUSTED: OverloadedError,
+    grpc.StatusCode.UNAVAILABLE: UnavailableError,
+    grpc.StatusCode.DEADLINE_EXCEEDED: UnavailableError,
+    # A gateway or proxy reset the stream. This client never reads the status of a call that it canceled.
+    grpc.StatusCode.CANCELLED: UnavailableError,
+}
+
+
+def convert_error(cause: grpc.RpcError) -> VeclogError:
+    """Convert the error of one attempt."""
+    trailers: Sequence[Any] = cause.trailing_metadata() or ()
+    details = status_pb2.Status.FromString(dict(trailers).get("grpc-status-details-bin", b"")).details
+    error_class = _CLASSES_BY_CODE.get(cause.code(), VeclogError)
+    if error_class is OverloadedError and not details:
+        # gRPC itself reports an oversized message this way. An overloaded gateway always adds details.
+        error_class = InvalidArgumentError
+    error = error_class(cause.details() or cause.code().name)
+    error.retryable = error_class is UnavailableError
+    for packed in details:
+        if packed.Unpack(detail := api.ErrorDetail()):
+            error.retryable, error.position = detail.retryable, detail.position
+            error.refused_rows, error.unknown_rows = list(detail.refused_rows), list(detail.unknown_rows)
+        elif packed.Unpack(retry_info := error_details_pb2.RetryInfo()):
+            error.retry_delay = retry_info.retry_delay.ToTimedelta().total_seconds()
+    return error

@@ -1,0 +1,43 @@
+"""The positions that a Client has written or read."""
+
+import threading
+
+from ._token import Token, decode_token, encode_token
+
+_MAX_IDS_PER_NAME = 4
+
+
+class Session:
+    """Holds the highest position seen in each shard.
+
+    A name maps to several collection IDs after it is dropped and created again. Responses can arrive out of
+    order, so the session keeps all of them until a read finds out which is current.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._tokens_by_name: dict[str, dict[int, Token]] = {}
+
+    def add_position(self, name: str, position: str) -> None:
+        """Merge the token of a response, unless it is empty."""
+        if not position:
+            return
+        token = decode_token(position)
+        with self._lock:
+            tokens = self._tokens_by_name.setdefault(name, {})
+            tokens.setdefault(token.collection_id, token).merge_positions(token)
+            if len(tokens) > _MAX_IDS_PER_NAME:
+                del tokens[next(iter(tokens))]
+
+    def get_positions(self, name: str) -> dict[int, str]:
+        """Return the token of each collection ID seen under name."""
+        with self._lock:
+            return {token.collection_id: encode_token(token) for token in self._tokens_by_name.get(name, {}).values()}
+
+    def remove_collections(self, name: str, collection_ids: set[int]) -> None:
+        """Discard the positions of dropped collections."""
+        with self._lock:
+            for collection_id in collection_ids:
+                self._tokens_by_name.get(name, {}).pop(collection_id, None)
+            if self._tokens_by_name.get(name) == {}:
+                del self._tokens_by_name[name]

@@ -1,0 +1,167 @@
+"""Connections, failover between gateways, and the retry loop."""
+
+import ipaddress
+import itertools
+import os
+import random
+import time
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from ._errors import UnavailableError, VeclogError, convert_error
+
+Result = TypeVar("Result")
+Response = TypeVar("Response", bound=Message)
+
+_CHANNEL_OPTIONS = (
+    ("grpc.max_send_message_length", 64 << 20),
+    ("grpc.max_receive_message_length", 64 << 20),
+    # The details of a failed write list up to 10,000 row indexes.
+    ("grpc.max_metadata_size", 1 << 20),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+)
+_HEALTH_METHOD = "/grpc.health.v1.Health/Check"
+# The encoding of HealthCheckResponse{status: NOT_SERVING}.
+_NOT_SERVING = b"\x08\x02"
+
+_PROBE_INTERVAL_SECONDS = 0.1
+_PROBE_TIMEOUT_SECONDS = 0.3
+_INITIAL_BACKOFF_SECONDS = 0.005
+_MAX_BACKOFF_SECONDS = 0.5
+# An attempt that the deadline cuts off would replace a definite refusal with an unknown outcome.
+_MIN_ATTEMPT_SECONDS = 0.05
+
+# A private generator leaves the sequence of an application that seeds the global one unchanged.
+_jitter = random.SystemRandom()
+
+
+def run_with_retries(run_attempt: Callable[[], Result], deadline: float) -> Result:
+    """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is too near."""
+    backoff = _INITIAL_BACKOFF_SECONDS
+    while True:
+        try:
+            return run_attempt()
+        except VeclogError as error:
+            delay = max(backoff, error.retry_delay) * _jitter.uniform(1, 1.5)
+            if not error.retryable or time.monotonic() + delay + _MIN_ATTEMPT_SECONDS > deadline:
+                raise
+        time.sleep(delay)
+        backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
+
+
+class _Gateway:
+    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
+        self.address = address
+        if credentials is None:
+            self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        else:
+            self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+        self.response_time = 0.0
+        # The latest probe of a gateway that has failed, or None. Racing threads at worst send an extra probe.
+        self._recovery_probe: grpc.Future[bytes] | None = None
+
+    def mark_failed(self) -> None:
+        """Make is_usable return False until a probe succeeds."""
+        self._recovery_probe = self._start_probe()
+
+    def is_usable(self) -> bool:
+        """Return, without blocking, whether new calls should use this gateway."""
+        probe = self._recovery_probe
+        if probe is not None and probe.done():
+            self._recovery_probe = None if _wait_for_probe(probe) else self._start_probe()
+        return self._recovery_probe is None
+
+    def check_health(self) -> bool:
+        """Send a probe and return whether the gateway is serving."""
+        start_time, probe = time.monotonic(), self._start_probe()
+        # A probe can time out in the queue behind calls that are making progress.
+        return _wait_for_probe(probe) or (probe.exception() is not None and self.response_time > start_time)
+
+    def _start_probe(self) -> "grpc.Future[bytes]":
+        return self.start_call(_HEALTH_METHOD, b"", _PROBE_TIMEOUT_SECONDS)
+
+    def start_call(
+        self, method: str, request: bytes, timeout: float, metadata: tuple[tuple[str, str], ...] = ()
+    ) -> "grpc.Future[bytes]":
+        """Start a unary call with an encoded request."""
+        stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
+        return stub.future(request, timeout=timeout, metadata=metadata)
+
+
+def _wait_for_probe(probe: "grpc.Future[bytes]") -> bool:
+    try:
+        return bytes(probe.result()) != _NOT_SERVING
+    except grpc.RpcError as error:
+        return not isinstance(convert_error(error), UnavailableError)
+
+
+class Transport:
+    """Spreads attempts over gateways, and abandons an attempt whose gateway fails a probe."""
+
+    def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, api_key: str) -> None:
+        if not addresses:
+            raise ValueError("addresses is empty, expected at least one gateway address")
+        for address in addresses:
+            host, _, port = address.rpartition(":")
+            if not host or "/" in host or not port.isdigit():
+                raise ValueError(f"gateway address {address!r} is invalid, expected host:port")
+            if api_key and credentials is None and not _is_loopback(host):
+                raise ValueError(f"an API key requires TLS for the non-loopback gateway address {address!r}")
+        self._gateways = [_Gateway(address, credentials) for address in addresses]
+        self._metadata = (("authorization", f"Bearer {api_key}"),) if api_key else ()
+        self._call_numbers = itertools.count(_jitter.randrange(len(addresses)))
+        self._process_id = os.getpid()
+
+    def close(self) -> None:
+        """Close the connections."""
+        for gateway in self._gateways:
+            gateway.channel.close()
+
+    def send_request(self, method: str, request: Message, response_class: type[Response], deadline: float) -> Response:
+        """Make one attempt, which ends by the monotonic deadline."""
+        if os.getpid() != self._process_id:
+            raise RuntimeError("a Client cannot be used after fork; create one in each process")
+        gateway = self._pick_gateway()
+        call = gateway.start_call(
+            f"/veclog.v1.Veclog/{method}", request.SerializeToString(), deadline - time.monotonic(), self._metadata
+        )
+        try:
+            response = self._wait_for_response(gateway, call)
+        except grpc.RpcError as cause:
+            error = convert_error(cause)
+            if isinstance(error, UnavailableError) and len(self._gateways) > 1:
+                gateway.mark_failed()
+            raise error from None
+        finally:
+            call.cancel()
+        gateway.response_time = time.monotonic()
+        return response_class.FromString(response)
+
+    def _pick_gateway(self) -> _Gateway:
+        candidates = [gateway for gateway in self._gateways if gateway.is_usable()] or self._gateways
+        return candidates[next(self._call_numbers) % len(candidates)]
+
+    def _wait_for_response(self, gateway: _Gateway, call: "grpc.Future[bytes]") -> bytes:
+        while True:
+            try:
+                return bytes(call.result(timeout=_PROBE_INTERVAL_SECONDS))
+            except grpc.FutureTimeoutError:
+                alternatives = [other for other in self._gateways if other is not gateway and other.is_usable()]
+            if not alternatives or gateway.check_health():
+                continue
+            gateway.mark_failed()
+            if any(other.check_health() for other in alternatives) and not call.done():
+                error = UnavailableError(f"gateway {gateway.address} does not respond")
+                error.retryable = True
+                raise error
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host.strip("[]")).is_loopback
+    except ValueError:
+        return host == "localhost"

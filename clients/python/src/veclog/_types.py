@@ -1,0 +1,82 @@
+"""The values that a Client returns."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Metric = Literal["l2", "cosine", "dot"]
+Consistency = Literal["bounded", "strong"]
+Attributes = dict[str, str | float | bool | list[str]]
+
+
+@dataclass(frozen=True)
+class Collection:
+    """The schema of a collection. `id` changes when a collection is created again under the same name."""
+
+    name: str
+    dimension: int
+    metric: Metric
+    shard_count: int
+    seal_interval_seconds: float
+    id: str
+
+
+@dataclass(frozen=True)
+class Shard:
+    """The placement of a shard, its last committed position and its last position in object storage."""
+
+    index: int
+    log_leader: str
+    flush_node: str
+    query_nodes: list[str]
+    head: int
+    checkpoint: int
+    segment_count: int
+
+
+class Hit(NamedTuple):
+    """One result of a search."""
+
+    key: str
+    distance: float
+    attributes: Attributes
+
+
+@dataclass(frozen=True, eq=False)
+class SearchResult:
+    """Hits as columns, ordered by distance and then by key. Iteration yields each Hit."""
+
+    keys: list[str]
+    distances: NDArray[np.float32]
+    attributes: list[Attributes]
+    position: str
+
+    def __len__(self) -> int:
+        return len(self.keys)
+
+    def __iter__(self) -> Iterator[Hit]:
+        return map(Hit, self.keys, self.distances.tolist(), self.attributes)
+
+
+@dataclass(frozen=True, eq=False)
+class GetResult:
+    """The rows that exist, in request order. `vectors` has one row for each of `keys`."""
+
+    keys: list[str]
+    vectors: NDArray[np.float32]
+    attributes: list[Attributes]
+    position: str
+
+    def __len__(self) -> int:
+        return len(self.keys)
+
+
+@dataclass(frozen=True)
+class CountResult:
+    """The number of live keys."""
+
+    row_count: int
+    position: str

@@ -1,0 +1,180 @@
+"""Writes: deduplicated retries, splitting into requests, and the outcome of each row."""
+
+import collections
+import contextlib
+import enum
+import os
+import re
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from . import veclog_pb2 as api
+from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, OverloadedError, VeclogError
+from ._session import Session
+from ._token import Token, decode_token, encode_token
+from ._transport import Transport, run_with_retries
+
+WriteRequest = api.InsertRequest | api.DeleteRequest
+
+# Keeps every attempt inside the log's deduplication window of 5 minutes.
+_MAX_WRITE_SECONDS = 240
+_CONCURRENT_REQUEST_COUNT = 4
+# One of these errors that lists no rows implies that none was written.
+_REJECTIONS = (InvalidArgumentError, NotFoundError, OverloadedError, AccessDeniedError)
+
+
+class _RowOutcome(enum.IntEnum):
+    """Ordered so that the outcome of several attempts is the maximum of theirs."""
+
+    REFUSED = 0
+    UNKNOWN = 1
+    ACKNOWLEDGED = 2
+
+
+class _WriteOutcome:
+    """Accumulates all attempts of all requests of one call. A slice selects the rows of one request."""
+
+    def __init__(self, row_count: int) -> None:
+        self._lock = threading.Lock()
+        self._rows = np.full(row_count, _RowOutcome.REFUSED, np.uint8)
+        self._token: Token | None = None
+
+    def add_success(self, rows: slice, position: str) -> None:
+        self._rows[rows] = _RowOutcome.ACKNOWLEDGED
+        self._merge_position(position)
+
+    def add_failure(self, rows: slice, error: VeclogError) -> None:
+        lists_rows = bool(error.refused_rows or error.unknown_rows)
+        if not lists_rows and isinstance(error, _REJECTIONS):
+            return
+        is_partial = lists_rows and error.position != ""
+        attempt = np.full_like(self._rows[rows], _RowOutcome.ACKNOWLEDGED if is_partial else _RowOutcome.UNKNOWN)
+        attempt[error.refused_rows] = _RowOutcome.REFUSED
+        attempt[error.unknown_rows] = _RowOutcome.UNKNOWN
+        self._rows[rows] = np.maximum(self._rows[rows], attempt)
+        if is_partial:
+            self._merge_position(error.position)
+
+    def _merge_position(self, position: str) -> None:
+        token = decode_token(position)
+        with self._lock:
+            self._token = self._token or token
+            if token.collection_id != self._token.collection_id:
+                np.minimum(self._rows, int(_RowOutcome.UNKNOWN), out=self._rows)
+                raise NotFoundError("the collection was dropped and created again during the write")
+            self._token.merge_positions(token)
+
+    def is_acknowledged(self, rows: slice) -> bool:
+        return bool(np.all(self._rows[rows] == _RowOutcome.ACKNOWLEDGED))
+
+    def get_position(self) -> str:
+        return encode_token(self._token) if self._token else ""
+
+    def annotate_error(self, error: VeclogError) -> VeclogError:
+        error.refused_rows = np.flatnonzero(self._rows == _RowOutcome.REFUSED).tolist()
+        error.unknown_rows = np.flatnonzero(self._rows == _RowOutcome.UNKNOWN).tolist()
+        error.position = self.get_position()
+        return error
+
+
+class _Producer:
+    """Numbers requests so that the log can recognize a retry and reject a late attempt."""
+
+    def __init__(self) -> None:
+        self._id = os.urandom(16)
+        self._lock = threading.Lock()
+        self._last_sequence = 0
+        self._pending_sequences: collections.deque[int] = collections.deque()
+
+    @contextlib.contextmanager
+    def reserve_sequence(self) -> Iterator[int]:
+        with self._lock:
+            sequence = self._last_sequence = self._last_sequence + 1
+            self._pending_sequences.append(sequence)
+        try:
+            yield sequence
+        finally:
+            with self._lock:
+                self._pending_sequences.remove(sequence)
+
+    def build_header(self, sequence: int, start_time: float) -> api.Producer:
+        age_ms = int(1000 * (time.monotonic() - start_time))
+        with self._lock:
+            lowest_pending = self._pending_sequences[0]
+        return api.Producer(id=self._id, sequence=sequence, lowest_pending_sequence=lowest_pending, retry_age_ms=age_ms)
+
+
+class Writer:
+    """Sends the inserts and deletes of one Client."""
+
+    def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
+        self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
+        self._producer = _Producer()
+
+    def write_rows(
+        self,
+        collection: str,
+        keys: list[str],
+        request_id: str,
+        rows_per_request: int,
+        build_request: Callable[[slice], WriteRequest],
+    ) -> str:
+        """Write one row for each key and return the position token. No request starts after one has failed."""
+        outcome = _WriteOutcome(len(keys))
+        errors: list[VeclogError] = []
+
+        def write_batch(start: int) -> None:
+            if errors:
+                return
+            rows = slice(start, start + rows_per_request)
+            try:
+                request = build_request(rows)
+                request.collection = collection
+                request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
+                self._send_with_retries(request, rows, outcome)
+            except VeclogError as error:
+                error.message = _shift_row_index(error.message, start)
+                errors.append(error)
+
+        starts = range(0, len(keys), rows_per_request)
+        # The last occurrence of a repeated key wins only if the requests are sequential.
+        if len(starts) == 1 or len(set(keys)) < len(keys):
+            for start in starts:
+                write_batch(start)
+        else:
+            with ThreadPoolExecutor(_CONCURRENT_REQUEST_COUNT) as executor:
+                list(executor.map(write_batch, starts))
+        position = outcome.get_position()
+        self._session.add_position(collection, position)
+        if errors:
+            raise outcome.annotate_error(errors[0])
+        return position
+
+    def _send_with_retries(self, request: WriteRequest, rows: slice, outcome: _WriteOutcome) -> None:
+        method = "Insert" if isinstance(request, api.InsertRequest) else "Delete"
+        start_time = time.monotonic()
+        deadline = start_time + self._timeout
+
+        def run_attempt() -> None:
+            if not request.request_id:
+                request.producer.CopyFrom(self._producer.build_header(sequence, start_time))
+            try:
+                response = self._transport.send_request(method, request, api.WriteResponse, deadline)
+            except VeclogError as error:
+                outcome.add_failure(rows, error)
+                if not outcome.is_acknowledged(rows):
+                    raise
+            else:
+                outcome.add_success(rows, response.position)
+
+        with self._producer.reserve_sequence() as sequence:
+            run_with_retries(run_attempt, deadline)
+
+
+def _shift_row_index(message: str, offset: int) -> str:
+    """Convert the index at the start of an error message from one within a request to one within the call."""
+    return re.sub(r"^(rows|keys)\[(\d+)\]", lambda match: f"{match[1]}[{offset + int(match[2])}]", message)

@@ -1,0 +1,422 @@
+from google.protobuf import duration_pb2 as _duration_pb2
+from google.protobuf import struct_pb2 as _struct_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class DrainNodeRequest(_message.Message):
+    __slots__ = ("node", "cancel")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    cancel: bool
+    def __init__(self, node: _Optional[str] = ..., cancel: bool = ...) -> None: ...
+
+class DrainNodeResponse(_message.Message):
+    __slots__ = ("remaining_count",)
+    REMAINING_COUNT_FIELD_NUMBER: _ClassVar[int]
+    remaining_count: int
+    def __init__(self, remaining_count: _Optional[int] = ...) -> None: ...
+
+class Collection(_message.Message):
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    DIMENSION_FIELD_NUMBER: _ClassVar[int]
+    METRIC_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SEAL_INTERVAL_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    dimension: int
+    metric: str
+    shard_count: int
+    seal_interval: _duration_pb2.Duration
+    id: str
+    log_group_count: int
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ...) -> None: ...
+
+class CreateCollectionRequest(_message.Message):
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    DIMENSION_FIELD_NUMBER: _ClassVar[int]
+    METRIC_FIELD_NUMBER: _ClassVar[int]
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SEAL_INTERVAL_FIELD_NUMBER: _ClassVar[int]
+    LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    dimension: int
+    metric: str
+    shard_count: int
+    seal_interval: _duration_pb2.Duration
+    log_group_count: int
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ...) -> None: ...
+
+class ListCollectionsRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListCollectionsResponse(_message.Message):
+    __slots__ = ("collections",)
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    collections: _containers.RepeatedCompositeFieldContainer[Collection]
+    def __init__(self, collections: _Optional[_Iterable[_Union[Collection, _Mapping]]] = ...) -> None: ...
+
+class DescribeCollectionRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class DropCollectionRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class DropCollectionResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Row(_message.Message):
+    __slots__ = ("key", "vector", "attributes")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    vector: _containers.RepeatedScalarFieldContainer[float]
+    attributes: _struct_pb2.Struct
+    def __init__(self, key: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+
+class Producer(_message.Message):
+    __slots__ = ("id", "sequence", "lowest_pending_sequence", "retry_age_ms")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    LOWEST_PENDING_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    id: bytes
+    sequence: int
+    lowest_pending_sequence: int
+    retry_age_ms: int
+    def __init__(self, id: _Optional[bytes] = ..., sequence: _Optional[int] = ..., lowest_pending_sequence: _Optional[int] = ..., retry_age_ms: _Optional[int] = ...) -> None: ...
+
+class InsertRequest(_message.Message):
+    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    PRODUCER_FIELD_NUMBER: _ClassVar[int]
+    PACKED_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    request_id: str
+    producer: Producer
+    packed_vectors: bytes
+    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ...) -> None: ...
+
+class DeleteRequest(_message.Message):
+    __slots__ = ("collection", "keys", "request_id", "producer")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    PRODUCER_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    request_id: str
+    producer: Producer
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ...) -> None: ...
+
+class ShardPosition(_message.Message):
+    __slots__ = ("shard", "position")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    position: int
+    def __init__(self, shard: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
+
+class WriteResponse(_message.Message):
+    __slots__ = ("position", "shard_positions")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    SHARD_POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    position: str
+    shard_positions: _containers.RepeatedCompositeFieldContainer[ShardPosition]
+    def __init__(self, position: _Optional[str] = ..., shard_positions: _Optional[_Iterable[_Union[ShardPosition, _Mapping]]] = ...) -> None: ...
+
+class SearchRequest(_message.Message):
+    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    TOP_K_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    MAX_DISTANCE_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    vector: _containers.RepeatedScalarFieldContainer[float]
+    key: str
+    top_k: int
+    filter: str
+    max_distance: float
+    positions: _containers.RepeatedScalarFieldContainer[str]
+    consistency: str
+    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
+
+class Hit(_message.Message):
+    __slots__ = ("key", "distance", "attributes")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DISTANCE_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    distance: float
+    attributes: _struct_pb2.Struct
+    def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+
+class SearchResponse(_message.Message):
+    __slots__ = ("hits", "position")
+    HITS_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    hits: _containers.RepeatedCompositeFieldContainer[Hit]
+    position: str
+    def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ...) -> None: ...
+
+class GetRequest(_message.Message):
+    __slots__ = ("collection", "keys", "positions", "consistency")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    positions: _containers.RepeatedScalarFieldContainer[str]
+    consistency: str
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
+
+class GetResponse(_message.Message):
+    __slots__ = ("rows", "position")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    position: str
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., position: _Optional[str] = ...) -> None: ...
+
+class CountRequest(_message.Message):
+    __slots__ = ("collection", "positions", "consistency")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    positions: _containers.RepeatedScalarFieldContainer[str]
+    consistency: str
+    def __init__(self, collection: _Optional[str] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
+
+class CountResponse(_message.Message):
+    __slots__ = ("row_count", "position")
+    ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    row_count: int
+    position: str
+    def __init__(self, row_count: _Optional[int] = ..., position: _Optional[str] = ...) -> None: ...
+
+class ExportShardRequest(_message.Message):
+    __slots__ = ("collection", "shard", "positions", "consistency")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    shard: int
+    positions: _containers.RepeatedScalarFieldContainer[str]
+    consistency: str
+    def __init__(self, collection: _Optional[str] = ..., shard: _Optional[int] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
+
+class ExportShardResponse(_message.Message):
+    __slots__ = ("position", "rows")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    position: str
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    def __init__(self, position: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ...) -> None: ...
+
+class FlushRequest(_message.Message):
+    __slots__ = ("collection",)
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    def __init__(self, collection: _Optional[str] = ...) -> None: ...
+
+class FlushResponse(_message.Message):
+    __slots__ = ("position",)
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    position: str
+    def __init__(self, position: _Optional[str] = ...) -> None: ...
+
+class ListShardsRequest(_message.Message):
+    __slots__ = ("collection",)
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    def __init__(self, collection: _Optional[str] = ...) -> None: ...
+
+class Shard(_message.Message):
+    __slots__ = ("shard", "log_leader", "flush_node", "query_nodes", "head", "checkpoint", "segment_count")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    LOG_LEADER_FIELD_NUMBER: _ClassVar[int]
+    FLUSH_NODE_FIELD_NUMBER: _ClassVar[int]
+    QUERY_NODES_FIELD_NUMBER: _ClassVar[int]
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    SEGMENT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    log_leader: str
+    flush_node: str
+    query_nodes: _containers.RepeatedScalarFieldContainer[str]
+    head: int
+    checkpoint: int
+    segment_count: int
+    def __init__(self, shard: _Optional[int] = ..., log_leader: _Optional[str] = ..., flush_node: _Optional[str] = ..., query_nodes: _Optional[_Iterable[str]] = ..., head: _Optional[int] = ..., checkpoint: _Optional[int] = ..., segment_count: _Optional[int] = ...) -> None: ...
+
+class ListShardsResponse(_message.Message):
+    __slots__ = ("shards",)
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    shards: _containers.RepeatedCompositeFieldContainer[Shard]
+    def __init__(self, shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ...) -> None: ...
+
+class ExplainRequest(_message.Message):
+    __slots__ = ("collection", "key")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    key: str
+    def __init__(self, collection: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
+
+class ExplainResponse(_message.Message):
+    __slots__ = ("shard", "replicas")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    shard: ShardStatus
+    replicas: _containers.RepeatedCompositeFieldContainer[KeyReplica]
+    def __init__(self, shard: _Optional[_Union[ShardStatus, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[KeyReplica, _Mapping]]] = ...) -> None: ...
+
+class KeyReplica(_message.Message):
+    __slots__ = ("node", "error", "is_fresh", "applied", "row_position", "copy", "segment")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    IS_FRESH_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_FIELD_NUMBER: _ClassVar[int]
+    ROW_POSITION_FIELD_NUMBER: _ClassVar[int]
+    COPY_FIELD_NUMBER: _ClassVar[int]
+    SEGMENT_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    error: str
+    is_fresh: bool
+    applied: int
+    row_position: int
+    copy: str
+    segment: str
+    def __init__(self, node: _Optional[str] = ..., error: _Optional[str] = ..., is_fresh: bool = ..., applied: _Optional[int] = ..., row_position: _Optional[int] = ..., copy: _Optional[str] = ..., segment: _Optional[str] = ...) -> None: ...
+
+class GetStatusRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class GetStatusResponse(_message.Message):
+    __slots__ = ("cluster_id", "problems", "nodes", "collections")
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    PROBLEMS_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: str
+    problems: _containers.RepeatedScalarFieldContainer[str]
+    nodes: _containers.RepeatedCompositeFieldContainer[NodeStatus]
+    collections: _containers.RepeatedCompositeFieldContainer[CollectionStatus]
+    def __init__(self, cluster_id: _Optional[str] = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., collections: _Optional[_Iterable[_Union[CollectionStatus, _Mapping]]] = ...) -> None: ...
+
+class NodeStatus(_message.Message):
+    __slots__ = ("name", "role", "zone", "address", "error", "memory_bytes", "resident_memory_bytes", "memory_limit_bytes", "search_kernel", "counters")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    ZONE_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    RESIDENT_MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_LIMIT_BYTES_FIELD_NUMBER: _ClassVar[int]
+    SEARCH_KERNEL_FIELD_NUMBER: _ClassVar[int]
+    COUNTERS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    role: str
+    zone: str
+    address: str
+    error: str
+    memory_bytes: int
+    resident_memory_bytes: int
+    memory_limit_bytes: int
+    search_kernel: str
+    counters: GatewayCounters
+    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., zone: _Optional[str] = ..., address: _Optional[str] = ..., error: _Optional[str] = ..., memory_bytes: _Optional[int] = ..., resident_memory_bytes: _Optional[int] = ..., memory_limit_bytes: _Optional[int] = ..., search_kernel: _Optional[str] = ..., counters: _Optional[_Union[GatewayCounters, _Mapping]] = ...) -> None: ...
+
+class GatewayCounters(_message.Message):
+    __slots__ = ("acknowledged_row_count", "refused_row_count", "insert_latency", "search_latency")
+    ACKNOWLEDGED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    INSERT_LATENCY_FIELD_NUMBER: _ClassVar[int]
+    SEARCH_LATENCY_FIELD_NUMBER: _ClassVar[int]
+    acknowledged_row_count: int
+    refused_row_count: int
+    insert_latency: _containers.RepeatedCompositeFieldContainer[LatencyBucket]
+    search_latency: _containers.RepeatedCompositeFieldContainer[LatencyBucket]
+    def __init__(self, acknowledged_row_count: _Optional[int] = ..., refused_row_count: _Optional[int] = ..., insert_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., search_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ...) -> None: ...
+
+class LatencyBucket(_message.Message):
+    __slots__ = ("upper_bound_seconds", "cumulative_count")
+    UPPER_BOUND_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    CUMULATIVE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    upper_bound_seconds: float
+    cumulative_count: int
+    def __init__(self, upper_bound_seconds: _Optional[float] = ..., cumulative_count: _Optional[int] = ...) -> None: ...
+
+class CollectionStatus(_message.Message):
+    __slots__ = ("collection", "shards")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    SHARDS_FIELD_NUMBER: _ClassVar[int]
+    collection: Collection
+    shards: _containers.RepeatedCompositeFieldContainer[ShardStatus]
+    def __init__(self, collection: _Optional[_Union[Collection, _Mapping]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ...) -> None: ...
+
+class ShardStatus(_message.Message):
+    __slots__ = ("shard", "log_leader", "flush_node", "query_nodes", "head", "checkpoint", "lag_row_count", "fresh_replica_count", "live_row_count")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    LOG_LEADER_FIELD_NUMBER: _ClassVar[int]
+    FLUSH_NODE_FIELD_NUMBER: _ClassVar[int]
+    QUERY_NODES_FIELD_NUMBER: _ClassVar[int]
+    HEAD_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    LAG_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    FRESH_REPLICA_COUNT_FIELD_NUMBER: _ClassVar[int]
+    LIVE_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    log_leader: str
+    flush_node: str
+    query_nodes: _containers.RepeatedScalarFieldContainer[str]
+    head: int
+    checkpoint: int
+    lag_row_count: int
+    fresh_replica_count: int
+    live_row_count: int
+    def __init__(self, shard: _Optional[int] = ..., log_leader: _Optional[str] = ..., flush_node: _Optional[str] = ..., query_nodes: _Optional[_Iterable[str]] = ..., head: _Optional[int] = ..., checkpoint: _Optional[int] = ..., lag_row_count: _Optional[int] = ..., fresh_replica_count: _Optional[int] = ..., live_row_count: _Optional[int] = ...) -> None: ...
+
+class ErrorDetail(_message.Message):
+    __slots__ = ("message", "retryable", "refused_rows", "unknown_rows", "position")
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    RETRYABLE_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_ROWS_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    message: str
+    retryable: bool
+    refused_rows: _containers.RepeatedScalarFieldContainer[int]
+    unknown_rows: _containers.RepeatedScalarFieldContainer[int]
+    position: str
+    def __init__(self, message: _Optional[str] = ..., retryable: bool = ..., refused_rows: _Optional[_Iterable[int]] = ..., unknown_rows: _Optional[_Iterable[int]] = ..., position: _Optional[str] = ...) -> None: ...

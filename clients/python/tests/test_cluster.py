@@ -1,0 +1,190 @@
+"""The client against a real cluster."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas
+import pytest
+from conftest import BINARY, REPOSITORY, Cluster, run_cluster
+
+import veclog
+from veclog._token import decode_token, encode_token
+
+
+def test_rows_round_trip(client: veclog.Client, collection: str) -> None:
+    vectors = np.array([[0.1, -1e-30], [3, 4], [6, 8]], np.float32)
+    attributes = {"tags": np.array(["x"]), "empty": [], "width": np.int64(9), "safe": np.False_, "absent": np.nan}
+    expected = {"tags": ["x"], "empty": [], "width": 9.0, "safe": False}
+    client.insert(collection, np.array(["写真", "b", "c"]), vectors, [attributes, None, {}])
+
+    rows = client.get(collection, ["c", "missing", "写真"])
+    assert (rows.keys, rows.attributes) == (["c", "写真"], [{}, expected])
+    np.testing.assert_array_equal(rows.vectors, vectors[[2, 0]], strict=True)
+    assert list(client.search(collection, [6, 8], top_k=2)) == [veclog.Hit("c", 0, {}), veclog.Hit("b", 25, {})]
+    assert client.search(collection, key="b", max_distance=0).keys == ["b"]
+    assert client.search(collection, key="b", filter="attributes.width == 9").keys == ["写真"]
+
+    client.delete(collection, ["b"])
+    assert len(client.get(collection, ["b"])) == 0
+    assert client.count(collection).row_count == 2
+    client.flush(collection)
+    assert sum(shard.checkpoint for shard in client.list_shards(collection)) == 4
+    assert client.describe_collection(collection) in client.list_collections()
+
+
+@pytest.mark.parametrize(
+    "vectors",
+    [
+        [[1, 2], [3, 4]],
+        np.asfortranarray([[1, 2], [3, 4]], np.float32),
+        np.array([[1, 2], [3, 4]], ">f4"),
+        np.array([[1, 0, 2], [3, 0, 4]], np.float16)[:, ::2],
+        pandas.Series([np.array([1.0, 2.0]), np.array([3.0, 4.0])], index=[7, 3]),
+    ],
+)
+def test_array_layouts(client: veclog.Client, collection: str, vectors: Any) -> None:
+    client.insert(collection, pandas.Series(["a", "b"], index=[7, 3]), vectors)
+    assert client.get(collection, ["a", "b"]).vectors.tolist() == [[1, 2], [3, 4]]
+
+
+@pytest.mark.parametrize("key_count", [35_000, 7])
+def test_large_insert_keeps_last_occurrence(client: veclog.Client, collection: str, key_count: int) -> None:
+    keys = [str(index % key_count) for index in range(35_000)]
+    vectors = np.arange(2 * len(keys)).reshape(-1, 2)
+    client.insert(collection, keys, vectors)
+    assert client.count(collection).row_count == key_count
+    np.testing.assert_array_equal(client.get(collection, keys[-7:]).vectors, vectors[-7:])
+
+
+def test_invalid_row_is_named_by_index_in_call(client: veclog.Client, collection: str) -> None:
+    vectors = np.ones((25_000, 2))
+    vectors[23_456, 1] = np.nan
+    with pytest.raises(veclog.InvalidArgumentError, match=r"^rows\[23456\]\.vector") as raised:
+        client.insert(collection, map(str, range(len(vectors))), vectors)
+    assert 23_456 in raised.value.refused_rows
+    assert raised.value.unknown_rows == []
+    assert client.count(collection).row_count == len(vectors) - len(raised.value.refused_rows)
+
+
+def test_invalid_arguments_write_nothing(client: veclog.Client, collection: str) -> None:
+    cases: list[tuple[Any, Any, Any, str]] = [
+        ("ab", [[1, 2], [3, 4]], None, "expected a list of strings"),
+        ([7], [[1, 2]], None, "keys[0] is 7"),
+        (["\udce9"], [[1, 2]], None, "keys[0]"),
+        ([], [], None, "keys is empty"),
+        (["a"], [1, 2], None, "shape (2,)"),
+        (["a"], [["1", "2"]], None, "expected numbers"),
+        (["a", "b"], [[1, 2], [3]], None, "not a rectangular array"),
+        (["a"], [[1, 2], [3, 4]], None, "vectors has 2 rows"),
+        (["a"], [[1, 2, 3]], None, "expected dimension 2"),
+        (["a"], [[1, 2]], [], "attributes has 0 elements"),
+        (["a"], [[1, 2]], {"width": 1}, "expected a dict or None"),
+        (["a"], [[1, 2]], [{"id": 2**53 + 1}], "store it as a string"),
+        (["a"], [[1, 2]], [{"exif": {"iso": 100}}], "rows[0].attributes['exif']"),
+    ]
+    for keys, vectors, attributes, expected_text in cases:
+        with pytest.raises(veclog.InvalidArgumentError, match=re.escape(expected_text)):
+            client.insert(collection, keys, vectors, attributes)
+    assert client.count(collection, consistency="strong").row_count == 0
+    with pytest.raises(veclog.ConflictError):
+        client.create_collection(collection, dimension=3, metric="l2")
+    with pytest.raises(veclog.NotFoundError):
+        client.drop_collection("missing")
+
+
+def test_tokens_match_server_encoding(client: veclog.Client) -> None:
+    client.create_collection("tokens", dimension=1, metric="l2", shard_count=32)
+    for row_count in [1, 10, 20_000]:
+        client.insert("tokens", map(str, range(row_count)), np.ones((row_count, 1)))
+        position = client.count("tokens").position
+        heads = {shard.index: shard.head for shard in client.list_shards("tokens") if shard.head}
+        assert decode_token(position).positions == heads
+        assert encode_token(decode_token(position)) == position
+
+
+def test_threads_read_their_own_writes(client: veclog.Client, collection: str) -> None:
+    def write_and_read(key: str) -> None:
+        for version in range(20):
+            client.insert(collection, [key], [[version, 0]])
+            assert client.get(collection, [key]).vectors[0, 0] == version
+
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(write_and_read, "abcdefgh"))
+
+
+def test_client_outlives_drop_and_create(cluster: Cluster, client: veclog.Client, collection: str) -> None:
+    client.insert(collection, ["old"], [[1, 2]])
+    with veclog.Client(cluster.addresses) as other:
+        other.drop_collection(collection)
+        other.create_collection(collection, dimension=1, metric="l2", shard_count=1)
+        position = other.insert(collection, ["new"], [[1]])
+    assert client.search(collection, [1], positions=[position]).keys == ["new"]
+
+
+def test_request_id_deduplicates_across_calls(client: veclog.Client, collection: str) -> None:
+    keys, vectors = [str(index) for index in range(10_001)], np.zeros((10_001, 2))
+    position = client.insert(collection, keys, vectors, request_id="upload-1")
+    client.delete(collection, keys)
+    assert client.insert(collection, keys, vectors, request_id="upload-1") == position
+    assert client.count(collection).row_count == 0
+
+
+def test_calls_leave_paused_gateway(cluster: Cluster, client: veclog.Client, collection: str) -> None:
+    for process_id in cluster.gateway_process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            for version in range(4):
+                client.insert(collection, ["a"], [[process_id, version]])
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+        assert client.get(collection, ["a"], consistency="strong").vectors.tolist() == [[process_id, 3]]
+    assert sum(shard.head for shard in client.list_shards(collection)) == 8
+
+
+def test_tls_and_api_key(tmp_path: Path) -> None:
+    credentials = tmp_path / "credentials"
+    subprocess.run([BINARY, "credentials", "--output-dir", credentials, "--hosts", "127.0.0.1"], check=True)
+    certificate, api_key = credentials / "client" / "ca.crt", (credentials / "client" / "admin.key").read_text()
+    with run_cluster(tmp_path / "cluster", "--security-dir", credentials / "node") as cluster:
+        with veclog.Client(cluster.addresses, tls_ca=certificate, api_key=api_key) as client:
+            client.create_collection("photos", dimension=1, metric="l2", shard_count=1)
+        read_key = (credentials / "client" / "read.key").read_text().strip()
+        result = cluster.run_command(
+            "export", "photos", tmp_path / "photos.jsonl", "--tls-ca", certificate, "--api-key", read_key
+        )
+        assert result.returncode == 0, result.stderr
+        with veclog.Client(cluster.addresses, tls_ca=certificate) as client, pytest.raises(veclog.AccessDeniedError):
+            client.list_collections()
+
+
+def test_api_key_requires_tls_or_loopback() -> None:
+    # The check precedes any name resolution.
+    with pytest.raises(ValueError, match="requires TLS"):
+        veclog.Client("gateway.invalid:7401", api_key="secret")
+
+
+def test_marketplace_example(cluster: Cluster) -> None:
+    example = REPOSITORY / "clients" / "python" / "examples" / "marketplace.py"
+    output = subprocess.check_output([sys.executable, example, "--address", cluster.addresses[0]], text=True)
+    assert output.splitlines() == [
+        "Uploaded 5000 photos.",
+        "Near-duplicates of photo-42: ['photo-42', 'copy-of-42']",
+        "The same, with a commercial licence: ['copy-of-42']",
+        "After copy-of-42 is uploaded again as another image: ['photo-42']",
+        "After the takedown of photo-42: []",
+    ]
+
+
+def test_manual_examples(cluster: Cluster) -> None:
+    blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs" / "python-client.md").read_text(), re.DOTALL)
+    assert blocks
+    subprocess.run(
+        [sys.executable, "-c", "\n".join(blocks).replace("127.0.0.1:7401", cluster.addresses[0])], check=True
+    )
