@@ -51,8 +51,23 @@ func drawQueries(t *rapid.T, space Space, generate func(count int) []float32, so
 }
 
 func TestSearchMatchesOracle(t *testing.T) {
-	scanner := NewScanner()
+	for _, kernel := range supportedKernels {
+		t.Run(kernel.name, func(t *testing.T) {
+			activateKernel(t, kernel)
+			checkSearchMatchesOracle(t)
+		})
+	}
+}
+
+func activateKernel(t testing.TB, kernel kernel) {
+	previous := activeKernel
+	activeKernel = kernel
+	t.Cleanup(func() { activeKernel = previous })
+}
+
+func checkSearchMatchesOracle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
+		scanner := &Scanner{workerCount: rapid.IntRange(1, 8).Draw(t, "workerCount"), skipBound: rapid.IntRange(0, 9).Draw(t, "skipBound") == 9}
 		space := Space{
 			Dimension: rapid.OneOf(rapid.IntRange(1, 130), rapid.IntRange(1, 4096), rapid.SampledFrom([]int{64, 768, 4096})).Draw(t, "dimension"),
 			Metric:    rapid.SampledFrom([]Metric{L2, Cosine, Dot}).Draw(t, "metric"),

@@ -4,7 +4,6 @@ package vector
 import (
 	"fmt"
 	"math"
-	"unsafe"
 )
 
 // Metric selects a distance function. The values equal those of metapb.Metric.
@@ -69,15 +68,8 @@ func computeWideSquaredNorm(vector []float32) float64 {
 	return sum0 + sum1 + sum2 + sum3
 }
 
-// AsBytes reinterprets values without copying. Every supported platform is little-endian.
-func AsBytes(values []float32) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 4*len(values))
-}
+// AsBytes reinterprets values as little-endian bytes without copying.
+func AsBytes(values []float32) []byte { return castSlice[byte](values) }
 
-// AsFloats reinterprets data without copying. Every supported platform allows unaligned loads.
-func AsFloats(data []byte) []float32 {
-	if len(data) < 4 {
-		return nil
-	}
-	return unsafe.Slice((*float32)(unsafe.Pointer(unsafe.SliceData(data))), len(data)/4)
-}
+// AsFloats reinterprets little-endian bytes at any alignment without copying.
+func AsFloats(data []byte) []float32 { return castSlice[float32](data) }

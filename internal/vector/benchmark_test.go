@@ -1,0 +1,92 @@
+package vector
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type visibleRows struct{ keys []byte }
+
+func (visibleRows) IsVisible(int) bool      { return true }
+func (r visibleRows) GetKey(row int) []byte { return r.keys[8*row:][:8] }
+
+func generateDataSet(space Space, distributionName string, rowCount, sourceCount int) ([]Source, []float32) {
+	center := make([]float32, space.Dimension)
+	fillGaussian(rand.New(rand.NewPCG(0, 0)), center, 1)
+	sources := make([]Source, sourceCount)
+	var group sync.WaitGroup
+	for index := range sources {
+		group.Go(func() {
+			random, count := rand.New(rand.NewPCG(1, uint64(index))), rowCount/sourceCount
+			var rows visibleRows
+			for range count {
+				rows.keys = binary.BigEndian.AppendUint64(rows.keys, random.Uint64())
+			}
+			sources[index] = Source{Block: NewBlock(space, generateVectors(random, space, distributions[distributionName], center, count)), End: count, Rows: rows}
+			sources[index].Block.Extend(count)
+		})
+	}
+	group.Wait()
+	return sources, generateVectors(rand.New(rand.NewPCG(2, 0)), space, distributions[distributionName], center, 1024)
+}
+
+func runSearches(b *testing.B, space Space, sources []Source, queryVectors []float32, batchSize, topK int, skipBound bool) {
+	scanner, queries, next := &Scanner{workerCount: runtime.GOMAXPROCS(0), skipBound: skipBound}, make([]Query, batchSize), 0
+	for b.Loop() {
+		for index := range queries {
+			queries[index] = Query{Vector: queryVectors[next:][:space.Dimension], TopK: topK}
+			next = (next + space.Dimension) % len(queryVectors)
+		}
+		_, err := scanner.Search(b.Context(), space, queries, sources)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.N*batchSize*len(sources)*sources[0].End)/b.Elapsed().Seconds()/1e6, "Mpairs/s")
+}
+
+// BenchmarkSearch is a large matrix; select cases with -bench.
+func BenchmarkSearch(b *testing.B) {
+	for _, size := range []struct{ dimension, rowCount, sourceCount int }{{64, 1_000_000, 256}, {64, 1_000_000, 1}, {768, 200_000, 256}} {
+		for _, distributionName := range []string{"gaussian", "near_duplicates"} {
+			b.Run(fmt.Sprintf("dimension=%d/sources=%d/%s", size.dimension, size.sourceCount, distributionName), func(b *testing.B) {
+				space := Space{size.dimension, L2}
+				sources, queryVectors := generateDataSet(space, distributionName, size.rowCount, size.sourceCount)
+				for _, batchSize := range []int{1, 4, 32, 256} {
+					for _, topK := range []int{10, 100, 1000} {
+						name := fmt.Sprintf("batch=%d/top=%d/", batchSize, topK)
+						for _, kernel := range supportedKernels {
+							b.Run(name+kernel.name, func(b *testing.B) {
+								activateKernel(b, kernel)
+								runSearches(b, space, sources, queryVectors, batchSize, topK, false)
+							})
+						}
+						b.Run(name+"float32", func(b *testing.B) { runSearches(b, space, sources, queryVectors, batchSize, topK, true) })
+					}
+				}
+			})
+		}
+	}
+}
+
+func BenchmarkWriteCodes(b *testing.B) {
+	const rowCount = 4096
+	for _, dimension := range []int{64, 768} {
+		space := Space{dimension, Cosine}
+		vectors := generateVectors(rand.New(rand.NewPCG(1, 0)), space, distributions["gaussian"], nil, rowCount)
+		for _, kernel := range supportedKernels {
+			b.Run(fmt.Sprintf("dimension=%d/%s", dimension, kernel.name), func(b *testing.B) {
+				activateKernel(b, kernel)
+				for b.Loop() {
+					require.NoError(b, space.WriteCodes(io.Discard, vectors))
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
+			})
+		}
+	}
+}

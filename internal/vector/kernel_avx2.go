@@ -1,0 +1,149 @@
+//go:build goexperiment.simd && amd64
+
+package vector
+
+import "simd/archsimd"
+
+func detectSIMDKernels() []kernel {
+	var kernels []kernel
+	if archsimd.X86.AVX512() {
+		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, applyBoundAVX512, computeSumsAVX2})
+	}
+	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
+		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, applyBoundAVX2, computeSumsAVX2})
+	}
+	return kernels
+}
+
+// addSpanAVX2 is addSpanAVX512 on each half of the panel in turn.
+func addSpanAVX2(lines []panelLine, span *querySpan, previous, dots *panelDots) {
+	querySteps := castPointer[[2 * spanSteps][2]float32](&span.steps)
+	input, output := castPointer[[quadSize][2][2][8]int32](previous), castPointer[[quadSize][2][2][8]int32](dots)
+	for half := range 2 {
+		low0, low1 := archsimd.BroadcastUint32x8(span.initialLanes[0]).AsInt16x16(), archsimd.BroadcastUint32x8(span.initialLanes[1]).AsInt16x16()
+		low2, low3 := archsimd.BroadcastUint32x8(span.initialLanes[2]).AsInt16x16(), archsimd.BroadcastUint32x8(span.initialLanes[3]).AsInt16x16()
+		high0, high1, high2, high3 := low0, low1, low2, low3
+		for step := range lines {
+			line, codes := &castPointer[[2][2][32]uint8](&lines[step])[half], &querySteps[2*step]
+			low, high := archsimd.LoadUint8x32(&line[0]), archsimd.LoadUint8x32(&line[1])
+			query0, query1 := archsimd.BroadcastFloat32x8(codes[0]).AsInt8x32(), archsimd.BroadcastFloat32x8(codes[1]).AsInt8x32()
+			low0, high0 = low0.Add(low.DotProductPairsSaturated(query0)), high0.Add(high.DotProductPairsSaturated(query0))
+			low1, high1 = low1.Add(low.DotProductPairsSaturated(query1)), high1.Add(high.DotProductPairsSaturated(query1))
+			codes = &querySteps[2*step+1]
+			query2, query3 := archsimd.BroadcastFloat32x8(codes[0]).AsInt8x32(), archsimd.BroadcastFloat32x8(codes[1]).AsInt8x32()
+			low2, high2 = low2.Add(low.DotProductPairsSaturated(query2)), high2.Add(high.DotProductPairsSaturated(query2))
+			low3, high3 = low3.Add(low.DotProductPairsSaturated(query3)), high3.Add(high.DotProductPairsSaturated(query3))
+		}
+		ones := archsimd.BroadcastInt16x16(1)
+		widen := func(query int, low, high archsimd.Int16x16) {
+			low.DotProductPairs(ones).Add(archsimd.LoadInt32x8(&input[query][half][0])).Store(&output[query][half][0])
+			high.DotProductPairs(ones).Add(archsimd.LoadInt32x8(&input[query][half][1])).Store(&output[query][half][1])
+		}
+		widen(0, low0, high0)
+		widen(1, low1, high1)
+		widen(2, low2, high2)
+		widen(3, low3, high3)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func applyBoundAVX2(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks) {
+	terms, quarters := castPointer[[termLineCount][4][8]float32](termLines), castPointer[[quadSize][4][8]int32](dots)
+	for index := range quadSize {
+		query, queryDots := &queries[index], &quarters[index]
+		scale, weight, cutoff := archsimd.BroadcastFloat32x8(query.scale), archsimd.BroadcastFloat32x8(query.weight), archsimd.BroadcastFloat32x8(query.cutoff)
+		boundQuarter := func(quarter int) uint32 {
+			margin := archsimd.LoadFloat32x8(&terms[slackLine][quarter]).MulAdd(weight, archsimd.LoadFloat32x8(&terms[biasLine][quarter]))
+			score := archsimd.LoadInt32x8(&queryDots[quarter]).ConvertToFloat32().Mul(archsimd.LoadFloat32x8(&terms[scaleLine][quarter]))
+			return uint32(score.MulAdd(scale, margin).GreaterEqual(cutoff).ToBits()) << (8 * quarter)
+		}
+		masks[index] &= boundQuarter(0) | boundQuarter(1) | boundQuarter(2) | boundQuarter(3)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// computeSumsAVX2 transposes four components of eight rows at a time, so that each lane sums one row in index order.
+func computeSumsAVX2(metric Metric, query []float32, rows *rowGroup) (sums, squaredNorms [groupSize]float32) {
+	steps := castSlice[[4]float32](query)
+	getSteps := func(row int) [][4]int32 { return castSlice[[4]int32](rows[row])[:len(steps)] }
+	row0, row1, row2, row3 := getSteps(0), getSteps(1), getSteps(2), getSteps(3)
+	row4, row5, row6, row7 := getSteps(4), getSteps(5), getSteps(6), getSteps(7)
+	var sum, squaredNorm archsimd.Float32x8
+	for step := range steps {
+		rows04, rows15 := loadRowPair(&row0[step], &row4[step]), loadRowPair(&row1[step], &row5[step])
+		rows26, rows37 := loadRowPair(&row2[step], &row6[step]), loadRowPair(&row3[step], &row7[step])
+		evenLow, evenHigh := rows04.InterleaveLoGrouped(rows26), rows04.InterleaveHiGrouped(rows26)
+		oddLow, oddHigh := rows15.InterleaveLoGrouped(rows37), rows15.InterleaveHiGrouped(rows37)
+		x0, x1 := evenLow.InterleaveLoGrouped(oddLow).AsFloat32x8(), evenLow.InterleaveHiGrouped(oddLow).AsFloat32x8()
+		x2, x3 := evenHigh.InterleaveLoGrouped(oddHigh).AsFloat32x8(), evenHigh.InterleaveHiGrouped(oddHigh).AsFloat32x8()
+		values := &steps[step]
+		q0, q1 := archsimd.BroadcastFloat32x8(values[0]), archsimd.BroadcastFloat32x8(values[1])
+		q2, q3 := archsimd.BroadcastFloat32x8(values[2]), archsimd.BroadcastFloat32x8(values[3])
+		switch metric {
+		case L2:
+			x0, x1, x2, x3 = q0.Sub(x0), q1.Sub(x1), q2.Sub(x2), q3.Sub(x3)
+			sum = sum.Add(x0.Mul(x0)).Add(x1.Mul(x1)).Add(x2.Mul(x2)).Add(x3.Mul(x3))
+			continue
+		case Cosine:
+			squaredNorm = squaredNorm.Add(x0.Mul(x0)).Add(x1.Mul(x1)).Add(x2.Mul(x2)).Add(x3.Mul(x3))
+		}
+		sum = sum.Add(q0.Mul(x0)).Add(q1.Mul(x1)).Add(q2.Mul(x2)).Add(q3.Mul(x3))
+	}
+	sum.Store(&sums)
+	squaredNorm.Store(&squaredNorms)
+	archsimd.ClearAVXUpperBits()
+	addComponents(metric, query, rows, 4*len(steps), &sums, &squaredNorms)
+	return sums, squaredNorms
+}
+
+func loadRowPair(low, high *[4]int32) (pair archsimd.Int32x8) {
+	return pair.SetLo(archsimd.LoadInt32x4(low)).SetHi(archsimd.LoadInt32x4(high))
+}
+
+// lowByteIndexes gathers the low byte of each of four words into the first word, in both register halves.
+var lowByteIndexes = [32]int8{0, 4, 8, 12, 16: 0, 4, 8, 12}
+
+// quantizeAVX2 is quantizePortable, two steps at a time.
+func quantizeAVX2(vector []float32, codes []uint32, stride int) quantization {
+	stepPairs := castSlice[[2 * stepSize]float32](vector)
+	var maxSquare, squaredNorm, squaredError archsimd.Float32x8
+	var maxLane archsimd.Float32x4
+	for start := 0; start < len(stepPairs); start += spanSteps / 2 {
+		var sum archsimd.Float32x8
+		span := stepPairs[start:min(start+spanSteps/2, len(stepPairs))]
+		for index := range span {
+			values := archsimd.LoadFloat32x8(&span[index])
+			square := values.Mul(values)
+			maxSquare, sum = maxSquare.Max(square), sum.Add(square)
+		}
+		components := sum.GetLo().Add(sum.GetHi())
+		maxLane, squaredNorm = maxLane.Max(components.AddPairs(components)), squaredNorm.Add(sum)
+	}
+	var reduced [3][4]float32
+	maxSquare.GetLo().Max(maxSquare.GetHi()).Store(&reduced[0])
+	maxLane.Store(&reduced[1])
+	sumLanes(squaredNorm).Store(&reduced[2])
+	archsimd.ClearAVXUpperBits()
+	scale := chooseScale(max(reduced[0][0], reduced[0][1], reduced[0][2], reduced[0][3]), max(reduced[1][0], reduced[1][1]))
+
+	inverseScale, bias := archsimd.BroadcastFloat32x8(1/scale), archsimd.BroadcastFloat32x8(roundingBias)
+	byteIndexes := archsimd.LoadInt8x32(&lowByteIndexes)
+	for index := range stepPairs {
+		values := archsimd.LoadFloat32x8(&stepPairs[index]).Mul(inverseScale)
+		biased := values.Add(bias)
+		roundingError := values.Sub(biased.Sub(bias))
+		squaredError = squaredError.Add(roundingError.Mul(roundingError))
+		packed := biased.AsUint8x32().PermuteOrZeroGrouped(byteIndexes).AsUint32x8()
+		codes[2*index*stride], codes[(2*index+1)*stride] = packed.GetLo().GetElem(0), packed.GetHi().GetElem(0)
+	}
+	sumLanes(squaredError).Store(&reduced[0])
+	archsimd.ClearAVXUpperBits()
+	return quantization{scale, reduced[2][0], computeErrorNorm(scale, reduced[0][0])}
+}
+
+// sumLanes returns the sum of all lanes in every lane.
+func sumLanes(values archsimd.Float32x8) archsimd.Float32x4 {
+	sum := values.GetLo().Add(values.GetHi())
+	sum = sum.AddPairs(sum)
+	return sum.AddPairs(sum)
+}

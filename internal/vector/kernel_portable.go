@@ -1,0 +1,93 @@
+package vector
+
+// packedLaneBias adds 2^15 to each 16-bit field, so that no final sum is negative and borrows from its neighbor.
+const packedLaneBias = 0x8000_8000_8000_8000
+
+// addSpanPortable uses a uint64 as four int16 fields, one per query, so that each integer
+// multiplication computes four products.
+func addSpanPortable(lines []panelLine, span *querySpan, previous, dots *panelDots) {
+	const evenFields = 0x0000_ffff_0000_ffff
+	codes := castSlice[uint8](lines)
+	var lanes [2][PanelRowCount]uint64
+	for row := 0; row < PanelRowCount; row += 4 {
+		for lane := range lanes {
+			sumPackedLane(codes[row*stepSize+2*lane:], &span.packedLanes[lane], (*[4]uint64)(lanes[lane][row:]))
+		}
+	}
+	for row := range PanelRowCount {
+		even := lanes[0][row]&evenFields + lanes[1][row]&evenFields
+		odd := lanes[0][row]>>16&evenFields + lanes[1][row]>>16&evenFields
+		dots[0][row] = previous[0][row] + int32(even) - 1<<16
+		dots[1][row] = previous[1][row] + int32(odd) - 1<<16
+		dots[2][row] = previous[2][row] + int32(even>>32) - 1<<16
+		dots[3][row] = previous[3][row] + int32(odd>>32) - 1<<16
+	}
+}
+
+// sumPackedLane sums one lane of four adjacent rows. codes starts at the first row's first code of that lane.
+//
+//go:noinline
+func sumPackedLane(codes []uint8, lane *packedLane, sums *[4]uint64) {
+	const lineSize, usedSize = PanelRowCount * stepSize, 3*stepSize + 2
+	sum0, sum1, sum2, sum3 := lane.initialSum, lane.initialSum, lane.initialSum, lane.initialSum
+	for step := range spanSteps {
+		line, first, second := (*[usedSize]uint8)(codes), lane.codes[0][step], lane.codes[1][step]
+		sum0 += uint64(line[0])*first + uint64(line[1])*second
+		sum1 += uint64(line[4])*first + uint64(line[5])*second
+		sum2 += uint64(line[8])*first + uint64(line[9])*second
+		sum3 += uint64(line[12])*first + uint64(line[13])*second
+		if len(codes) < lineSize+usedSize {
+			break
+		}
+		codes = codes[lineSize:]
+	}
+	*sums = [4]uint64{sum0, sum1, sum2, sum3}
+}
+
+func applyBoundPortable(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks) {
+	terms := castPointer[[termLineCount][PanelRowCount]float32](termLines)
+	for index, query := range queries {
+		if masks[index] == 0 {
+			continue
+		}
+		var rows uint32
+		for row, dot := range &dots[index] {
+			if float32(dot)*terms[scaleLine][row]*query.scale+(terms[slackLine][row]*query.weight+terms[biasLine][row]) >= query.cutoff {
+				rows |= 1 << row
+			}
+		}
+		masks[index] &= rows
+	}
+}
+
+func computeSumsPortable(metric Metric, query []float32, rows *rowGroup) (sums, squaredNorms [groupSize]float32) {
+	addComponents(metric, query, rows, 0, &sums, &squaredNorms)
+	return sums, squaredNorms
+}
+
+// addComponents continues the sums of computeSums from component start. It takes two rows at a time to
+// overlap their additions. The float32 conversions forbid fused multiply-add.
+func addComponents(metric Metric, query []float32, rows *rowGroup, start int, sums, squaredNorms *[groupSize]float32) {
+	query = query[start:]
+	for row := 0; row < groupSize && len(query) > 0; row += 2 {
+		row0, row1 := rows[row][start:][:len(query)], rows[row+1][start:][:len(query)]
+		sum0, sum1 := sums[row], sums[row+1]
+		if metric == L2 {
+			for index, value := range query {
+				delta0, delta1 := value-row0[index], value-row1[index]
+				sum0 += float32(delta0 * delta0)
+				sum1 += float32(delta1 * delta1)
+			}
+		} else {
+			norm0, norm1 := squaredNorms[row], squaredNorms[row+1]
+			for index, value := range query {
+				sum0 += float32(value * row0[index])
+				sum1 += float32(value * row1[index])
+				norm0 += float32(row0[index] * row0[index])
+				norm1 += float32(row1[index] * row1[index])
+			}
+			squaredNorms[row], squaredNorms[row+1] = norm0, norm1
+		}
+		sums[row], sums[row+1] = sum0, sum1
+	}
+}

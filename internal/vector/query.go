@@ -1,0 +1,35 @@
+package vector
+
+// Rows describes the rows of a Source. It is called concurrently, with row indexes of the block.
+type Rows interface {
+	// IsVisible reports whether the row is the latest version of a live key.
+	IsVisible(row int) bool
+	GetKey(row int) []byte
+}
+
+// Source is the rows [Start, End) of a block.
+type Source struct {
+	Block      *Block
+	Start, End int
+	Rows       Rows
+}
+
+// Query is one search.
+type Query struct {
+	// Vector must pass Space.Validate.
+	Vector []float32
+	TopK   int
+	// MaxDistance, if not nil, is an inclusive bound on the distance of a hit.
+	MaxDistance *float32
+	// Select, if not nil, filters rows in bulk before the scan: it clears bit i of masks[p] to exclude
+	// row firstRow + p*PanelRowCount + i. firstRow is a multiple of PanelRowCount. It is called concurrently.
+	Select func(source, firstRow int, masks []uint32)
+	// Accept, if not nil, filters the visible rows that would enter the top-k. It is called concurrently.
+	Accept func(source, row int) bool
+}
+
+// Hit is a row of the source at index Source.
+type Hit struct {
+	Source, Row int
+	Distance    float32
+}
