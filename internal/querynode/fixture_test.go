@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -215,6 +217,17 @@ func (f *fixture) requireCurrentRows() {
 		actual[hit.Key] = hit.Distance
 	}
 	require.Equal(f.t, expected, actual)
+	for index := 0; index < len(response.Hits); index += 1 + len(response.Hits)/8 {
+		f.requireRowPassesCodes(selection, response.Hits[index])
+	}
+}
+
+// requireRowPassesCodes uses a tight bound, under which a wrong quantized code would hide the row.
+func (f *fixture) requireRowPassesCodes(selection *querypb.Selection, expected *querypb.Hit) {
+	query := makeVector(float32(math.Sqrt(float64(expected.Distance))))
+	response, err := f.node.Search(f.t.Context(), &querypb.SearchRequest{Selection: selection, Vector: query, TopK: 1000, MaxDistance: new(float32(0))})
+	require.NoError(f.t, err)
+	require.True(f.t, slices.ContainsFunc(response.Hits, func(hit *querypb.Hit) bool { return hit.Key == expected.Key }), expected.Key)
 }
 
 func (f *fixture) listCacheFiles() []string {

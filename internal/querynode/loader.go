@@ -248,15 +248,14 @@ func (l *shardLoader) loadSegments(ctx context.Context, m manifest.Manifest) ([]
 	if err := l.cache.RetainSegments(l.shard.id, m); err != nil {
 		l.logger.Warn("cache cleanup failed", "error", err)
 	}
-	space := getSpace(l.schema)
 	segments := make([]*replica.Segment, len(m.Segments))
 	for index, entry := range m.Segments {
 		if l.segments[entry.SegmentID] == nil {
-			file, unmap, err := l.cache.LoadSegment(ctx, l.shard.id, space.Dimension, entry)
+			loaded, err := l.cache.LoadSegment(ctx, l.shard.id, getSpace(l.schema), entry)
 			if err != nil {
 				return nil, err
 			}
-			l.segments[entry.SegmentID] = replica.NewSegment(space, entry, file, unmap)
+			l.segments[entry.SegmentID] = loaded
 		}
 		segments[index] = l.segments[entry.SegmentID]
 	}

@@ -1,7 +1,9 @@
 package querynode
 
 import (
+	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -89,8 +91,10 @@ func TestRestartReusesOnlyIntactCacheFiles(t *testing.T) {
 	path := f.listCacheFiles()[0]
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	data[len(data)/2] ^= 1
-	for _, corruptData := range [][]byte{data, data[:100], nil} {
+	segmentSize := int(f.manifests[0].Segments[0].Size)
+	withWrongCodes := slices.Concat(data[:segmentSize], bytes.Repeat([]byte{0x7e}, len(data)-segmentSize))
+	data[segmentSize/2] ^= 1
+	for _, corruptData := range [][]byte{withWrongCodes, data, data[:100], nil} {
 		f.stopNode()
 		require.NoError(t, os.WriteFile(path, corruptData, 0o600))
 		f.startNode().requireCurrentRows()

@@ -118,7 +118,7 @@ func TestHandoffsContinueWithFailingCacheDisk(t *testing.T) {
 	f.sealShard(0)
 	f.waitForHandoff(0)
 	f.requireCurrentRows()
-	require.Equal(t, f.manifests[0].Segments[0].Size, f.node.cache.GetMemoryBytes())
+	require.Greater(t, f.node.cache.GetMemoryBytes(), f.manifests[0].Segments[0].Size)
 }
 
 func TestIndexLimitPausesSubscription(t *testing.T) {

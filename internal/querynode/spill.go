@@ -89,6 +89,7 @@ func (n *queryNode) spillChunks(ctx context.Context, served *servedShard, chunks
 	}
 	copies := make([]*replica.Chunk, len(chunks))
 	for index, chunk := range chunks {
+		n.metrics.spillWrittenBytes.Add(float64(len(buffers[index])))
 		copies[index] = chunk.NewSpilledCopy(mappedBuffers[index], freeCopy)
 	}
 	defer replica.ReleaseAll(copies)

@@ -29,7 +29,7 @@ func generateDataSet(space Space, distributionName string, rowCount, sourceCount
 			for range count {
 				rows.keys = binary.BigEndian.AppendUint64(rows.keys, random.Uint64())
 			}
-			sources[index] = Source{Block: NewBlock(space, generateVectors(random, space, distributions[distributionName], center, count)), End: count, Rows: rows}
+			sources[index] = Source{Block: NewBlock(space, generateVectors(random, space, distributions[distributionName], center, count), make([]byte, space.GetCodeSize(count))), End: count, Rows: rows}
 			sources[index].Block.Extend(count)
 		})
 	}

@@ -46,9 +46,9 @@ func OpenBlock(space Space, vectors []float32, codes []byte) *Block {
 }
 
 // NewBlock returns an empty block over storage, whose length is its capacity. One writer extends it
-// while searches read its earlier rows. Its codes are on the heap.
-func NewBlock(space Space, storage []float32) *Block {
-	return &Block{space: space, storage: storage, panels: make([]panelLine, getPanelCount(len(storage)/space.Dimension)*space.getPanelLineCount())}
+// while searches read its earlier rows. codes has the GetCodeSize of the capacity, and any content.
+func NewBlock(space Space, storage []float32, codes []byte) *Block {
+	return &Block{space: space, storage: storage, panels: castSlice[panelLine](codes)}
 }
 
 // Extend makes the rows below rowCount searchable. They must not change afterwards.
@@ -57,11 +57,6 @@ func (b *Block) Extend(rowCount int) {
 		b.space.encodePanels(b.getPanels(start), b.storage[start*b.space.Dimension:end*b.space.Dimension])
 		b.quantizedRowCount = end
 	}
-}
-
-// Release frees the block's derived data. No search may use the block afterwards.
-func (b *Block) Release() {
-	b.storage, b.panels = nil, nil
 }
 
 // getQuantizedEnd returns the number of rows that have codes once the block holds rowCount rows.

@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -22,7 +23,7 @@ func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count
 		for row := range capacity {
 			rows.keys[row], rows.hidden[row] = fmt.Appendf(nil, "%x", random.Uint64()), random.Float64() < hiddenShare
 		}
-		block, end := NewBlock(space, generate(capacity)), capacity
+		block, end := NewBlock(space, generate(capacity), bytes.Repeat([]byte{0xff}, space.GetCodeSize(capacity))), capacity
 		if random.IntN(2) == 0 {
 			end = random.IntN(capacity + 1)
 		}
@@ -84,9 +85,6 @@ func checkSearchMatchesOracle(t *testing.T) {
 		require.NoError(t, err)
 		for index, query := range queries {
 			require.Equal(t, searchOracle(space, query, sources), append([]Hit{}, results[index]...))
-		}
-		for _, source := range sources {
-			source.Block.Release()
 		}
 	})
 }

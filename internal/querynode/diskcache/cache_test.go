@@ -13,9 +13,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
-var testShardID = shard.ID{Collection: 1}
+var (
+	testShardID = shard.ID{Collection: 1}
+	testSpace   = vector.Space{Dimension: 1, Metric: vector.L2}
+)
 
 func uploadSeals(t *testing.T, count int) (objects objectstore.Store, entries []manifest.Segment) {
 	objects, log := objectstore.NewMemory(), replicatest.Log{ShardID: testShardID, Dimension: 1}
@@ -31,17 +35,17 @@ func uploadSeals(t *testing.T, count int) (objects objectstore.Store, entries []
 
 func TestMappingLimitFallsBackOnMemory(t *testing.T) {
 	objects, entries := uploadSeals(t, 5)
-	cache := New(t.TempDir(), objects, nil, entries[3].Size)
+	cache := New(t.TempDir(), objects, nil, entries[3].Size+int64(testSpace.GetCodeSize(1)))
 	cache.maxMappingCount = 4
 	var freeFunctions []func()
 	for _, entry := range entries[:4] {
-		file, free, err := cache.LoadSegment(t.Context(), testShardID, 1, entry)
+		loaded, err := cache.LoadSegment(t.Context(), testShardID, testSpace, entry)
 		require.NoError(t, err)
-		require.Equal(t, []uint64{entry.End}, file.Batches[0].Positions)
-		freeFunctions = append(freeFunctions, free)
+		require.Equal(t, entry.SegmentID, loaded.ID())
+		freeFunctions = append(freeFunctions, loaded.Release)
 	}
 	require.EqualValues(t, 3, cache.GetMappingCount())
-	_, _, err := cache.LoadSegment(t.Context(), testShardID, 1, entries[4])
+	_, err := cache.LoadSegment(t.Context(), testShardID, testSpace, entries[4])
 	require.ErrorContains(t, err, "vm.max_map_count")
 
 	buffers := [][]byte{[]byte("first"), []byte("second")}
@@ -63,11 +67,11 @@ func TestOnlyLocalErrorsFallBackOnMemory(t *testing.T) {
 	notDirectory := filepath.Join(t.TempDir(), "cache")
 	require.NoError(t, os.WriteFile(notDirectory, nil, 0o600))
 	cache := New(notDirectory, objects, nil, 1<<20)
-	_, _, err := cache.LoadSegment(t.Context(), testShardID, 1, entries[0])
+	_, err := cache.LoadSegment(t.Context(), testShardID, testSpace, entries[0])
 	require.NoError(t, err)
-	require.Equal(t, entries[0].Size, cache.GetMemoryBytes())
+	require.Greater(t, cache.GetMemoryBytes(), entries[0].Size)
 
-	_, _, err = New(t.TempDir(), objectstore.NewMemory(), nil, 0).LoadSegment(t.Context(), testShardID, 1, entries[0])
+	_, err = New(t.TempDir(), objectstore.NewMemory(), nil, 0).LoadSegment(t.Context(), testShardID, testSpace, entries[0])
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
 	require.NotContains(t, err.Error(), "in memory")
 }

@@ -40,16 +40,9 @@ func (c *Cache) getSegmentMappingLimit(size int64) int64 {
 	return c.maxMappingCount
 }
 
-// mapFile maps a file of exactly size bytes for reading, unless maxMappingCount files are mapped.
-// The mapping outlives the file's descriptor and name.
+// mapFile maps size bytes for reading, unless maxMappingCount files are mapped. The mapping may
+// extend past the end of the file, and outlives the file's descriptor and name.
 func (c *Cache) mapFile(file *os.File, size, maxMappingCount int64) (data []byte, unmap func(), err error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, nil, err
-	}
-	if info.Size() != size {
-		return nil, nil, fmt.Errorf("%s has %d bytes, expected %d", file.Name(), info.Size(), size)
-	}
 	err = errMappingLimit
 	if c.mappingCount.Add(1) <= maxMappingCount {
 		data, err = syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED)

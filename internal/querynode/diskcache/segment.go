@@ -14,44 +14,40 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 const (
 	// A download fails if downloadStepSize bytes take longer than downloadStepTimeout.
 	downloadStepSize    = 4 << 20
 	downloadStepTimeout = 20 * time.Second
+	codeAlignment       = 64
 )
 
-// LoadSegment returns the verified content of a segment, which is valid until free is called. It
-// downloads the segment unless the cache holds an intact copy. If the local disk is full or failing,
-// or mappings run out, it keeps the segment in memory, up to the cache's memory limit.
-func (c *Cache) LoadSegment(ctx context.Context, shardID shard.ID, dimension int, entry manifest.Segment) (file *segment.File, free func(), err error) {
+// LoadSegment returns a verified segment, with one reference for the caller. It downloads the segment
+// unless the cache holds an intact copy. If the local disk is full or failing, or mappings run out, it
+// keeps the segment in memory, up to the cache's memory limit.
+func (c *Cache) LoadSegment(ctx context.Context, shardID shard.ID, space vector.Space, entry manifest.Segment) (*replica.Segment, error) {
 	if err := c.loadSlots.Acquire(ctx, 1); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer c.loadSlots.Release(1)
 
-	load := segmentLoad{c, shardID, dimension, entry, filepath.Join(c.getShardDirectory(shardID), entry.GetName())}
-	if file, free, err = load.mapCachedFile(); err != nil && !errors.Is(err, errMappingLimit) {
-		if err = load.downloadFile(ctx); err == nil {
-			file, free, err = load.mapCachedFile()
-		}
-		if err != nil && !errors.Is(err, errMappingLimit) {
-			err = errors.Join(err, os.RemoveAll(load.path))
-		}
-	}
+	load := segmentLoad{c, shardID, space, entry, filepath.Join(c.getShardDirectory(shardID), entry.GetName())}
+	loaded, err := load.mapOrDownloadFile(ctx)
 	if c.isLocalError(err) {
 		localErr := err
-		if file, free, err = load.downloadIntoMemory(ctx); err != nil {
+		if loaded, err = load.downloadIntoMemory(ctx); err != nil {
 			err = errors.Join(localErr, err)
 		}
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("load segment %s: %w", entry.GetObjectKey(shardID), err)
+		return nil, fmt.Errorf("load segment %s: %w", entry.GetObjectKey(shardID), err)
 	}
-	return file, free, nil
+	return loaded, nil
 }
 
 func (c *Cache) isLocalError(err error) bool {
@@ -61,40 +57,61 @@ func (c *Cache) isLocalError(err error) bool {
 
 type segmentLoad struct {
 	*Cache
-	shardID   shard.ID
-	dimension int
-	entry     manifest.Segment
-	path      string
+	shardID shard.ID
+	space   vector.Space
+	entry   manifest.Segment
+	path    string
 }
 
-func (l *segmentLoad) mapCachedFile() (*segment.File, func(), error) {
-	input, err := os.Open(l.path)
-	if err != nil {
-		return nil, nil, err
+func (l *segmentLoad) mapOrDownloadFile(ctx context.Context) (*replica.Segment, error) {
+	loaded, err := l.mapCachedFile()
+	if err == nil || errors.Is(err, errMappingLimit) {
+		return loaded, err
 	}
-	defer input.Close()
-	data, unmap, err := l.mapFile(input, l.entry.Size, l.getSegmentMappingLimit(l.entry.Size))
-	if err != nil {
-		return nil, nil, err
+	if err = l.downloadFile(ctx); err == nil {
+		loaded, err = l.mapCachedFile()
 	}
-	return l.verifyData(data, unmap)
+	if err != nil && !errors.Is(err, errMappingLimit) {
+		err = errors.Join(err, os.RemoveAll(l.path))
+	}
+	return loaded, err
 }
 
-// verifyData calls free if it fails.
-func (l *segmentLoad) verifyData(data []byte, free func()) (*segment.File, func(), error) {
-	file, err := decodeMappedSegment(data)
+// mapCachedFile verifies the segment at the start of the file, and writes its quantized codes after it.
+// Codes from an earlier load are overwritten, because nothing vouches for them and a wrong code loses hits.
+func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
+	cached, err := os.OpenFile(l.path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer cached.Close()
+	// The code size depends on the batches, which are not yet known, so the mapping allows for one per row.
+	codeOffset := (l.entry.Size + codeAlignment - 1) &^ (codeAlignment - 1)
+	data, unmap, err := l.mapFile(cached, codeOffset+l.entry.RowCount*int64(l.space.GetCodeSize(1)), l.getSegmentMappingLimit(l.entry.Size))
+	if err != nil {
+		return nil, err
+	}
+	file, err := l.verifySegment(data[:l.entry.Size])
 	if err == nil {
-		err = file.Verify(l.shardID, l.dimension, l.entry)
+		err = replica.WriteSegmentCodes(io.NewOffsetWriter(cached, codeOffset), l.space, file)
 	}
 	if err != nil {
-		free()
-		return nil, nil, err
+		unmap()
+		return nil, err
 	}
-	return file, free, nil
+	return replica.NewSegment(l.space, l.entry, file, data[codeOffset:], unmap), nil
 }
 
-// decodeMappedSegment returns an error for an unreadable page. Otherwise a bad sector in a cached
-// file would crash the process with SIGBUS at every start.
+func (l *segmentLoad) verifySegment(data []byte) (*segment.File, error) {
+	file, err := decodeMappedSegment(data)
+	if err != nil {
+		return nil, err
+	}
+	return file, file.Verify(l.shardID, l.space.Dimension, l.entry)
+}
+
+// decodeMappedSegment returns an error for an unreadable page. Otherwise a truncated file or a bad
+// sector would crash the process with SIGBUS at every start.
 func decodeMappedSegment(data []byte) (file *segment.File, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -124,18 +141,31 @@ func (l *segmentLoad) downloadFile(ctx context.Context) error {
 	return errors.Join(l.copyObject(ctx, l.entry.GetObjectKey(l.shardID), l.entry.Size, output), output.Close())
 }
 
-func (l *segmentLoad) downloadIntoMemory(ctx context.Context) (*segment.File, func(), error) {
-	free := func() { l.memoryBytes.Add(-l.entry.Size) }
-	if l.memoryBytes.Add(l.entry.Size) > l.maxMemoryBytes {
-		free()
-		return nil, nil, fmt.Errorf("%d more bytes exceed the limit of %d for segments in memory", l.entry.Size, l.maxMemoryBytes)
+func (l *segmentLoad) downloadIntoMemory(ctx context.Context) (loaded *replica.Segment, err error) {
+	// Each further batch adds a little padding to the codes, which is not counted.
+	size := l.entry.Size + int64(l.space.GetCodeSize(int(l.entry.RowCount)))
+	free := func() { l.memoryBytes.Add(-size) }
+	defer func() {
+		if err != nil {
+			free()
+		}
+	}()
+	if l.memoryBytes.Add(size) > l.maxMemoryBytes {
+		return nil, fmt.Errorf("%d more bytes exceed the limit of %d for segments in memory", size, l.maxMemoryBytes)
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, l.entry.Size+bytes.MinRead))
-	if err := l.copyObject(ctx, l.entry.GetObjectKey(l.shardID), l.entry.Size, buffer); err != nil {
-		free()
-		return nil, nil, err
+	data := bytes.NewBuffer(make([]byte, 0, l.entry.Size+bytes.MinRead))
+	if err := l.copyObject(ctx, l.entry.GetObjectKey(l.shardID), l.entry.Size, data); err != nil {
+		return nil, err
 	}
-	return l.verifyData(buffer.Bytes(), free)
+	file, err := l.verifySegment(data.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	codes := bytes.NewBuffer(make([]byte, 0, replica.GetSegmentCodeSize(l.space, file)))
+	if err := replica.WriteSegmentCodes(codes, l.space, file); err != nil {
+		return nil, err
+	}
+	return replica.NewSegment(l.space, l.entry, file, codes.Bytes(), free), nil
 }
 
 func (c *Cache) copyObject(ctx context.Context, objectKey string, size int64, output io.Writer) error {

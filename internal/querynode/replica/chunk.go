@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"sort"
 
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -15,7 +16,7 @@ const (
 
 // Chunk is an append-only run of growing rows with consecutive positions, in one slotted buffer:
 //
-//	| slots -> | vectors ->        <- keys and attributes |
+//	| slots -> | quantized codes -> | vectors ->        <- keys and attributes |
 //
 // The buffer holds no pointers, so a byte-for-byte copy of it, such as a spill file, is the same chunk.
 type Chunk struct {
@@ -26,6 +27,7 @@ type Chunk struct {
 	vectorSize    int
 	vectorsStart  int
 	vectors       []float32
+	codes         []byte
 	block         *vector.Block
 	isSpilled     bool
 
@@ -34,23 +36,32 @@ type Chunk struct {
 	fieldsStart int
 }
 
-// getMinimumChunkSize returns a buffer size that is certain to hold row.
-func getMinimumChunkSize(dimension int, row *record.Row) int {
-	// The slots take at most two thirds of a buffer, at dimension 1.
-	return 4*dimension + slotSize + 3*(2*vectorAlignment+len(row.Key)+len(row.Attributes))
+func getChunkOffsets(space vector.Space, capacity int) (codesStart, vectorsStart, vectorsEnd int) {
+	codesStart = (capacity*slotSize + vectorAlignment - 1) &^ (vectorAlignment - 1)
+	vectorsStart = codesStart + space.GetCodeSize(capacity)
+	return codesStart, vectorsStart, vectorsStart + capacity*4*space.Dimension
 }
 
-// newChunk returns an empty chunk in data. The last Release calls freeData.
-func newChunk(space vector.Space, firstPosition uint64, data []byte, freeData func()) *Chunk {
-	c := &Chunk{space: space, data: data, firstPosition: firstPosition, vectorSize: 4 * space.Dimension, fieldsStart: len(data)}
-	capacity := (len(data) - vectorAlignment) / (slotSize + c.vectorSize)
-	c.vectorsStart = (capacity*slotSize + vectorAlignment - 1) &^ (vectorAlignment - 1)
-	c.vectors = vector.AsFloats(data[c.vectorsStart:][:capacity*c.vectorSize])
-	c.block = vector.NewBlock(space, c.vectors)
-	c.initialize(func() {
-		c.block.Release()
-		freeData()
-	})
+// getChunkCapacity returns how many rows fit in size bytes, without their keys and attributes.
+func getChunkCapacity(space vector.Space, size int) int {
+	return sort.Search(size/slotSize, func(capacity int) bool { return getChunkSize(space, capacity+1) > size })
+}
+
+func getChunkSize(space vector.Space, capacity int) int {
+	_, _, vectorsEnd := getChunkOffsets(space, capacity)
+	return vectorsEnd
+}
+
+// newChunk returns an empty chunk of at most capacity rows in data. The last Release calls freeData.
+func newChunk(space vector.Space, firstPosition uint64, capacity int, data []byte, freeData func()) *Chunk {
+	codesStart, vectorsStart, vectorsEnd := getChunkOffsets(space, capacity)
+	c := &Chunk{
+		space: space, data: data, firstPosition: firstPosition,
+		vectorSize: 4 * space.Dimension, vectorsStart: vectorsStart, fieldsStart: len(data),
+		codes: data[codesStart:vectorsStart], vectors: vector.AsFloats(data[vectorsStart:vectorsEnd]),
+	}
+	c.block = vector.NewBlock(space, c.vectors, c.codes)
+	c.initialize(freeData)
 	return c
 }
 
@@ -60,7 +71,7 @@ func (c *Chunk) Bytes() []byte { return c.data }
 func (c *Chunk) getLastPosition() uint64 { return c.firstPosition + uint64(c.rowCount) - 1 }
 
 func (c *Chunk) getUsedSize() int {
-	return c.rowCount*(slotSize+c.vectorSize) + len(c.data) - c.fieldsStart
+	return getChunkSize(c.space, c.rowCount) + len(c.data) - c.fieldsStart
 }
 
 func (c *Chunk) hasCapacity(row *record.Row) bool {

@@ -77,7 +77,7 @@ func (r *Replica) Apply(firstPosition uint64, committed record.Record) error {
 	}
 	for _, row := range committed.Rows() {
 		if r.activeChunk == nil || !r.activeChunk.hasCapacity(&row) {
-			r.startChunk(getMinimumChunkSize(r.config.Space.Dimension, &row))
+			r.startChunk(len(row.Key) + len(row.Attributes))
 		}
 		r.activeChunk.appendRow(&row)
 		r.applied++
@@ -100,14 +100,16 @@ func (r *Replica) indexRow(key []byte, position uint64, isDeleted bool) {
 	}
 }
 
-func (r *Replica) startChunk(minimumSize int) {
+// startChunk starts a chunk with room for at least one row, whose key and attributes have fieldSize bytes.
+func (r *Replica) startChunk(fieldSize int) {
 	if full := r.activeChunk; full != nil {
 		full.block.Extend(full.rowCount)
 		r.setNextChunkSize(2 * len(full.data))
 	}
-	allocator := r.config.Allocator
-	data := allocator.Allocate(max(r.nextChunkSize, roundUpToPowerOfTwo(minimumSize)))
-	r.activeChunk = newChunk(r.config.Space, r.applied+1, data, func() { allocator.Free(data) })
+	allocator, space := r.config.Allocator, r.config.Space
+	data := allocator.Allocate(max(r.nextChunkSize, roundUpToPowerOfTwo(getChunkSize(space, 1)+fieldSize)))
+	capacity := getChunkCapacity(space, len(data)-fieldSize)
+	r.activeChunk = newChunk(space, r.applied+1, capacity, data, func() { allocator.Free(data) })
 	r.replaceLayout(r.layout.manifest, r.layout.segments, append(slices.Clip(r.layout.chunks), r.activeChunk))
 	r.activeChunk.Release()
 }

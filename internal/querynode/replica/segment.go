@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"io"
+
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -15,37 +17,50 @@ type Segment struct {
 	parts   []part
 }
 
-// NewSegment prepares file, which the caller has verified against description, for searches.
-// The caller holds the first reference, and the last Release calls freeData.
-func NewSegment(space vector.Space, description manifest.Segment, file *segment.File, freeData func()) *Segment {
-	s := &Segment{description: description}
+// GetSegmentCodeSize returns the number of bytes that WriteSegmentCodes writes.
+func GetSegmentCodeSize(space vector.Space, file *segment.File) (size int) {
 	for index := range file.Batches {
-		if batch := &file.Batches[index]; batch.RowCount() > 0 {
-			s.batches = append(s.batches, batch)
-			s.parts = append(s.parts, newSealedPart(space, batch))
+		size += space.GetCodeSize(file.Batches[index].RowCount())
+	}
+	return size
+}
+
+// WriteSegmentCodes writes the quantized codes of every batch of file.
+func WriteSegmentCodes(output io.Writer, space vector.Space, file *segment.File) error {
+	for index := range file.Batches {
+		if err := space.WriteCodes(output, file.Batches[index].Vectors); err != nil {
+			return err
 		}
 	}
-	s.initialize(func() {
-		for index := range s.parts {
-			s.parts[index].block.Release()
-		}
-		freeData()
-	})
+	return nil
+}
+
+// NewSegment returns a segment over file, which the caller has verified against description, and the
+// output of WriteSegmentCodes. The caller holds the first reference, and the last Release calls freeData.
+func NewSegment(space vector.Space, description manifest.Segment, file *segment.File, codes []byte, freeData func()) *Segment {
+	s := &Segment{description: description}
+	for index := range file.Batches {
+		batch := &file.Batches[index]
+		codeSize := space.GetCodeSize(batch.RowCount())
+		s.batches = append(s.batches, batch)
+		s.parts = append(s.parts, newSealedPart(space, batch, codes[:codeSize]))
+		codes = codes[codeSize:]
+	}
+	s.initialize(freeData)
 	return s
 }
 
-func newSealedPart(space vector.Space, batch *segment.Batch) part {
+func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part {
 	p := part{
 		fields:        batch,
 		vectors:       batch.Vectors,
-		block:         vector.NewBlock(space, batch.Vectors),
+		block:         vector.OpenBlock(space, batch.Vectors, codes),
 		firstPosition: batch.Positions[0],
 		endRow:        batch.RowCount(),
 	}
 	if batch.Positions[p.endRow-1]-p.firstPosition != uint64(p.endRow-1) {
 		p.sparsePositions = batch.Positions
 	}
-	p.block.Extend(p.endRow)
 	return p
 }
 

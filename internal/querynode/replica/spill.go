@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
 
 // FreezeActiveChunk makes the next row start a new chunk, so that all present rows can be spilled.
 func (r *Replica) FreezeActiveChunk() {
@@ -26,9 +30,9 @@ func (r *Replica) RetainFrozenChunks(maxBytes int) (chunks []*Chunk) {
 // NewSpilledCopy returns a chunk with the rows of the frozen chunk c, stored in data, which must equal
 // c.Bytes(). The caller holds the first reference, and the last Release calls freeData.
 func (c *Chunk) NewSpilledCopy(data []byte, freeData func()) *Chunk {
-	spilled := newChunk(c.space, c.firstPosition, data, freeData)
+	spilled := newChunk(c.space, c.firstPosition, len(c.vectors)/c.space.Dimension, data, freeData)
 	spilled.isSpilled, spilled.rowCount, spilled.fieldsStart = true, c.rowCount, c.fieldsStart
-	spilled.block.Extend(spilled.rowCount)
+	spilled.block = vector.OpenBlock(c.space, spilled.vectors, spilled.codes)
 	return spilled
 }
 

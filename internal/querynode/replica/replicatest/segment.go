@@ -69,6 +69,11 @@ func (s *SegmentSet) addSegment(entry manifest.Segment, data []byte) error {
 	if err == nil {
 		err = file.Verify(s.ShardID, s.Space.Dimension, entry)
 	}
+	var codes *bytes.Buffer
+	if err == nil {
+		codes = bytes.NewBuffer(make([]byte, 0, replica.GetSegmentCodeSize(s.Space, file)))
+		err = replica.WriteSegmentCodes(codes, s.Space, file)
+	}
 	if err != nil {
 		free()
 		return err
@@ -76,6 +81,6 @@ func (s *SegmentSet) addSegment(entry manifest.Segment, data []byte) error {
 	if s.loaded == nil {
 		s.loaded = make(map[manifest.SegmentID]*replica.Segment)
 	}
-	s.loaded[entry.SegmentID] = replica.NewSegment(s.Space, entry, file, free)
+	s.loaded[entry.SegmentID] = replica.NewSegment(s.Space, entry, file, codes.Bytes(), free)
 	return nil
 }
