@@ -22,7 +22,7 @@ func (n *queryNode) spillExcessChunks(ctx context.Context) {
 			n.memory.isSpillFailing.Store(false)
 			continue
 		}
-		err := n.spillLargestShards(ctx, excessBytes)
+		err := n.spillShards(ctx, excessBytes)
 		wasFailing := n.memory.isSpillFailing.Swap(err != nil)
 		if err != nil && ctx.Err() == nil {
 			n.metrics.spillFailures.Inc()
@@ -35,64 +35,78 @@ func (n *queryNode) spillExcessChunks(ctx context.Context) {
 }
 
 type shardSize struct {
-	shard         *servedShard
-	residentBytes int64
+	shard                       *servedShard
+	residentBytes, spilledBytes int64
 }
 
-// spillLargestShards starts with the largest shards, which gives the fewest files and mappings.
-func (n *queryNode) spillLargestShards(ctx context.Context, excessBytes int64) error {
-	var sizes []shardSize
-	var residentBytes int64
-	for loader := range n.getAssignment().iterateLoaders() {
-		size := loader.shard.getStatistics().ResidentBytes
-		sizes, residentBytes = append(sizes, shardSize{loader.shard, size}), residentBytes+size
-	}
-	slices.SortFunc(sizes, func(a, b shardSize) int { return cmp.Compare(b.residentBytes, a.residentBytes) })
-
-	for ; len(sizes) > 0 && excessBytes > 0; sizes = sizes[1:] {
-		// If the excess is only what running scans hold, freezing active chunks would just fragment them.
-		chunks := retainChunksToSpill(sizes[0].shard, residentBytes > n.memory.spillThreshold)
-		for _, chunk := range chunks {
-			excessBytes -= int64(len(chunk.Bytes()))
-			residentBytes -= int64(len(chunk.Bytes()))
+// sortSpillCandidates puts the shards to spill first. A small overflow goes to the shards that were
+// handed off last, whose chunks would stay in memory longest, so the fewest bytes are written. In a
+// stall everything is written anyway, and the largest shards give the fewest files and mappings.
+// journal/query-memory.md has the measurements.
+func sortSpillCandidates(sizes []shardSize, isStalled bool) {
+	slices.SortFunc(sizes, func(a, b shardSize) int {
+		if isStalled {
+			return cmp.Compare(b.residentBytes, a.residentBytes)
 		}
-		if err := n.spillChunks(ctx, sizes[0].shard, chunks); err != nil {
-			return err
+		return cmp.Compare(a.residentBytes+a.spilledBytes, b.residentBytes+b.spilledBytes)
+	})
+}
+
+func (n *queryNode) spillShards(ctx context.Context, excessBytes int64) error {
+	var sizes []shardSize
+	var residentBytes, spilledBytes int64
+	for loader := range n.getAssignment().iterateLoaders() {
+		statistics := loader.shard.getStatistics()
+		sizes = append(sizes, shardSize{loader.shard, statistics.ResidentBytes, statistics.SpilledBytes})
+		residentBytes += statistics.ResidentBytes
+		spilledBytes += statistics.SpilledBytes
+	}
+	sortSpillCandidates(sizes, spilledBytes > n.memory.spillThreshold/2)
+
+	for _, freezesActiveChunks := range []bool{false, true} {
+		for _, size := range sizes {
+			// If the excess is only what running scans hold, freezing active chunks would just fragment them.
+			if excessBytes <= 0 || freezesActiveChunks && residentBytes <= n.memory.spillThreshold {
+				return nil
+			}
+			writtenBytes, err := n.spillShard(ctx, size.shard, freezesActiveChunks)
+			if err != nil {
+				return err
+			}
+			n.metrics.spillWrittenBytes.Add(float64(writtenBytes))
+			excessBytes, residentBytes = excessBytes-writtenBytes, residentBytes-writtenBytes
 		}
 	}
 	return nil
 }
 
-func retainChunksToSpill(served *servedShard, canFreeze bool) (chunks []*replica.Chunk) {
+// spillShard writes the shard's oldest frozen chunks to one file, and replaces them with mapped copies.
+func (n *queryNode) spillShard(ctx context.Context, served *servedShard, freezesActiveChunk bool) (writtenBytes int64, err error) {
+	var chunks []*replica.Chunk
 	served.accessReplica(func(r *replica.Replica) {
-		if chunks = r.RetainFrozenChunks(maxSpillFileSize); len(chunks) == 0 && canFreeze {
+		if freezesActiveChunk {
 			r.FreezeActiveChunk()
-			chunks = r.RetainFrozenChunks(maxSpillFileSize)
 		}
+		chunks = r.RetainFrozenChunks(maxSpillFileSize)
 	})
-	return chunks
-}
-
-// spillChunks replaces chunks with mapped copies, and releases the caller's references to them.
-func (n *queryNode) spillChunks(ctx context.Context, served *servedShard, chunks []*replica.Chunk) error {
 	if len(chunks) == 0 {
-		return nil
+		return 0, nil
 	}
 	defer replica.ReleaseAll(chunks)
 	buffers := make([][]byte, len(chunks))
 	for index, chunk := range chunks {
 		buffers[index] = chunk.Bytes()
+		writtenBytes += int64(len(chunk.Bytes()))
 	}
 	mappedBuffers, freeCopy, err := n.cache.SpillBuffers(ctx, served.id, buffers)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	copies := make([]*replica.Chunk, len(chunks))
 	for index, chunk := range chunks {
-		n.metrics.spillWrittenBytes.Add(float64(len(buffers[index])))
 		copies[index] = chunk.NewSpilledCopy(mappedBuffers[index], freeCopy)
 	}
 	defer replica.ReleaseAll(copies)
 	served.accessReplica(func(r *replica.Replica) { r.ReplaceChunks(copies) })
-	return nil
+	return writtenBytes, nil
 }
