@@ -14,7 +14,6 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -32,8 +31,6 @@ const (
 	bodyGrowthFactor    = 4
 )
 
-var responseOptions = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
-
 func newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{Handler: handler, MaxHeaderBytes: maxHeaderSize, ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout}
 }
@@ -48,7 +45,7 @@ func newAPIHandler(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, authoriz
 	routes := runtime.NewServeMux(
 		authorization,
 		// Every content type is JSON, because curl -d sends application/x-www-form-urlencoded.
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &jsonMarshaler{runtime.JSONPb{MarshalOptions: responseOptions}}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &jsonMarshaler{}),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithWriteContentLength(),
 		runtime.WithForwardResponseOption(func(_ context.Context, writer http.ResponseWriter, _ proto.Message) error {
@@ -134,7 +131,7 @@ type bufferedBody struct{ *bytes.Buffer }
 
 func (bufferedBody) Close() error { return nil }
 
-// jsonMarshaler replaces the request decoder of grpc-gateway.
+// jsonMarshaler replaces the request decoder and the response encoder of grpc-gateway.
 type jsonMarshaler struct{ runtime.JSONPb }
 
 func (*jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
@@ -143,8 +140,8 @@ func (*jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	})
 }
 
-func (m *jsonMarshaler) Marshal(response any) ([]byte, error) {
-	data, err := m.JSONPb.Marshal(response)
+func (*jsonMarshaler) Marshal(response any) ([]byte, error) {
+	data, err := encodeResponse(response.(proto.Message))
 	return append(data, '\n'), err
 }
 

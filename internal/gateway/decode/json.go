@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
 // pathFieldName is the field that the URL path supplies. It is not part of a body.
@@ -158,6 +160,17 @@ func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect
 			message.Set(field, value)
 		}
 		return err
+	}
+	if field.Name() == "vector" {
+		var err error
+		switch typed := message.Interface().(type) {
+		case *veclogv1.Row:
+			typed.Vector, err = d.readVector()
+			return err
+		case *veclogv1.SearchRequest:
+			typed.Vector, err = d.readVector()
+			return err
+		}
 	}
 	list := message.Mutable(field).List()
 	return d.readArray(getElementLimit(field), func() error {
