@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	vtstructpb "github.com/planetscale/vtprotobuf/types/known/structpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/structpb"
 
@@ -62,13 +63,14 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*v
 		return nil, err
 	}
 	response := &veclogv1.GetResponse{Rows: make([]*veclogv1.Row, 0, len(rowsByKey)), Position: position}
+	var objects attributeDecoder
 	for _, key := range request.Keys {
 		row, exists := rowsByKey[key]
 		if !exists {
 			continue
 		}
 		delete(rowsByKey, key)
-		object, err := decodeAttributes(key, row.Attributes)
+		object, err := objects.decodeRow(key, row.Attributes)
 		if err != nil {
 			return nil, err
 		}
@@ -194,14 +196,27 @@ func mergeHits(responses []*querypb.SearchResponse, topK int) ([]*veclogv1.Hit, 
 		return cmp.Compare(left.Key, right.Key)
 	})
 	hits := make([]*veclogv1.Hit, min(topK, len(candidates)))
+	var objects attributeDecoder
 	for index, candidate := range candidates[:len(hits)] {
-		object, err := decodeAttributes(candidate.Key, candidate.Attributes)
+		object, err := objects.decodeRow(candidate.Key, candidate.Attributes)
 		if err != nil {
 			return nil, err
 		}
 		hits[index] = &veclogv1.Hit{Key: candidate.Key, Distance: candidate.Distance, Attributes: object}
 	}
 	return hits, nil
+}
+
+// attributeDecoder decodes the attributes of one response, and fails as soon as they exceed the response limit.
+type attributeDecoder struct{ responseSize int }
+
+func (d *attributeDecoder) decodeRow(key string, data []byte) (*structpb.Struct, error) {
+	object, err := decodeAttributes(key, data)
+	if err != nil {
+		return nil, err
+	}
+	d.responseSize += (*vtstructpb.Struct)(object).SizeVT()
+	return object, checkResponseSize(d.responseSize)
 }
 
 func decodeAttributes(key string, data []byte) (*structpb.Struct, error) {

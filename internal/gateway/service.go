@@ -151,7 +151,7 @@ func serveCall[Request, Response sizedMessage](
 
 func checkResponseSize(size int) error {
 	if size > maxMessageSize {
-		return newInvalidError("response of %d bytes exceeds the limit of %d (64 MiB); request fewer keys or a lower top_k", size, maxMessageSize)
+		return newInvalidError("response of at least %d bytes exceeds the limit of %d (64 MiB); request fewer keys or a lower top_k", size, maxMessageSize)
 	}
 	return nil
 }

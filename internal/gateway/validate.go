@@ -5,7 +5,6 @@ import (
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -78,7 +77,7 @@ func buildInsertRows(request *veclogv1.InsertRequest, space vector.Space) ([]rec
 			return nil, newInvalidError("rows[%d].vector: %v (key %.64q)", index, err, row.Key)
 		}
 		attributeOffset := len(attributeBuffer)
-		if attributeBuffer, err = attributes.Append(attributeBuffer, row.Attributes); err != nil {
+		if attributeBuffer, err = decode.AppendAttributes(attributeBuffer, row); err != nil {
 			return nil, newInvalidError("rows[%d].%v (key %.64q)", index, err, row.Key)
 		}
 		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: attributeBuffer[attributeOffset:], Vector: vector.AsBytes(components)}

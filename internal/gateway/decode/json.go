@@ -29,7 +29,7 @@ func JSON(data []byte, request proto.Message) error {
 	if len(bytes.TrimSpace(data)) == 0 {
 		return nil
 	}
-	decoder := jsonDecoder{Decoder: jsontext.NewDecoder(bytes.NewBuffer(data))}
+	decoder := jsonDecoder{Decoder: jsontext.NewDecoder(bytes.NewBuffer(data)), compactsRows: len(data) > compactionThreshold}
 	if err := decoder.readMessage(request.ProtoReflect()); err != nil {
 		if _, hasPath := errors.AsType[*fieldError](err); !hasPath {
 			return prependPath(err, "request body")
@@ -45,6 +45,7 @@ func JSON(data []byte, request proto.Message) error {
 
 type jsonDecoder struct {
 	*jsontext.Decoder
+	compactsRows bool
 }
 
 // rejectValue consumes the next value and returns an error that quotes it.
@@ -130,7 +131,7 @@ func (d *jsonDecoder) readArray(limit int, readElement func() error) error {
 
 func (d *jsonDecoder) readMessage(message protoreflect.Message) error {
 	fields := message.Descriptor().Fields()
-	return d.readObject(func(name string) error {
+	err := d.readObject(func(name string) error {
 		field := fields.ByName(protoreflect.Name(name))
 		if field == nil || name == pathFieldName {
 			return fmt.Errorf("unknown field %.64q, expected one of %q", name, listFieldNames(fields))
@@ -140,6 +141,10 @@ func (d *jsonDecoder) readMessage(message protoreflect.Message) error {
 		}
 		return nil
 	})
+	if row, isRow := message.Interface().(*veclogv1.Row); isRow && d.compactsRows && err == nil {
+		return compactRow(row)
+	}
+	return err
 }
 
 func listFieldNames(fields protoreflect.FieldDescriptors) []protoreflect.Name {

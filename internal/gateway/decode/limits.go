@@ -23,9 +23,12 @@ const (
 	durationName protoreflect.FullName = "google.protobuf.Duration"
 )
 
-// getElementLimit returns the maximum length of a repeated field.
+// getElementLimit returns the maximum length of a repeated field, or the number of times that another field may occur.
 func getElementLimit(field protoreflect.FieldDescriptor) int {
 	switch field.Name() {
+	case "attributes":
+		// Occurrences would merge into one object beyond maxStructWireSize.
+		return 1
 	case "vector":
 		return MaxDimension
 	case "positions":

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
 
@@ -24,6 +25,9 @@ type Request interface {
 func Wire(data []byte, request Request) error {
 	if err := checkMessage(data, request.ProtoReflect().Descriptor()); err != nil {
 		return err
+	}
+	if insert, isInsert := request.(*veclogv1.InsertRequest); isInsert && len(data) > compactionThreshold {
+		return unmarshalCompactly(data, insert)
 	}
 	return request.UnmarshalVTUnsafe(data)
 }
