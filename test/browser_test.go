@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -44,8 +46,8 @@ func startClusterAndBrowser(t *testing.T, config devcluster.Config) (*harness.Cl
 	return cluster, browser{t, ctx}
 }
 
-func (b browser) openPage(url string) {
-	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate(url)))
+func (b browser) openPage(pageURL string) {
+	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate(pageURL)))
 }
 
 func (b browser) evaluateCondition(expression string) bool {
@@ -113,4 +115,23 @@ func TestBrowserWritesOnlyFromGatewayOrigin(t *testing.T) {
 			test.targetURL, test.expectedStatus)), test.pageURL)
 		require.Equal(t, test.expectedHead, collection.ListShards()[0].Head, test.pageURL)
 	}
+}
+
+// A proxy stands in for a secure gateway, so that the browser needs no certificate authority.
+func TestBrowserPromptsForAPIKey(t *testing.T) {
+	cluster, page := startClusterAndBrowser(t, devcluster.Config{})
+	gateway := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.GetHTTPAddresses()[0]})
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/v1/") && request.Header.Get("Authorization") != "Bearer test-key" {
+			http.Error(writer, `{"message": "an API key is required"}`, http.StatusUnauthorized)
+			return
+		}
+		gateway.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	page.openPage(proxy.URL)
+	page.waitForElements("#login:not([hidden])", 1)
+	require.True(t, page.evaluateCondition(`document.getElementById("api-key").value = "test-key"; document.querySelector("#login button").click(); true`))
+	page.waitForText("#health", "Healthy")
+	page.waitForElements("#login[hidden]", 1)
 }
