@@ -105,9 +105,8 @@ func (c *testCluster) stopNode(n *testNode) {
 // killNode closes the node's connections before it stops it, so peers get no notice.
 func (c *testCluster) killNode(n *testNode) {
 	if n.runtime != nil {
-		n.runtime.Faults.SetRules()
+		n.runtime.Faults.SetRules(c.buildPeerRules(faults.Fail)...)
 		n.runtime.Server.Stop()
-		n.runtime.Connections.Close()
 		c.stopNode(n)
 	}
 }
@@ -118,11 +117,14 @@ func (c *testCluster) getAddress(n *testNode) string {
 
 // isolateNode blocks what n sends to the other log nodes on its own connections.
 func (c *testCluster) isolateNode(n *testNode) {
-	var rules []faults.Rule
+	n.runtime.Faults.SetRules(c.buildPeerRules(faults.Hang)...)
+}
+
+func (c *testCluster) buildPeerRules(action faults.Action) (rules []faults.Rule) {
 	for _, other := range c.nodes {
-		rules = append(rules, faults.Rule{Point: faults.NetworkSend, Subject: c.getAddress(other), Action: faults.Hang})
+		rules = append(rules, faults.Rule{Point: faults.NetworkSend, Subject: c.getAddress(other), Action: action})
 	}
-	n.runtime.Faults.SetRules(rules...)
+	return rules
 }
 
 func (c *testCluster) newContext() context.Context {

@@ -1,7 +1,6 @@
 package lognode
 
 import (
-	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -199,63 +198,6 @@ func (g *group) markDirty() {
 	}
 }
 
-// stepMessage ignores Step's errors, which only report a message from a replica that is not a member.
-func (g *group) stepMessage(message *raftpb.Message) {
-	_ = g.raft.Step(message)
-	g.markDirty()
-}
-
-func (g *group) receiveMessage(sender *peer, message *raftpb.Message) {
-	if g.routes[message.GetFrom()] == nil {
-		g.routes[message.GetFrom()] = sender
-	}
-	switch message.GetType() {
-	case raftpb.MsgApp:
-		g.firstLeaderCommit = cmp.Or(g.firstLeaderCommit, message.GetCommit())
-	case raftpb.MsgAppResp:
-		if g.isFromLaggingFollower(message) {
-			g.worker.catchUpSteps = append(g.worker.catchUpSteps, catchUpStep{group: g, response: message})
-			return
-		}
-	case raftpb.MsgPreVote:
-		if !g.admitPreVote(message) {
-			return
-		}
-	case raftpb.MsgSnap:
-		g.includeRecipient(message.Snapshot)
-	case raftpb.MsgHeartbeat:
-		if err := g.checkAcknowledgedLog(message); err != nil {
-			g.abort(err)
-			return
-		}
-	}
-	g.stepMessage(message)
-}
-
-// isFromLaggingFollower reports whether Raft would answer an append response with entries that precede the
-// last two marks, and so may have to be read from disk.
-func (g *group) isFromLaggingFollower(response *raftpb.Message) bool {
-	index := response.GetIndex()
-	if response.GetReject() {
-		index = response.GetRejectHint()
-	}
-	return len(g.marks) > 2 && index < g.marks[len(g.marks)-2].index
-}
-
-func (g *group) handleStorageResponses(messages []*raftpb.Message) {
-	if g.isClosed() {
-		return
-	}
-	g.pendingWriteCount--
-	for _, message := range messages {
-		if message.GetTo() == g.replicaID {
-			g.stepMessage(message)
-		} else {
-			g.sendMessage(message)
-		}
-	}
-}
-
 // processReady proposes the queued records and passes Raft's output to the worker. A long replay yields
 // after maxApplyBytes, so that it does not delay the worker's other groups.
 func (g *group) processReady() {
@@ -332,19 +274,4 @@ func (g *group) queueStorageUpdate(message *raftpb.Message) error {
 		w.responses = append(w.responses, storageResponses{group: g, messages: message.Responses})
 	}
 	return nil
-}
-
-func (g *group) sendMessage(message *raftpb.Message) {
-	switch message.GetType() {
-	case raftpb.MsgPreVote:
-		g.election.lastEntry = entryID{term: message.GetLogTerm(), index: message.GetIndex()}
-	case raftpb.MsgSnap:
-		// The next append follows the snapshot on the same stream, and is rejected if the snapshot was lost.
-		g.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
-	}
-	if destination := g.routes[message.GetTo()]; destination.isAvailable() {
-		g.worker.outgoing[destination] = append(g.worker.outgoing[destination], groupMessage{groupID: g.id, message: message})
-	} else {
-		g.raft.ReportUnreachable(message.GetTo())
-	}
 }

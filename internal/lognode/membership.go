@@ -50,8 +50,11 @@ func planMembershipChange(members []memberStatus, desiredNodes []string, canJoin
 			return &membershipChange{raftpb.ConfChangeAddNode, node}
 		}
 	}
+	if votingCount == 0 || votingCount < len(desiredNodes) {
+		return nil
+	}
 	for _, member := range members {
-		if votingCount == len(desiredNodes) && !member.isLeader && !slices.Contains(desiredNodes, member.Node) && hasQuorumWithout(members, member.Node) {
+		if !member.isLeader && !slices.Contains(desiredNodes, member.Node) && hasQuorumWithout(members, member.Node) {
 			return &membershipChange{raftpb.ConfChangeRemoveNode, member.Node}
 		}
 	}

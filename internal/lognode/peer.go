@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
-const reconnectDelay = 50 * time.Millisecond
+const (
+	reconnectDelay        = 50 * time.Millisecond
+	unregisteredPeerDelay = 5 * time.Second
+)
+
+var errUnregisteredPeer = errors.New("the node is not registered")
 
 // peer is another log node, with the two outgoing streams and the failure detector's verdict.
 type peer struct {
@@ -34,6 +40,8 @@ type peer struct {
 	messages    []groupMessage
 	queuedBytes int
 	queries     []*termQuery
+	// cancelReplication ends the current Replicate call.
+	cancelReplication context.CancelFunc
 }
 
 // getPeer returns the peer with the given name, and starts its streams on first use.
@@ -43,7 +51,7 @@ func (n *logNode) getPeer(name string) *peer {
 	if existing := n.peers[name]; existing != nil {
 		return existing
 	}
-	p := &peer{node: n, name: strings.Clone(name), messagesQueued: newSignal(), probeDue: newSignal()}
+	p := &peer{node: n, name: strings.Clone(name), messagesQueued: newSignal(), probeDue: newSignal(), cancelReplication: func() {}}
 	p.reachable.Store(true)
 	p.available.Store(true)
 	n.peers[p.name] = p
@@ -85,19 +93,37 @@ func (p *peer) getFitDuration() time.Duration {
 // isAvailable is false for a nil peer.
 func (p *peer) isAvailable() bool { return p != nil && p.available.Load() }
 
-// maintainStream calls run, and then handleFailure, repeatedly until the node stops.
+// maintainStream calls run, and then handleFailure, repeatedly until the node stops. Each stream has its own
+// connection, so that probes do not wait behind entries in the socket buffers.
 func (p *peer) maintainStream(run func(context.Context, peerpb.PeerClient) error, handleFailure func(error)) {
 	for {
-		client, err := p.node.connectPeer(p.name)
-		if err == nil {
-			ctx, cancel := context.WithCancel(p.node.ctx)
-			err = run(ctx, client)
-			cancel()
+		snapshot := p.node.runtime.Catalog.Snapshot()
+		err, delay := errUnregisteredPeer, unregisteredPeerDelay
+		if registration := snapshot.Nodes[p.name]; registration != nil {
+			err, delay = p.runStream(registration.Address, run), reconnectDelay
 		}
 		if p.node.ctx.Err() != nil {
 			return
 		}
 		handleFailure(err)
-		time.Sleep(reconnectDelay)
+		select {
+		case <-time.After(delay):
+		case <-snapshot.Changed():
+		case <-p.node.ctx.Done():
+			return
+		}
 	}
+}
+
+// runStream uses a new connection, which after a partition is not held up by TCP's retransmission backoff.
+func (p *peer) runStream(address string, run func(context.Context, peerpb.PeerClient) error) error {
+	connection, err := p.node.runtime.Connections.Dial(address)
+	if err != nil {
+		return err
+	}
+	// Close blocks for seconds if the socket accepts no more data.
+	defer func() { go connection.Close() }()
+	ctx, cancel := context.WithCancel(p.node.ctx)
+	defer cancel()
+	return run(ctx, peerpb.NewPeerClient(connection))
 }

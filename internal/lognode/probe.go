@@ -14,7 +14,9 @@ import (
 
 const (
 	// probesPerTimeout is the number of probe intervals in Config.FailureTimeout.
-	probesPerTimeout     = 5
+	probesPerTimeout = 5
+	// handshakeIntervals extends the timeout of a reconnection, which takes several round trips.
+	handshakeIntervals   = 2 * probesPerTimeout
 	maxOutstandingProbes = 64
 )
 
@@ -34,6 +36,9 @@ type probeStream struct {
 // exchangeProbes returns when the stream breaks, which detects a killed peer at once, or times out.
 func (p *peer) exchangeProbes(ctx context.Context, client peerpb.PeerClient) error {
 	stream := &probeStream{peer: p, outstanding: make(chan []*termQuery, maxOutstandingProbes)}
+	if !p.isAvailable() {
+		stream.silentIntervals.Store(-handshakeIntervals)
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return stream.scheduleProbes(ctx) })
 	tasks.Go(func() (err error) {
@@ -165,6 +170,7 @@ func (p *peer) markUnavailable(cause error) {
 	if p.available.Swap(false) {
 		p.node.logger.Warn("log peer is unavailable", "peer", p.name, "error", cause)
 		p.node.metrics.peerFailures.Inc()
+		p.resetReplication()
 		p.node.postToGroups((*group).replaceUnavailableLeader)
 	}
 }

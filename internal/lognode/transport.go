@@ -65,6 +65,11 @@ func (p *peer) takeMessages() []groupMessage {
 
 // sendMessages sends queued messages until the stream breaks.
 func (p *peer) sendMessages(ctx context.Context, client peerpb.PeerClient) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.mutex.Lock()
+	p.cancelReplication = cancel
+	p.mutex.Unlock()
 	call, err := client.Replicate(ctx)
 	if err != nil {
 		return err
@@ -84,6 +89,13 @@ func (p *peer) sendMessages(ctx context.Context, client peerpb.PeerClient) error
 			}
 		}
 	}
+}
+
+// resetReplication discards the connection and the queued messages of a peer that has become unavailable.
+func (p *peer) resetReplication() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancelReplication()
 }
 
 // sendBatch sends a prefix of messages and returns the rest. A batch holds at most one snapshot.
