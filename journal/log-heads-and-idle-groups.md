@@ -33,3 +33,10 @@ argument. Heads advance at commit instead; `TestHeadCoversEntriesThatOnlyFollowe
 
 An undisturbed group ticks every 500 ms, which leaves Raft's 5 to 10 s election timeout as a backstop that needs no
 extra protocol. A leader ticks every 100 ms only while a follower is stuck or its quorum is unavailable.
+
+## Result
+
+Over 20 s on a shared, loaded machine (load average 43 on 32 cores), the three idle log nodes used 0.23 core and the whole
+cluster 0.55, which misses the target. The workers took 5% of a log node's profile and `ReadHeads` 8%. Most of the rest is the
+scheduler and gRPC waking up for about 100 small messages a second, so further gains need fewer round trips, not cheaper
+ones: for example, asking only as many peers as the majority needs.

@@ -155,7 +155,9 @@ func (n *logNode) checkDiskWithPeer(ctx context.Context, peerName string, identi
 		}
 		return nil
 	}
-	n.logger.Warn("a log peer did not answer the disk check", "peer", peerName)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		n.logger.Warn("a log peer did not answer the disk check", "peer", peerName)
+	}
 	return nil
 }
 

@@ -35,8 +35,14 @@ func TestPeerDetectsOldDisk(t *testing.T) {
 	n := c.nodes[2]
 	c.rollBackDisk(n, func() { c.appendWrite(collection, newWrite(0, "a")) })
 	c.startNode(n)
-	c.waitUntilReady(n)
+	c.waitUntil("the disk check ends", func() bool { return c.getMetric(n, "veclog_log_disk_generation") > 0 })
 	require.EqualValues(t, 2, c.getMetric(n, "veclog_log_disk_generation"))
+
+	// The peers need the metadata to learn the restarted node's port.
+	for _, other := range c.nodes {
+		other.runtime.Faults.SetRules()
+	}
+	c.waitUntilReady(n)
 	require.Positive(t, c.getMetric(n, "veclog_log_backlog_bytes"))
 }
 

@@ -131,6 +131,10 @@ func (g *group) awaitElectionResult() {
 // admitPreVote reports whether Raft should see a pre-vote request. The survivors of a failure campaign at
 // the same moment; if each granted the other's pre-vote, they would split the vote.
 func (g *group) admitPreVote(request *raftpb.Message) bool {
+	// A campaign of this round has not yet set election.lastEntry.
+	if g.processReady(); g.isClosed() {
+		return false
+	}
 	status := g.raft.BasicStatus()
 	if request.GetFrom() == status.Lead && request.GetTerm() > status.GetTerm() {
 		// The leader has restarted or stepped down.

@@ -37,7 +37,8 @@ func (w *worker) startGroup(c *collection, id logstore.GroupID, storage *logstor
 
 // deliverMessage passes a message to its replica, which a leader's first message creates.
 func (w *worker) deliverMessage(received *receivedMessage) {
-	if received.collection.frozen.Load() {
+	// A queued message of a leader that has since failed would make its follower ignore the election.
+	if !received.sender.isAvailable() || received.collection.frozen.Load() {
 		return
 	}
 	id, replicaID := received.groupID, received.message.GetTo()

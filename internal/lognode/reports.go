@@ -10,8 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
-// joinTimeout is how long a replica that no leader has added delays readiness. After that, its group is
-// taken to have no quorum, and an unready node would only obstruct the recovery.
+// joinTimeout is how long a replica that no leader has added delays readiness. After that, unless a
+// live peer is unreachable, its group has no quorum, and an unready node would only obstruct the recovery.
 const joinTimeout = 15 * time.Second
 
 // reportServer serves the coordinator.
@@ -46,7 +46,7 @@ func (s *reportServer) GetReplicaReport(ctx context.Context, request *metapb.Get
 // restart does not stop the next node too early.
 func (n *logNode) reportReadiness() {
 	for start := time.Now(); n.ctx.Err() == nil; time.Sleep(tickInterval / 2) {
-		if n.lacksReplica() && time.Since(start) < joinTimeout {
+		if n.awaitsReplica(time.Since(start)) {
 			continue
 		}
 		behind, err := collectFromGroups(n.ctx, n, func(g *group) (struct{}, bool) { return struct{}{}, g.isCatchingUp() })
@@ -57,10 +57,14 @@ func (n *logNode) reportReadiness() {
 	}
 }
 
-func (n *logNode) lacksReplica() bool {
+// awaitsReplica reports whether a leader may still add a replica that the placement assigns to this node.
+func (n *logNode) awaitsReplica(waited time.Duration) bool {
+	liveNodes := n.runtime.Catalog.Snapshot().LiveNodes
+	isPartitioned := func(node string) bool { return node != n.name && liveNodes[node] && n.getPeer(node).getDisk() == nil }
 	for _, c := range n.catalog.Load().collections {
 		for index, placement := range c.placement.Load().Groups {
-			if c.groups[index].Load() == nil && slices.Contains(placement.Nodes, n.name) {
+			if c.groups[index].Load() == nil && slices.Contains(placement.Nodes, n.name) &&
+				(waited < joinTimeout || slices.ContainsFunc(placement.Nodes, isPartitioned)) {
 				return true
 			}
 		}

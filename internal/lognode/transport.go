@@ -194,7 +194,7 @@ func (r *messageReceiver) dispatchBatch(ctx context.Context, batch *peerpb.Messa
 			}
 			r.snapshot = nil
 		}
-		if c := r.node.getCollection(encoded.CollectionId); c != nil && encoded.Group < c.schema.LogGroupCount && sender.isAvailable() {
+		if c := r.node.getCollection(encoded.CollectionId); c != nil && encoded.Group < c.schema.LogGroupCount {
 			id := logstore.GroupID{Collection: encoded.CollectionId, Index: encoded.Group}
 			r.messages.add(r.node.getWorker(id), receivedMessage{collection: c, groupID: id, sender: sender, message: message}, getPayloadSize(message))
 		}
