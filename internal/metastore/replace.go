@@ -18,8 +18,8 @@ import (
 func NewCollectionID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 // ReplaceCollection drops replaced and gives its name to collection, whose segments are already in the object
-// store. collection.Id must come from NewCollectionID and is used once. Of the manifests, by shard index, only
-// the checkpoints and segments are used; the checkpoints become collection.InitialPositions. The error is
+// store. collection.Id must come from NewCollectionID and is used once. The manifests, by shard index, get new
+// versions and epochs, and their checkpoints become collection.InitialPositions. The error is
 // ErrConflict if replaced is already dropped.
 func (s *Store) ReplaceCollection(ctx context.Context, replaced, collection *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
 	collection.InitialPositions = make([]uint64, collection.ShardCount)
@@ -32,7 +32,7 @@ func (s *Store) ReplaceCollection(ctx context.Context, replaced, collection *met
 		if err != nil {
 			return err
 		}
-		first.Version, first.Checkpoint, first.Segments = 1, source.Checkpoint, source.Segments
+		first.Version, first.Checkpoint, first.Segments, first.Statistics = 1, source.Checkpoint, source.Segments, source.Statistics
 		if err := s.CommitManifest(ctx, id, first); err != nil {
 			return err
 		}

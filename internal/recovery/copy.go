@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,7 +51,7 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 		return manifest.Manifest{}, err
 	}
 	shardPlan := plan.updateShard(index, current.Checkpoint)
-	copied := manifest.Manifest{Checkpoint: current.Checkpoint}
+	copied := manifest.Manifest{Checkpoint: current.Checkpoint, Statistics: current.Statistics}
 	for _, entry := range current.Segments {
 		if entry, err = target.CopySegment(ctx, source, entry); err != nil {
 			return manifest.Manifest{}, err
@@ -65,6 +67,8 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	if err != nil {
 		return manifest.Manifest{}, err
 	}
+	// The log may hold deletes, whose rows must be purged on schedule.
+	copied.Statistics.OldestDeleteUnixMillis = cmp.Or(copied.Statistics.OldestDeleteUnixMillis, time.Now().UnixMilli())
 	return copied.AppendSeal(seal), nil
 }
 
