@@ -36,6 +36,9 @@ type Config struct {
 	RetentionTime    time.Duration
 	CacheSize        node.ByteSize
 	FileSize         node.ByteSize
+	BufferedWrites   bool
+	CommitInterval   time.Duration
+	ZeroesNewFiles   bool
 	// FileSystem holds the WAL. Nil selects the operating system's.
 	FileSystem wal.FileSystem
 }
@@ -69,6 +72,9 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.RetentionSize, "retention-size", "maximum bytes of flushed log kept for lagging readers")
 	flags.DurationVar(&c.RetentionTime, "retention-time", c.RetentionTime, "maximum time for which flushed log is kept for lagging readers")
 	flags.Var(&c.CacheSize, "wal-cache-size", "bytes of recent log kept in memory (0: derived from the memory limit)")
+	flags.BoolVar(&c.BufferedWrites, "wal-buffered-writes", c.BufferedWrites, "write the WAL through the page cache instead of with direct I/O")
+	flags.DurationVar(&c.CommitInterval, "wal-commit-interval", c.CommitInterval, "minimum time between the starts of two WAL syncs")
+	flags.BoolVar(&c.ZeroesNewFiles, "wal-zero-files", c.ZeroesNewFiles, "fill new WAL files with zeros before use")
 	flags.Var(&c.FileSize, "wal-file-size", "size of one WAL file (0: the WAL's default)")
 }
 

@@ -57,12 +57,15 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 func (n *logNode) openStore() error {
 	directory := filepath.Join(n.runtime.DataDirectory, walDirectoryName)
 	store, err := logstore.Open(logstore.Config{
-		Directory:  directory,
-		FileSystem: n.config.FileSystem,
-		FileSize:   int64(n.config.FileSize),
-		CacheBytes: int64(n.config.CacheSize),
-		Faults:     n.runtime.Faults,
-		Logger:     n.logger,
+		Directory:      directory,
+		FileSystem:     n.config.FileSystem,
+		FileSize:       int64(n.config.FileSize),
+		CacheBytes:     int64(n.config.CacheSize),
+		BufferedWrites: n.config.BufferedWrites,
+		CommitInterval: n.config.CommitInterval,
+		ZeroesNewFiles: n.config.ZeroesNewFiles,
+		Faults:         n.runtime.Faults,
+		Logger:         n.logger,
 	})
 	if err != nil {
 		return err

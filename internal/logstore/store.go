@@ -29,12 +29,15 @@ type Identity = wal.Identity
 
 // Config configures a Store. Only Directory is required; wal.Config describes the fields.
 type Config struct {
-	Directory  string
-	FileSystem wal.FileSystem
-	FileSize   int64
-	CacheBytes int64
-	Faults     *faults.Injector
-	Logger     *slog.Logger
+	Directory      string
+	FileSystem     wal.FileSystem
+	FileSize       int64
+	CacheBytes     int64
+	BufferedWrites bool
+	CommitInterval time.Duration
+	ZeroesNewFiles bool
+	Faults         *faults.Injector
+	Logger         *slog.Logger
 }
 
 // Usage describes the resources of a Store.
@@ -83,11 +86,14 @@ func Open(config Config) (*Store, error) {
 	s.groupsByKey[metadataKey] = s.metadataGroup
 	var err error
 	s.log, err = wal.Open(wal.Config{
-		Directory:  config.Directory,
-		FileSystem: config.FileSystem,
-		FileSize:   config.FileSize,
-		CacheBytes: config.CacheBytes,
-		Faults:     config.Faults,
+		Directory:      config.Directory,
+		FileSystem:     config.FileSystem,
+		FileSize:       config.FileSize,
+		CacheBytes:     config.CacheBytes,
+		BufferedWrites: config.BufferedWrites,
+		CommitInterval: config.CommitInterval,
+		ZeroesNewFiles: config.ZeroesNewFiles,
+		Faults:         config.Faults,
 	}, s.applyPayload)
 	if err != nil {
 		return nil, err

@@ -10,14 +10,17 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	fileSuffix = ".wal"
-	// spareFileCount files are kept ready after the active one, so that a roll performs no I/O.
-	spareFileCount    = 1
-	spacePollInterval = 100 * time.Millisecond
+	// A region is prefetched at its prefetchThreshold-th read, and again after every
+	// prefetchPeriod reads in case it has been evicted.
+	prefetchRegionSize = 1 << 20
+	prefetchThreshold  = 4
+	prefetchPeriod     = 128
 )
 
 func formatFileName(number uint32) string { return fmt.Sprintf("%010d%s", number, fileSuffix) }
@@ -42,13 +45,24 @@ func removeIfPresent(fileSystem FileSystem, path string) error {
 	return nil
 }
 
-type sizedFile struct {
+type logFile struct {
 	File
 	size int64
+	// readCounts has one counter per region of the preallocated size.
+	readCounts []atomic.Uint32
 }
 
-// fileSet holds the consecutively numbered files of a log. Its goroutine creates and removes them
-// one at a time, with a directory sync after each, so that a crash leaves no gap in the numbers.
+// recordRead prefetches a region that receives several reads. The entries of one group are scattered,
+// so the kernel sees random reads, but groups that catch up together read nearly every byte.
+func (f logFile) recordRead(offset uint32) {
+	region := int(offset / prefetchRegionSize)
+	if region < len(f.readCounts) && f.readCounts[region].Add(1)%prefetchPeriod == prefetchThreshold {
+		f.Prefetch(int64(region)*prefetchRegionSize, prefetchRegionSize)
+	}
+}
+
+// fileSet holds the consecutively numbered files of a log. Its goroutine creates, recycles and removes
+// them one at a time, with a directory sync after each, so that a crash leaves no gap in the numbers.
 type fileSet struct {
 	config *Config
 	wakeup notifier
@@ -57,12 +71,15 @@ type fileSet struct {
 
 	mutex sync.RWMutex
 	// files[i] has the number oldest+i, and oldest <= firstNeeded <= active < oldest+len(files).
-	files                       []sizedFile
+	files                       []logFile
 	oldest, firstNeeded, active uint32
 	diskBytes                   int64
 	space                       Space
 	// isWriterWaiting is true while a roll waits for a spare file.
 	isWriterWaiting bool
+	// lastRoll is when the active file became active, and fillDuration is how long its predecessor was.
+	lastRoll     time.Time
+	fillDuration time.Duration
 }
 
 func (s *fileSet) getPath(number uint32) string {
@@ -70,11 +87,11 @@ func (s *fileSet) getPath(number uint32) string {
 }
 
 // getFile returns false if the file has been removed or does not exist yet.
-func (s *fileSet) getFile(number uint32) (sizedFile, bool) {
+func (s *fileSet) getFile(number uint32) (logFile, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if number < s.oldest || number >= s.getEndLocked() {
-		return sizedFile{}, false
+		return logFile{}, false
 	}
 	return s.files[number-s.oldest], true
 }
@@ -89,39 +106,11 @@ func (s *fileSet) addFile(file File) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.files = append(s.files, sizedFile{file, size})
+	s.files = append(s.files, logFile{file, size, make([]atomic.Uint32, size/prefetchRegionSize)})
 	s.diskBytes += size
 	s.isWriterWaiting = false
 	s.created.notify()
 	return nil
-}
-
-func (s *fileSet) createFile(ctx context.Context, number uint32) error {
-	path := s.getPath(number)
-	if err := s.config.Faults.Inject(ctx, FaultPointAllocate, path); err != nil {
-		return err
-	}
-	file, err := s.config.FileSystem.OpenFile(path)
-	if err != nil {
-		return err
-	}
-	if err := file.Allocate(s.config.FileSize); err != nil {
-		return errors.Join(err, file.Close(), s.config.FileSystem.Remove(path))
-	}
-	if err := errors.Join(file.Sync(), s.config.FileSystem.SyncDirectory(s.config.Directory)); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	return s.addFile(file)
-}
-
-func (s *fileSet) removeOldestFile() error {
-	s.mutex.Lock()
-	file, path := s.files[0], s.getPath(s.oldest)
-	s.files = s.files[1:]
-	s.oldest++
-	s.diskBytes -= file.size
-	s.mutex.Unlock()
-	return errors.Join(file.Close(), s.config.FileSystem.Remove(path), s.config.FileSystem.SyncDirectory(s.config.Directory))
 }
 
 // activateNextFile makes the first spare file the active one, and waits for it if there is none.
@@ -131,6 +120,7 @@ func (s *fileSet) activateNextFile(ctx context.Context) error {
 		hasSpare := s.active+1 < s.getEndLocked()
 		if hasSpare {
 			s.active++
+			s.lastRoll, s.fillDuration = time.Now(), time.Since(s.lastRoll)
 		}
 		s.isWriterWaiting = !hasSpare
 		s.mutex.Unlock()
@@ -161,57 +151,6 @@ func (s *fileSet) releaseFiles(firstNeeded uint32) {
 	s.firstNeeded = firstNeeded
 	s.mutex.Unlock()
 	s.wakeup.notify()
-}
-
-// run maintains the files until ctx ends or an operation fails.
-func (s *fileSet) run(ctx context.Context) error {
-	ticker := time.NewTicker(spacePollInterval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		progressed, err := s.runStep(ctx)
-		if err := errors.Join(err, s.refreshSpace()); err != nil {
-			return err
-		}
-		if !progressed {
-			select {
-			case <-s.wakeup:
-			case <-ticker.C:
-			case <-ctx.Done():
-			}
-		}
-	}
-	return nil
-}
-
-// runStep creates a missing spare file and removes a released file.
-func (s *fileSet) runStep(ctx context.Context) (progressed bool, err error) {
-	s.mutex.RLock()
-	end := s.getEndLocked()
-	needsSpare, hasReleased, isWriterWaiting := end <= s.active+spareFileCount, s.oldest < s.firstNeeded, s.isWriterWaiting
-	s.mutex.RUnlock()
-	if needsSpare {
-		// A failure, such as a full disk, is retried until the active file is full.
-		err := s.createFile(ctx, end)
-		if err != nil && isWriterWaiting && !hasReleased {
-			return false, fmt.Errorf("create WAL file %d: %w", end, err)
-		}
-		progressed = err == nil
-	}
-	if hasReleased {
-		return true, s.removeOldestFile()
-	}
-	return progressed, nil
-}
-
-func (s *fileSet) refreshSpace() error {
-	space, err := s.config.FileSystem.GetSpace(s.config.Directory)
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.space = space
-	return nil
 }
 
 func (s *fileSet) closeFiles() error {

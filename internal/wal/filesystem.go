@@ -30,6 +30,11 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// WriteDirect writes past the page cache where the file system supports that. The address and
+	// length of blocks, and offset, are multiples of BlockSize. Durability still requires Sync.
+	WriteDirect(blocks []byte, offset int64) (int, error)
+	// Prefetch is a hint that a range will be read soon.
+	Prefetch(offset, size int64)
 	// Allocate reserves disk space and extends the file with zeros to at least size bytes.
 	Allocate(size int64) error
 	// Sync makes the file's contents and size durable.
@@ -85,7 +90,11 @@ func (OSFileSystem) OpenFile(path string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	direct, err := openDirect(path)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return osFile{file, direct}, nil
 }
 
 // Rename implements FileSystem.
@@ -104,7 +113,28 @@ func (OSFileSystem) GetSpace(path string) (Space, error) {
 	return Space{FreeBytes: int64(status.Bavail * unit), CapacityBytes: int64(status.Blocks * unit)}, nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	// direct is a second descriptor for direct writes, or nil if they are not supported.
+	direct *os.File
+}
+
+func (f osFile) WriteDirect(blocks []byte, offset int64) (int, error) {
+	if f.direct != nil {
+		// EINVAL means that the device needs a larger alignment than BlockSize.
+		if written, err := f.direct.WriteAt(blocks, offset); !errors.Is(err, unix.EINVAL) {
+			return written, err
+		}
+	}
+	return f.WriteAt(blocks, offset)
+}
+
+func (f osFile) Close() error {
+	if f.direct == nil {
+		return f.File.Close()
+	}
+	return errors.Join(f.direct.Close(), f.File.Close())
+}
 
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()

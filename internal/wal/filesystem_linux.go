@@ -3,9 +3,23 @@ package wal
 import (
 	"errors"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
+
+// openDirect returns nil if the file system does not support direct I/O.
+func openDirect(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) {
+		return nil, nil
+	}
+	return file, err
+}
+
+func (f osFile) Prefetch(offset, size int64) {
+	_ = f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, size, unix.FADV_WILLNEED) })
+}
 
 func (f osFile) Allocate(size int64) error {
 	err := f.runSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })

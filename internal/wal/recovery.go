@@ -102,7 +102,7 @@ func (l *Log) initializeDirectory() error {
 
 // replayFile applies the file's frames. It examines every block after them too, because a header
 // with a later sync counter proves that the frames before it were durable.
-func (r *recovery) replayFile(number uint32, file sizedFile) error {
+func (r *recovery) replayFile(number uint32, file logFile) error {
 	r.reader.Reset(io.NewSectionReader(file, 0, file.size))
 	for offset := int64(0); offset+BlockSize <= file.size; {
 		block, err := r.reader.Peek(BlockSize)
@@ -167,5 +167,5 @@ func (r *recovery) rewriteTail() error {
 	if _, err := file.ReadAt(blocks[:frameSize], int64(r.lastStart.Offset)); err != nil {
 		return err
 	}
-	return r.log.writeBlocks(blocks, r.lastStart)
+	return r.log.writeDurably(blocks, r.lastStart)
 }

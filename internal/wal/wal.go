@@ -50,7 +50,13 @@ type Config struct {
 	FileSize int64
 	// CacheBytes limits the memory that holds the newest frames.
 	CacheBytes int64
-	Faults     *faults.Injector
+	// BufferedWrites writes through the page cache.
+	BufferedWrites bool
+	// CommitInterval is the shortest time between the starts of two group commits.
+	CommitInterval time.Duration
+	NoRecycle      bool
+	ZeroesNewFiles bool
+	Faults         *faults.Injector
 }
 
 // Location is the address of a byte. File numbers start at 1, so the zero value is no location.
@@ -207,6 +213,7 @@ func (l *Log) Read(span Span) ([]byte, error) {
 	if !exists {
 		return nil, cmp.Or(l.Err(), ErrReleased)
 	}
+	file.recordRead(span.Offset)
 	data := make([]byte, span.Size)
 	if _, err := file.ReadAt(data, int64(span.Offset)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, cmp.Or(l.Err(), err)

@@ -15,7 +15,8 @@ type writer struct {
 	end       Location
 	firstFile uint32
 	// isUnconfirmed is true if the last frame has a payload and was written by this process.
-	isUnconfirmed bool
+	isUnconfirmed  bool
+	lastWriteStart time.Time
 }
 
 func (w *writer) run() {
@@ -25,6 +26,7 @@ func (w *writer) run() {
 	for {
 		select {
 		case <-l.queued:
+			time.Sleep(l.config.CommitInterval - time.Since(w.lastWriteStart))
 			w.commitBatch()
 		case task := <-l.tasks:
 			task(w)
@@ -81,7 +83,8 @@ func (w *writer) writeFrame(frame []byte) (start Location, err error) {
 	if err := l.Err(); err != nil {
 		return Location{}, err
 	}
-	l.writeStart.Store(new(time.Now()))
+	w.lastWriteStart = time.Now()
+	l.writeStart.Store(new(w.lastWriteStart))
 	defer l.writeStart.Store(nil)
 	payload := frame[frameHeaderSize:]
 	frame = frame[:alignToBlock(len(frame))]
@@ -99,7 +102,7 @@ func (w *writer) writeFrame(frame []byte) (start Location, err error) {
 		payloadChecksum: ComputeChecksum(payload),
 	}.encode(frame, l.identity.Load().salt)
 	start = w.end
-	if err := l.writeBlocks(frame, start); err != nil {
+	if err := l.writeDurably(frame, start); err != nil {
 		return Location{}, err
 	}
 	w.end, w.isUnconfirmed = start.Add(len(frame)), len(payload) > 0
@@ -107,12 +110,12 @@ func (w *writer) writeFrame(frame []byte) (start Location, err error) {
 	return start, nil
 }
 
-// writeBlocks writes to the active file and syncs it.
-func (l *Log) writeBlocks(blocks []byte, start Location) error {
+// writeDurably writes to the active file and syncs it.
+func (l *Log) writeDurably(blocks []byte, start Location) error {
 	file, _ := l.files.getFile(start.File)
 	err := l.config.Faults.Inject(l.ctx, FaultPointWrite, l.config.Directory)
 	if err == nil {
-		_, err = file.WriteAt(blocks, int64(start.Offset))
+		err = l.config.writeBlocks(file, blocks, int64(start.Offset))
 	}
 	if err != nil {
 		return fmt.Errorf("write %d bytes at offset %d of WAL file %d: %w", len(blocks), start.Offset, start.File, err)
@@ -127,4 +130,13 @@ func (l *Log) writeBlocks(blocks []byte, start Location) error {
 		return fmt.Errorf("sync WAL file %d: %w", start.File, err)
 	}
 	return nil
+}
+
+func (c *Config) writeBlocks(file File, blocks []byte, offset int64) (err error) {
+	if c.BufferedWrites {
+		_, err = file.WriteAt(blocks, offset)
+	} else {
+		_, err = file.WriteDirect(blocks, offset)
+	}
+	return err
 }

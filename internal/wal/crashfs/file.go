@@ -5,6 +5,9 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
+	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/internal/wal"
 )
 
 const sectorSize = 512
@@ -113,3 +116,14 @@ func (f *file) Close() error {
 	f.isClosed = true
 	return nil
 }
+
+// WriteDirect enforces the alignment that O_DIRECT needs.
+func (f *file) WriteDirect(blocks []byte, offset int64) (int, error) {
+	if (uintptr(unsafe.Pointer(unsafe.SliceData(blocks)))|uintptr(len(blocks))|uintptr(offset))%wal.BlockSize != 0 && len(blocks) > 0 {
+		return 0, syscall.EINVAL
+	}
+	return f.WriteAt(blocks, offset)
+}
+
+// Prefetch does nothing, because all data is in memory.
+func (f *file) Prefetch(_, _ int64) {}
