@@ -123,7 +123,7 @@ type queryNode struct {
 
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
 	shared.metrics, shared.rebuildSlots = newMetrics(factory), semaphore.NewWeighted(maxConcurrentRebuilds)
-	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: vector.NewScanner()}
+	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: newScanner()}
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.assignment.Store(&assignment{})
 	n.registerGauges(factory)

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -142,4 +143,11 @@ func (q *searchQueue) takeBatch(collectionID uint64) *searchBatch {
 	batch := queue.batches[0]
 	queue.batches = slices.Delete(queue.batches, 0, 1)
 	return batch
+}
+
+// newScanner leaves up to two processors without scan workers. The Go runtime polls the network promptly
+// only on an idle processor, so a scan on all of them would delay log consumption.
+func newScanner() *vector.Scanner {
+	processorCount := runtime.GOMAXPROCS(0)
+	return vector.NewScanner(processorCount - min(2, processorCount/8))
 }

@@ -17,6 +17,13 @@ type visibleRows struct{ keys []byte }
 func (visibleRows) IsVisible(int) bool      { return true }
 func (r visibleRows) GetKey(row int) []byte { return r.keys[8*row:][:8] }
 
+func buildFullBlock(space Space, vectors []float32) *Block {
+	rowCount := len(vectors) / space.Dimension
+	block := NewBlock(space, vectors, make([]byte, space.GetCodeSize(rowCount)))
+	block.Extend(rowCount)
+	return block
+}
+
 func generateDataSet(space Space, distributionName string, rowCount, sourceCount int) ([]Source, []float32) {
 	center := make([]float32, space.Dimension)
 	fillGaussian(rand.New(rand.NewPCG(0, 0)), center, 1)
@@ -29,8 +36,7 @@ func generateDataSet(space Space, distributionName string, rowCount, sourceCount
 			for range count {
 				rows.keys = binary.BigEndian.AppendUint64(rows.keys, random.Uint64())
 			}
-			sources[index] = Source{Block: NewBlock(space, generateVectors(random, space, distributions[distributionName], center, count), make([]byte, space.GetCodeSize(count))), End: count, Rows: rows}
-			sources[index].Block.Extend(count)
+			sources[index] = Source{Block: buildFullBlock(space, generateVectors(random, space, distributions[distributionName], center, count)), End: count, Rows: rows}
 		})
 	}
 	group.Wait()
@@ -38,7 +44,8 @@ func generateDataSet(space Space, distributionName string, rowCount, sourceCount
 }
 
 func runSearches(b *testing.B, space Space, sources []Source, queryVectors []float32, batchSize, topK int, skipBound bool) {
-	scanner, queries, next := &Scanner{workerCount: runtime.GOMAXPROCS(0), skipBound: skipBound}, make([]Query, batchSize), 0
+	scanner, queries, next := NewScanner(runtime.GOMAXPROCS(0)), make([]Query, batchSize), 0
+	scanner.skipBound = skipBound
 	for b.Loop() {
 		for index := range queries {
 			queries[index] = Query{Vector: queryVectors[next:][:space.Dimension], TopK: topK}

@@ -40,7 +40,11 @@ func searchOracle(space Space, query Query, sources []Source) []Hit {
 	for index, source := range sources {
 		for row := source.Start; row < source.End; row++ {
 			distance := computeOracleDistance(space.Metric, query.Vector, source.Block.storage[row*space.Dimension:][:space.Dimension])
-			if source.Rows.IsVisible(row) && (query.Accept == nil || query.Accept(index, row)) && (query.MaxDistance == nil || distance <= *query.MaxDistance) {
+			mask := []uint32{1 << (row % PanelRowCount)}
+			if query.Select != nil {
+				query.Select(index, row-row%PanelRowCount, mask)
+			}
+			if mask[0] != 0 && source.Rows.IsVisible(row) && (query.Accept == nil || query.Accept(index, row)) && (query.MaxDistance == nil || distance <= *query.MaxDistance) {
 				hits = append(hits, Hit{index, row, distance})
 			}
 		}

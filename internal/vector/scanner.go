@@ -2,25 +2,30 @@ package vector
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// tileSize is the size of the codes of a tile, which stay in the CPU cache while all queries pass over them.
-const tileSize = 128 << 10
+const (
+	// MaxTileRowCount is a power of two. The rows of one Query.Select call never cross a multiple of it.
+	MaxTileRowCount = 2048
+	// maxTileSize limits the codes of a tile, which stay in the CPU cache while all queries pass over them.
+	maxTileSize = 256 << 10
+)
 
 // Scanner searches sources by brute force.
 type Scanner struct {
-	workerCount int
+	// workerSlots is a semaphore that limits the running workers of all concurrent searches.
+	workerSlots chan struct{}
 	// skipBound computes the float32 distance of every row. Tests and benchmarks compare the bound against it.
 	skipBound bool
 }
 
-// NewScanner returns a scanner that uses all cores.
-func NewScanner() *Scanner {
-	return &Scanner{workerCount: runtime.GOMAXPROCS(0)}
+// NewScanner returns a scanner whose searches share workerCount cores. A lone search uses all of them.
+func NewScanner(workerCount int) *Scanner {
+	return &Scanner{workerSlots: make(chan struct{}, workerCount)}
 }
 
 // tile is the unit of work: the rows [start, end) of a source.
@@ -49,19 +54,40 @@ func (s *Scanner) Search(ctx context.Context, space Space, queries []Query, sour
 		shared.quads = append(shared.quads, space.newQueryQuad(collectors))
 	}
 
-	tiles := splitSources(sources, max(1, tileSize/space.GetCodeSize(1))*PanelRowCount)
-	var nextTile atomic.Int64
-	runWorkers(min(s.workerCount, len(tiles)), func() {
-		worker := newWorker(shared)
-		for index := int(nextTile.Add(1)) - 1; index < len(tiles) && ctx.Err() == nil; index = int(nextTile.Add(1)) - 1 {
-			worker.scanTile(tiles[index], index)
-		}
-		worker.rescoreRemaining()
-	})
+	s.scanTiles(ctx, shared, splitSources(sources, space.getTileRowCount()))
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	return s.sortResults(shared.collectors), nil
+}
+
+// timeSlice is how long a worker keeps its slot before it lets the workers of other searches run.
+const timeSlice = time.Millisecond
+
+func (s *Scanner) scanTiles(ctx context.Context, shared *scan, tiles []tile) {
+	// scanning ends when the last tile is taken, which releases the workers that wait for a slot.
+	scanning, stop := context.WithCancel(ctx)
+	defer stop()
+	var nextTile atomic.Int64
+	runWorkers(min(cap(s.workerSlots), len(tiles)), func() {
+		worker := newWorker(shared)
+		for scanning.Err() == nil {
+			select {
+			case s.workerSlots <- struct{}{}:
+			case <-scanning.Done():
+				continue
+			}
+			for start := time.Now(); scanning.Err() == nil && time.Since(start) < timeSlice; {
+				if index := int(nextTile.Add(1)) - 1; index < len(tiles) {
+					worker.scanTile(tiles[index], index)
+				} else {
+					stop()
+				}
+			}
+			<-s.workerSlots
+		}
+		worker.rescoreRemaining()
+	})
 }
 
 // hitsPerSortWorker is the number of hits that pays for starting another goroutine.
@@ -74,7 +100,7 @@ func (s *Scanner) sortResults(collectors []collector) [][]Hit {
 	}
 	results := make([][]Hit, len(collectors))
 	var nextQuery atomic.Int64
-	runWorkers(min(s.workerCount, len(collectors), hitCount/hitsPerSortWorker), func() {
+	runWorkers(min(cap(s.workerSlots), len(collectors), hitCount/hitsPerSortWorker), func() {
 		for index := int(nextQuery.Add(1)) - 1; index < len(results); index = int(nextQuery.Add(1)) - 1 {
 			results[index] = collectors[index].sortHits()
 		}
@@ -92,11 +118,19 @@ func runWorkers(count int, work func()) {
 	group.Wait()
 }
 
+func (s Space) getTileRowCount() int {
+	rowCount := MaxTileRowCount
+	for s.GetCodeSize(rowCount) > maxTileSize {
+		rowCount /= 2
+	}
+	return rowCount
+}
+
 func splitSources(sources []Source, tileRowCount int) []tile {
 	tiles := make([]tile, 0, 2*len(sources))
 	for index, source := range sources {
 		for start := source.Start; start < source.End; {
-			end := min(start-start%PanelRowCount+tileRowCount, source.End)
+			end := min(start-start%tileRowCount+tileRowCount, source.End)
 			tiles = append(tiles, tile{index, start, end})
 			start = end
 		}

@@ -41,6 +41,14 @@ func drawQueries(t *rapid.T, space Space, generate func(count int) []float32, so
 		if modulus := rapid.SampledFrom([]int{1, 1, 2, 50}).Draw(t, "filterModulus"); modulus > 1 {
 			query.Accept = func(source, row int) bool { return (source+row)%modulus == 0 }
 		}
+		if rapid.IntRange(0, 3).Draw(t, "hasSelect") == 3 {
+			pattern := rapid.Uint32().Draw(t, "selectPattern")
+			query.Select = func(source, firstRow int, masks []uint32) {
+				for panel := range masks {
+					masks[panel] &= pattern * uint32(source+firstRow/PanelRowCount+panel)
+				}
+			}
+		}
 		if rapid.Bool().Draw(t, "hasMaxDistance") {
 			if hits := searchOracle(space, query, sources); len(hits) > 0 {
 				query.MaxDistance = &hits[len(hits)/2].Distance
@@ -68,7 +76,8 @@ func activateKernel(t testing.TB, kernel kernel) {
 
 func checkSearchMatchesOracle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		scanner := &Scanner{workerCount: rapid.IntRange(1, 8).Draw(t, "workerCount"), skipBound: rapid.IntRange(0, 9).Draw(t, "skipBound") == 9}
+		scanner := NewScanner(rapid.IntRange(1, 8).Draw(t, "workerCount"))
+		scanner.skipBound = rapid.IntRange(0, 9).Draw(t, "skipBound") == 9
 		space := Space{
 			Dimension: rapid.OneOf(rapid.IntRange(1, 130), rapid.IntRange(1, 4096), rapid.SampledFrom([]int{64, 768, 4096})).Draw(t, "dimension"),
 			Metric:    rapid.SampledFrom([]Metric{L2, Cosine, Dot}).Draw(t, "metric"),
