@@ -8,6 +8,7 @@ import (
 	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
 
@@ -50,39 +51,46 @@ func getConstant(expression ast.Expr) any {
 	return nil
 }
 
-func compileComparison(operator string, left, right ast.Expr) predicate {
+func compileComparison(operator string, left, right ast.Expr) plan {
 	results := resultsByOrder[operator]
 	if getConstant(left) != nil {
 		left, right, results[0], results[2] = right, left, results[2], results[0]
 	}
 	name, isAttribute := getAttributeName(left)
 	if !isAttribute {
-		return returnUndecided
+		return undecidedPlan
 	}
 	// In CEL, values of different types are unequal, and ordering them is an error.
-	mismatch := outcomeError
-	if operator == operators.Equals {
-		mismatch = outcomeFalse
+	buildComparison := func(kind attributes.Kind, kindTerms attributeindex.TermSet, constant attributeindex.Term, test func(attributes.Value) bool) plan {
+		var matches attributeindex.TermSet
+		for order, terms := range kindTerms.SplitAt(constant) {
+			if results[order] {
+				matches = matches.Xor(terms)
+			}
+		}
+		if operator == operators.Equals {
+			return buildLookup(name, attributeindex.AllValues, matches, buildTypedTest(name, kind, outcomeFalse, test))
+		}
+		return buildLookup(name, kindTerms, matches, buildTypedTest(name, kind, outcomeError, test))
 	}
 	switch constant := getConstant(right).(type) {
 	case string:
 		text := []byte(constant)
-		return buildTypedTest(name, attributes.KindString, mismatch, func(value attributes.Value) bool {
-			return results[1+bytes.Compare(value.Bytes(), text)]
-		})
+		return buildComparison(attributes.KindString, attributeindex.AllStrings, attributeindex.EncodeString(constant),
+			func(value attributes.Value) bool { return results[1+bytes.Compare(value.Bytes(), text)] })
 	case float64:
-		return buildTypedTest(name, attributes.KindNumber, mismatch, func(value attributes.Value) bool {
-			return results[1+cmp.Compare(value.Number(), constant)]
-		})
+		return buildComparison(attributes.KindNumber, attributeindex.AllNumbers, attributeindex.EncodeNumber(constant),
+			func(value attributes.Value) bool { return results[1+cmp.Compare(value.Number(), constant)] })
 	case bool:
 		if operator == operators.Equals {
-			return buildTypedTest(name, attributes.KindBool, mismatch, func(value attributes.Value) bool { return value.Bool() == constant })
+			return buildComparison(attributes.KindBool, attributeindex.AllBooleans, attributeindex.EncodeBool(constant),
+				func(value attributes.Value) bool { return value.Bool() == constant })
 		}
 	}
-	return returnUndecided
+	return undecidedPlan
 }
 
-func compileMembership(element, container ast.Expr) predicate {
+func compileMembership(element, container ast.Expr) plan {
 	if name, isAttribute := getAttributeName(element); isAttribute && container.Kind() == ast.ListKind {
 		return compileSetTest(name, container.AsList().Elements())
 	}
@@ -92,11 +100,10 @@ func compileMembership(element, container ast.Expr) predicate {
 	case isString && isVariable(container):
 		return buildPresenceTest(text)
 	case isString && isAttribute:
-		return buildTypedTest(name, attributes.KindStringList, outcomeError, func(value attributes.Value) bool {
-			return containsElement(value, text)
-		})
+		return buildLookup(name, attributeindex.AllLists, attributeindex.NewTermSet(attributeindex.EncodeElement(text)),
+			buildTypedTest(name, attributes.KindStringList, outcomeError, func(value attributes.Value) bool { return containsElement(value, text) }))
 	default:
-		return returnUndecided
+		return undecidedPlan
 	}
 }
 
@@ -110,21 +117,22 @@ func containsElement(list attributes.Value, text string) bool {
 }
 
 // compileSetTest compiles attributes.name in [elements].
-func compileSetTest(name string, elements []ast.Expr) predicate {
+func compileSetTest(name string, elements []ast.Expr) plan {
 	texts, numbers, booleans := map[string]bool{}, map[float64]bool{}, map[bool]bool{}
+	var terms []attributeindex.Term
 	for _, element := range elements {
 		switch constant := getConstant(element).(type) {
 		case string:
-			texts[constant] = true
+			texts[constant], terms = true, append(terms, attributeindex.EncodeString(constant))
 		case float64:
-			numbers[constant] = true
+			numbers[constant], terms = true, append(terms, attributeindex.EncodeNumber(constant))
 		case bool:
-			booleans[constant] = true
+			booleans[constant], terms = true, append(terms, attributeindex.EncodeBool(constant))
 		default:
-			return returnUndecided
+			return undecidedPlan
 		}
 	}
-	return func(data []byte) outcome {
+	return buildLookup(name, attributeindex.AllValues, attributeindex.NewTermSet(terms...), func(data []byte) outcome {
 		switch value, exists := attributes.Lookup(data, name); {
 		case !exists:
 			return outcomeError
@@ -135,5 +143,5 @@ func compileSetTest(name string, elements []ast.Expr) predicate {
 		default:
 			return convertBool(value.Kind == attributes.KindBool && booleans[value.Bool()])
 		}
-	}
+	})
 }

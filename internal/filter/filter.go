@@ -9,6 +9,8 @@ import (
 
 	"cel.dev/cel-go/cel"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 )
 
 const (
@@ -24,7 +26,8 @@ var cache, _ = lru.New[string, *Filter](cacheSize) // Fails only for a size belo
 type Filter struct {
 	direct predicate
 	// program evaluates the rows for which direct returns outcomeUndecided.
-	program cel.Program
+	program  cel.Program
+	selector *attributeindex.Selector
 }
 
 // Compile returns the filter of expression, from a cache if it was compiled recently.
@@ -44,10 +47,17 @@ func Compile(expression string) (*Filter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("expression %.80q: %w", expression, err)
 	}
-	compiled := &Filter{compilePredicate(checked.NativeRep().Expr()), program}
+	directPlan := compilePlan(checked.NativeRep().Expr())
+	compiled := &Filter{direct: directPlan.evaluate, program: program}
+	if directPlan.trueRows.FitsIndex() {
+		compiled.selector = directPlan.trueRows
+	}
 	cache.Add(expression, compiled)
 	return compiled, nil
 }
+
+// GetSelector returns a selector of at least the rows that match, or nil if an index cannot exclude any row.
+func (f *Filter) GetSelector() *attributeindex.Selector { return f.selector }
 
 // Match reports whether the expression yields true for a row's encoded attributes. An evaluation error, such
 // as a missing attribute, is not a match. Match fails only if it cannot tell, as when the cost limit is exceeded.

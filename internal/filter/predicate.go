@@ -7,6 +7,7 @@ import (
 	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/overloads"
 
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
 
@@ -32,17 +33,16 @@ func convertBool(value bool) outcome {
 // predicate evaluates a subexpression on encoded attributes without allocating.
 type predicate func(encodedAttributes []byte) outcome
 
-func returnUndecided([]byte) outcome { return outcomeUndecided }
-
 var stringTests = map[string]func(text, argument []byte) bool{
 	overloads.StartsWith: bytes.HasPrefix,
 	overloads.EndsWith:   bytes.HasSuffix,
 	overloads.Contains:   bytes.Contains,
 }
 
-func compilePredicate(expression ast.Expr) predicate {
+func compilePlan(expression ast.Expr) plan {
 	if name, isAttribute := getAttributeName(expression); isAttribute {
-		return buildTypedTest(name, attributes.KindBool, outcomeError, attributes.Value.Bool)
+		return buildLookup(name, attributeindex.AllBooleans, attributeindex.NewTermSet(attributeindex.EncodeBool(true)),
+			buildTypedTest(name, attributes.KindBool, outcomeError, attributes.Value.Bool))
 	}
 	if selection := expression.AsSelect(); selection.IsTestOnly() && isVariable(selection.Operand()) {
 		return buildPresenceTest(selection.FieldName())
@@ -50,21 +50,21 @@ func compilePredicate(expression ast.Expr) predicate {
 	call := expression.AsCall()
 	switch function, arguments := call.FunctionName(), call.Args(); function {
 	case operators.LogicalAnd:
-		return buildLogicalOperator(outcomeFalse, compilePredicate(arguments[0]), compilePredicate(arguments[1]))
+		return buildAnd(compilePlan(arguments[0]), compilePlan(arguments[1]))
 	case operators.LogicalOr:
-		return buildLogicalOperator(outcomeTrue, compilePredicate(arguments[0]), compilePredicate(arguments[1]))
+		return buildOr(compilePlan(arguments[0]), compilePlan(arguments[1]))
 	case operators.LogicalNot:
-		return buildNegation(compilePredicate(arguments[0]))
+		return buildNot(compilePlan(arguments[0]))
 	case operators.NotEquals:
-		return buildNegation(compileComparison(operators.Equals, arguments[0], arguments[1]))
+		return buildNot(compileComparison(operators.Equals, arguments[0], arguments[1]))
 	case operators.Equals, operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals:
 		return compileComparison(function, arguments[0], arguments[1])
 	case operators.In:
 		return compileMembership(arguments[0], arguments[1])
 	case overloads.StartsWith, overloads.EndsWith, overloads.Contains:
-		return compileStringTest(stringTests[function], call.Target(), arguments[0])
+		return compileStringTest(function, call.Target(), arguments[0])
 	default:
-		return returnUndecided
+		return undecidedPlan
 	}
 }
 
@@ -92,11 +92,11 @@ func buildNegation(operand predicate) predicate {
 	}
 }
 
-func buildPresenceTest(name string) predicate {
-	return func(data []byte) outcome {
+func buildPresenceTest(name string) plan {
+	return buildLookup(name, attributeindex.AllRows, attributeindex.AllValues, func(data []byte) outcome {
 		_, exists := attributes.Lookup(data, name)
 		return convertBool(exists)
-	}
+	})
 }
 
 // buildTypedTest applies test to an attribute of the given kind. An attribute of another kind yields mismatch.
@@ -113,12 +113,16 @@ func buildTypedTest(name string, kind attributes.Kind, mismatch outcome, test fu
 	}
 }
 
-func compileStringTest(test func(text, argument []byte) bool, target, argument ast.Expr) predicate {
+func compileStringTest(function string, target, argument ast.Expr) plan {
 	name, isAttribute := getAttributeName(target)
 	text, isString := getConstant(argument).(string)
 	if !isAttribute || !isString {
-		return returnUndecided
+		return undecidedPlan
 	}
-	constant := []byte(text)
-	return buildTypedTest(name, attributes.KindString, outcomeError, func(value attributes.Value) bool { return test(value.Bytes(), constant) })
+	test, constant := stringTests[function], []byte(text)
+	evaluate := buildTypedTest(name, attributes.KindString, outcomeError, func(value attributes.Value) bool { return test(value.Bytes(), constant) })
+	if function != overloads.StartsWith {
+		return plan{evaluate: evaluate}
+	}
+	return buildLookup(name, attributeindex.AllStrings, attributeindex.NewPrefixSet(attributeindex.EncodeString(text)), evaluate)
 }

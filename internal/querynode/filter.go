@@ -4,8 +4,10 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/filter"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 // rowFilter applies the filter of one search. The scanner's workers call it concurrently.
@@ -25,6 +27,17 @@ func compileRowFilter(expression string) (*rowFilter, error) {
 		return nil, err
 	}
 	return &rowFilter{compiled: compiled}, nil
+}
+
+// attachToQuery makes the attribute indexes exclude rows in bulk. The expression itself decides about the
+// remaining rows that would enter the top-k.
+func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, sources *replica.SourceList, cache *attributeindex.Cache) {
+	query.Accept = func(source, row int) bool { return f.matchRow(ctx, &sources.Rows[source], row) }
+	if selector := f.compiled.GetSelector(); selector != nil {
+		query.Select = func(source, firstRow int, masks []uint32) {
+			sources.FilterMasks(cache, selector, source, firstRow, masks)
+		}
+	}
 }
 
 // matchRow evaluates nothing once the search has failed or the scan is canceled.

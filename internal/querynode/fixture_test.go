@@ -100,6 +100,7 @@ func (f *fixture) startNode() *fixture {
 		<-done
 		require.Zero(f.t, memory.getGrowingBytes(), "a stopped node holds no chunks")
 		require.Zero(f.t, memory.indexBytes.Load())
+		require.Zero(f.t, memory.attributeIndexes.GetByteCount())
 		require.Zero(f.t, n.cache.GetMemoryBytes())
 	}
 	f.t.Cleanup(f.stopNode)

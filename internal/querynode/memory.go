@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 )
 
 const (
@@ -23,13 +25,15 @@ type memoryBudget struct {
 	indexBytes atomic.Int64
 	indexLimit int64
 	// segmentLimit bounds the sealed segments that cannot be mapped.
-	segmentLimit int64
+	segmentLimit     int64
+	attributeIndexes *attributeindex.Cache
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
 	heapLimit int64
 }
 
 func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
-	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), indexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 8}
+	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), indexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 16}
+	b.attributeIndexes = attributeindex.NewCache(memoryLimit / 16)
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	b.heapLimit = memoryLimit - b.growingLimit
 	return b

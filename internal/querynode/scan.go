@@ -72,7 +72,7 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 	for index := range queries {
 		scanQueries[index] = queries[index].Query
 		if filter := queries[index].filter; filter != nil {
-			scanQueries[index].Accept = func(source, row int) bool { return filter.matchRow(ctx, &input.sources.Rows[source], row) }
+			filter.attachToQuery(ctx, &scanQueries[index], &input.sources, n.memory.attributeIndexes)
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -21,15 +22,16 @@ const (
 // The buffer holds no pointers, so a byte-for-byte copy of it, such as a spill file, is the same chunk.
 type Chunk struct {
 	referenceCount
-	space         vector.Space
-	data          []byte
-	firstPosition uint64
-	vectorSize    int
-	vectorsStart  int
-	vectors       []float32
-	codes         []byte
-	block         *vector.Block
-	isSpilled     bool
+	space          vector.Space
+	data           []byte
+	firstPosition  uint64
+	vectorSize     int
+	vectorsStart   int
+	vectors        []float32
+	codes          []byte
+	block          *vector.Block
+	attributeIndex *attributeindex.Index
+	isSpilled      bool
 
 	// Only the writer uses these fields. A view derives its row count from its applied position.
 	rowCount    int
@@ -61,7 +63,11 @@ func newChunk(space vector.Space, firstPosition uint64, capacity int, data []byt
 		codes: data[codesStart:vectorsStart], vectors: vector.AsFloats(data[vectorsStart:vectorsEnd]),
 	}
 	c.block = vector.NewBlock(space, c.vectors, c.codes)
-	c.initialize(freeData)
+	c.attributeIndex = attributeindex.New(capacity)
+	c.initialize(func() {
+		c.attributeIndex.Release()
+		freeData()
+	})
 	return c
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -28,6 +29,7 @@ type part struct {
 	fields          rowFields
 	vectors         []float32
 	block           *vector.Block
+	attributeIndex  *attributeindex.Index
 }
 
 const openEndRow = -1
@@ -78,12 +80,13 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layou
 		c.Retain()
 		firstPosition := max(c.firstPosition, m.Checkpoint+1)
 		l.parts = append(l.parts, part{
-			firstPosition: firstPosition,
-			startRow:      int(firstPosition - c.firstPosition),
-			endRow:        c.rowCount,
-			fields:        c,
-			vectors:       c.vectors,
-			block:         c.block,
+			firstPosition:  firstPosition,
+			startRow:       int(firstPosition - c.firstPosition),
+			endRow:         c.rowCount,
+			fields:         c,
+			vectors:        c.vectors,
+			block:          c.block,
+			attributeIndex: c.attributeIndex,
 		})
 	}
 	if len(chunks) > 0 {

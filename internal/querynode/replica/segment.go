@@ -3,6 +3,7 @@ package replica
 import (
 	"io"
 
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -46,17 +47,23 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 		s.parts = append(s.parts, newSealedPart(space, batch, codes[:codeSize]))
 		codes = codes[codeSize:]
 	}
-	s.initialize(freeData)
+	s.initialize(func() {
+		for index := range s.parts {
+			s.parts[index].attributeIndex.Release()
+		}
+		freeData()
+	})
 	return s
 }
 
 func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part {
 	p := part{
-		fields:        batch,
-		vectors:       batch.Vectors,
-		block:         vector.OpenBlock(space, batch.Vectors, codes),
-		firstPosition: batch.Positions[0],
-		endRow:        batch.RowCount(),
+		fields:         batch,
+		vectors:        batch.Vectors,
+		block:          vector.OpenBlock(space, batch.Vectors, codes),
+		attributeIndex: attributeindex.New(batch.RowCount()),
+		firstPosition:  batch.Positions[0],
+		endRow:         batch.RowCount(),
 	}
 	if batch.Positions[p.endRow-1]-p.firstPosition != uint64(p.endRow-1) {
 		p.sparsePositions = batch.Positions

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -85,4 +86,10 @@ func (l *SourceList) Reset(views []View) {
 	for index := range l.Sources {
 		l.Sources[index].Rows = &l.Rows[index]
 	}
+}
+
+// FilterMasks has the contract of vector.Query.Select. It excludes rows that selector does not select.
+func (l *SourceList) FilterMasks(cache *attributeindex.Cache, selector *attributeindex.Selector, source, firstRow int, masks []uint32) {
+	p := l.Rows[source].part
+	p.attributeIndex.FilterMasks(cache, selector, p.fields, l.Sources[source].End, firstRow, masks)
 }

@@ -1,0 +1,72 @@
+package attributeindex
+
+import "cmp"
+
+// Selector is a boolean combination of term lookups. A nil Selector selects every row.
+type Selector struct {
+	// A lookup has name and terms. A combination has left and right.
+	name        string
+	terms       TermSet
+	left, right *Selector
+	isUnion     bool
+}
+
+// SelectTerms returns the selector of the rows whose attribute name is in terms.
+func SelectTerms(name string, terms TermSet) *Selector { return &Selector{name: name, terms: terms} }
+
+// Intersect returns the selector of the rows that both left and right select.
+func Intersect(left, right *Selector) *Selector {
+	if left == nil || right == nil {
+		return cmp.Or(left, right)
+	}
+	return &Selector{left: left, right: right}
+}
+
+// Union returns the selector of the rows that left or right selects.
+func Union(left, right *Selector) *Selector {
+	if left == nil || right == nil {
+		return nil
+	}
+	return &Selector{left: left, right: right, isUnion: true}
+}
+
+// FitsIndex reports whether a stripe can hold the columns of all attributes of s at the same time.
+func (s *Selector) FitsIndex() bool {
+	names := make(map[string]bool)
+	s.collectNames(names)
+	return len(names) <= maxColumnsPerStripe
+}
+
+func (s *Selector) collectNames(names map[string]bool) {
+	switch {
+	case s == nil:
+	case s.left == nil:
+		names[s.name] = true
+	default:
+		s.left.collectNames(names)
+		s.right.collectNames(names)
+	}
+}
+
+func (s *Selector) selectRows(lookup *stripeLookup, result *rowBitmap) {
+	if s.left == nil {
+		if c := lookup.getColumn(s.name); c != nil {
+			c.selectRows(s.terms, result)
+		} else {
+			result.setRowsFrom(0)
+		}
+		return
+	}
+	if s.left.selectRows(lookup, result); !s.isUnion && *result == (rowBitmap{}) {
+		return
+	}
+	var other rowBitmap
+	s.right.selectRows(lookup, &other)
+	for index := range result {
+		if s.isUnion {
+			result[index] |= other[index]
+		} else {
+			result[index] &= other[index]
+		}
+	}
+}
