@@ -1,13 +1,9 @@
 package attributeindex
 
 import (
-	"cmp"
-	"slices"
-	"strings"
+	"hash/maphash"
 	"sync/atomic"
 	"unsafe"
-
-	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
 
 // prefixInterval is the least number of postings between two prefix bitmaps. A lookup toggles fewer than that.
@@ -39,6 +35,11 @@ type column struct {
 	terms         Term
 	postings      []uint16
 	prefixBitmaps []prefixBitmap
+	// tagStarts[tag] is the index of the first entry with that tag or a higher one.
+	tagStarts [tagElement + 2]uint32
+	// slots is a linear-probing table of the terms, at most half full. A slot holds 8 bits of the hash
+	// above the entry's index plus 1, or 0 if it is empty.
+	slots []uint32
 
 	isRecentlyUsed atomic.Bool
 	// missedRowCount sums, over all lookups, the rows appended after the column was built.
@@ -58,7 +59,7 @@ type prefixBitmap struct {
 }
 
 func (c *column) getByteCount() int64 {
-	return int64(int(unsafe.Sizeof(*c)) + len(c.name) + len(c.terms) + 2*len(c.postings) +
+	return int64(int(unsafe.Sizeof(*c)) + len(c.name) + len(c.terms) + 2*len(c.postings) + 4*len(c.slots) +
 		cap(c.entries)*int(unsafe.Sizeof(termEntry{})) + cap(c.prefixBitmaps)*int(unsafe.Sizeof(prefixBitmap{})))
 }
 
@@ -66,40 +67,70 @@ func (c *column) getTerm(index int) Term {
 	return c.terms[c.entries[index].termOffset:c.entries[index+1].termOffset]
 }
 
-// findTerm returns the index of the first term at or above bound, which must be at least low. It
-// tries low first, because the end of a range usually follows its start closely.
-func (c *column) findTerm(bound Term, low int) int {
-	high := len(c.entries) - 1
-	for range 2 {
-		if low == high || c.getTerm(low) >= bound {
-			return low
+const slotIndexBits = 24
+
+// hashedTerm is a term that is looked up in many columns.
+type hashedTerm struct {
+	term Term
+	hash uint32
+}
+
+var termSeed = maphash.MakeSeed()
+
+func hashTerm(term Term) hashedTerm {
+	return hashedTerm{term, uint32(maphash.String(termSeed, string(term)))}
+}
+
+// findSlot returns the slot and entry index of term, or the empty slot that ends its probe sequence and -1.
+func (c *column) findSlot(term hashedTerm) (slot, entryIndex int) {
+	for slot = int(uint64(term.hash) * uint64(len(c.slots)) >> 32); c.slots[slot] != 0; {
+		// The XOR leaves only the index if the hash bits are equal.
+		if number := int(c.slots[slot] ^ term.hash<<slotIndexBits); number < 1<<slotIndexBits && c.getTerm(number-1) == term.term {
+			return slot, number - 1
 		}
-		low++
+		if slot++; slot == len(c.slots) {
+			slot = 0
+		}
 	}
-	for low < high {
+	return slot, -1
+}
+
+// findEntry returns the entry of the first term at or above bound.
+func (c *column) findEntry(bound Term) termEntry {
+	low, high := int(c.tagStarts[bound[0]]), int(c.tagStarts[bound[0]+1])
+	for len(bound) > 1 && low < high {
 		if middle := (low + high) / 2; c.getTerm(middle) < bound {
 			low = middle + 1
 		} else {
 			high = middle
 		}
 	}
-	return low
+	return c.entries[low]
 }
 
-// selectRows stores the rows of set in result, together with the rows that the column does not cover.
-func (c *column) selectRows(set TermSet, result *rowBitmap) {
+// selectRows stores the rows of a lookup in result, together with the rows that the column does not cover.
+func (c *column) selectRows(lookup *Selector, result *rowBitmap) {
 	*result = rowBitmap{}
-	for end := 0; len(set) > 0 && end < len(c.entries)-1; set = set[2:] {
-		start := c.findTerm(set[0], end)
-		end = c.findTerm(set[1], start)
-		if postings := c.postings[c.entries[start].postingOffset:c.entries[end].postingOffset]; len(postings) <= prefixInterval {
-			result.toggleRows(postings)
-		} else {
-			c.togglePrefix(c.entries[start], result)
-			c.togglePrefix(c.entries[end], result)
+	for _, term := range lookup.terms {
+		if _, index := c.findSlot(term); index >= 0 {
+			c.toggleTerm(c.entries[index], c.entries[index+1], result)
+		}
+	}
+	for _, bound := range lookup.bounds {
+		if entry := c.findEntry(bound); entry.postingOffset > 0 {
+			c.togglePrefix(entry, result)
 		}
 	}
 	result.setRowsFrom(c.rowCount)
+}
+
+func (c *column) toggleTerm(entry, next termEntry, result *rowBitmap) {
+	if postings := c.postings[entry.postingOffset:next.postingOffset]; len(postings) < prefixInterval {
+		result.toggleRows(postings)
+	} else {
+		c.togglePrefix(entry, result)
+		c.togglePrefix(next, result)
+	}
 }
 
 func (c *column) togglePrefix(entry termEntry, result *rowBitmap) {
@@ -108,75 +139,4 @@ func (c *column) togglePrefix(entry termEntry, result *rowBitmap) {
 		result[index] ^= prefix.rows[index]
 	}
 	result.toggleRows(c.postings[prefix.postingOffset:entry.postingOffset])
-}
-
-// columnBuilder chains the postings of each distinct term, latest first.
-type columnBuilder struct {
-	termIndexes map[Term]int32
-	terms       []postingList
-	// links[0] ends every chain.
-	links []postingLink
-}
-
-type postingList struct {
-	term      Term
-	firstLink int32
-}
-
-type postingLink struct {
-	row, nextLink int32
-}
-
-func buildColumn(name string, rows Rows, firstRow, rowCount int) *column {
-	builder := columnBuilder{termIndexes: make(map[Term]int32), links: append(make([]postingLink, 0, rowCount+1), postingLink{row: -1})}
-	var term []byte
-	for row := range rowCount {
-		value, exists := attributes.Lookup(rows.GetAttributes(firstRow+row), name)
-		term = appendValueTerm(term[:0], value, exists)
-		builder.addPosting(term, int32(row))
-		if term[0] == tagList {
-			for element := range value.Elements() {
-				term = append(append(term[:0], tagElement), element...)
-				builder.addPosting(term, int32(row))
-			}
-		}
-	}
-	return builder.finishColumn(name, rowCount)
-}
-
-func (b *columnBuilder) addPosting(term []byte, row int32) {
-	index, exists := b.termIndexes[Term(term)]
-	if !exists {
-		index = int32(len(b.terms))
-		b.terms = append(b.terms, postingList{term: Term(term)})
-		b.termIndexes[b.terms[index].term] = index
-	}
-	// A repeated list element would cancel itself.
-	if list := &b.terms[index]; b.links[list.firstLink].row != row {
-		b.links = append(b.links, postingLink{row, list.firstLink})
-		list.firstLink = int32(len(b.links) - 1)
-	}
-}
-
-func (b *columnBuilder) finishColumn(name string, rowCount int) *column {
-	slices.SortFunc(b.terms, func(left, right postingList) int { return cmp.Compare(left.term, right.term) })
-	c := &column{
-		name: name, rowCount: rowCount, prefixBitmaps: make([]prefixBitmap, 1),
-		entries: make([]termEntry, 1, len(b.terms)+1), postings: make([]uint16, 0, len(b.links)-1),
-	}
-	var terms strings.Builder
-	for _, list := range b.terms {
-		terms.WriteString(string(list.term))
-		for link := list.firstLink; link != 0; link = b.links[link].nextLink {
-			c.postings = append(c.postings, uint16(b.links[link].row))
-		}
-		if last := &c.prefixBitmaps[len(c.prefixBitmaps)-1]; len(c.postings)-int(last.postingOffset) >= prefixInterval {
-			next := prefixBitmap{last.rows, uint32(len(c.postings))}
-			next.rows.toggleRows(c.postings[last.postingOffset:])
-			c.prefixBitmaps = append(c.prefixBitmaps, next)
-		}
-		c.entries = append(c.entries, termEntry{uint32(terms.Len()), uint32(len(c.postings)), uint32(len(c.prefixBitmaps) - 1)})
-	}
-	c.terms = Term(strings.Clone(terms.String()))
-	return c
 }

@@ -4,15 +4,27 @@ import "cmp"
 
 // Selector is a boolean combination of term lookups. A nil Selector selects every row.
 type Selector struct {
-	// A lookup has name and terms. A combination has left and right.
-	name        string
-	terms       TermSet
+	// A lookup in the attribute name selects the XOR of the postings of terms and of the prefixes at bounds.
+	name   string
+	terms  []hashedTerm
+	bounds []Term
+	// left and right are nil in a lookup.
 	left, right *Selector
 	isUnion     bool
 }
 
 // SelectTerms returns the selector of the rows whose attribute name is in terms.
-func SelectTerms(name string, terms TermSet) *Selector { return &Selector{name: name, terms: terms} }
+func SelectTerms(name string, terms TermSet) *Selector {
+	lookup := &Selector{name: name}
+	for len(terms) > 0 {
+		if len(terms) > 1 && terms[1] == terms[0].getSuccessor() {
+			lookup.terms, terms = append(lookup.terms, hashTerm(terms[0])), terms[2:]
+		} else {
+			lookup.bounds, terms = append(lookup.bounds, terms[0]), terms[1:]
+		}
+	}
+	return lookup
+}
 
 // Intersect returns the selector of the rows that both left and right select.
 func Intersect(left, right *Selector) *Selector {
@@ -51,7 +63,7 @@ func (s *Selector) collectNames(names map[string]bool) {
 func (s *Selector) selectRows(lookup *stripeLookup, result *rowBitmap) {
 	if s.left == nil {
 		if c := lookup.getColumn(s.name); c != nil {
-			c.selectRows(s.terms, result)
+			c.selectRows(s, result)
 		} else {
 			result.setRowsFrom(0)
 		}

@@ -21,6 +21,8 @@ const (
 	tagElement
 )
 
+func (t Term) getSuccessor() Term { return t + "\x00" }
+
 // EncodeString returns the term of a string value.
 func EncodeString(text string) Term { return Term(tagString) + Term(text) }
 
@@ -91,7 +93,7 @@ func NewPrefixSet(prefix Term) TermSet {
 // NewTermSet returns the set of exactly terms, which may repeat.
 func NewTermSet(terms ...Term) (set TermSet) {
 	for _, term := range slices.Compact(slices.Sorted(slices.Values(terms))) {
-		set = append(set, term, term+"\x00")
+		set = append(set, term, term.getSuccessor())
 	}
 	return set
 }
