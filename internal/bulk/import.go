@@ -52,7 +52,9 @@ type batch struct {
 	size          int
 	firstLocation rowfile.Location
 	lastRow       rowfile.Row
-	result        chan error
+	// done is closed after err is set.
+	done chan struct{}
+	err  error
 }
 
 // importer keeps several batches in flight and completes them in file order.
@@ -91,7 +93,7 @@ func ImportFile(ctx context.Context, inserter Inserter, collection client.Collec
 	}
 	cancel()
 	for _, abandoned := range i.pending {
-		<-abandoned.result
+		<-abandoned.done
 	}
 	switch {
 	case i.writeErr != nil:
@@ -127,7 +129,7 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 		return fmt.Errorf("%s: %w", row.Location, err)
 	}
 	if i.filling == nil {
-		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, result: make(chan error, 1)}
+		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, done: make(chan struct{})}
 	}
 	b := i.filling
 	b.rows, b.keys[row.Key], b.size, b.lastRow = append(b.rows, row.Row), true, b.size+size, row
@@ -165,7 +167,10 @@ func (i *importer) sendBatch(ctx context.Context) {
 	}
 	if i.writeErr == nil {
 		i.pending = append(i.pending, b)
-		go func() { b.result <- i.insertRows(ctx, b.rows) }()
+		go func() {
+			b.err = i.insertRows(ctx, b.rows)
+			close(b.done)
+		}()
 	}
 }
 
@@ -183,8 +188,8 @@ func (i *importer) hasPendingKey(rows []client.Row) bool {
 func (i *importer) completeOldestBatch() {
 	b := i.pending[0]
 	i.pending = slices.Delete(i.pending, 0, 1)
-	if err := <-b.result; err != nil {
-		i.writeErr = fmt.Errorf("write %s to %s: %w", b.firstLocation, b.lastRow.Location, err)
+	if <-b.done; b.err != nil {
+		i.writeErr = fmt.Errorf("write %s to %s: %w", b.firstLocation, b.lastRow.Location, b.err)
 		return
 	}
 	i.writtenRowCount, i.lastWritten = i.writtenRowCount+int64(len(b.rows)), b.lastRow.Location

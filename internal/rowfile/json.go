@@ -53,11 +53,11 @@ func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row,
 		}
 		return options.setColumn(&row, column, value)
 	})
-	if err == nil {
-		err = p.checkEnd()
-	}
 	if err != nil {
 		return row, err
+	}
+	if err := p.checkEnd(); err != nil {
+		return row, fmt.Errorf("%w; expected LF or CRLF after each object", err)
 	}
 	return row, options.checkColumns(p.columns)
 }

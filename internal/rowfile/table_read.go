@@ -18,7 +18,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 )
 
-const parquetBatchRowCount = 1024
+const (
+	parquetBatchRowCount = 1024
+	arrowStreamEnd       = "\xff\xff\xff\xff\x00\x00\x00\x00"
+)
 
 // batchReader is the reader of a Parquet file, an Arrow IPC file or an Arrow IPC stream.
 type batchReader interface {
@@ -73,6 +76,10 @@ func readArrow(source inputFile, options ReadOptions, handleRow func(Row) error)
 	defer func() { _ = syscall.Munmap(content) }()
 	sizeLimit := ipc.WithBodySizeLimit(source.size)
 	if !bytes.HasPrefix(content, ipc.Magic) {
+		// The library takes a stream that is cut off between two messages for a complete one.
+		if !bytes.HasSuffix(content, []byte(arrowStreamEnd)) {
+			return errors.New("invalid Arrow file: it is neither an IPC file nor a complete IPC stream")
+		}
 		remaining := bytes.NewReader(content)
 		reader, err := ipc.NewReader(remaining, sizeLimit)
 		if err != nil {
