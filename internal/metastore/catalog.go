@@ -104,5 +104,6 @@ func (c *Catalog) putEntry(pair *mvccpb.KeyValue) {
 }
 
 func (c *Catalog) publishSnapshot(revision int64) {
+	c.store.endpoints.membersMayDiffer.Store(true)
 	close(c.current.Swap(buildSnapshot(c.entries, revision)).changed)
 }

@@ -36,6 +36,8 @@ type endpointSelector struct {
 	configuredCount int
 	selected        atomic.Pointer[selection]
 	reachable       atomic.Bool
+	// membersMayDiffer is set on each catalog change, which the registration of a new meta node is.
+	membersMayDiffer atomic.Bool
 }
 
 type probeFunc func(context.Context, *clientv3.Client) error
@@ -124,7 +126,9 @@ func (e *endpointSelector) monitorHealth(ctx context.Context, probe probeFunc) {
 			e.selected.Swap(newSelection(healthy)).cancel()
 			e.logger.Info("changed meta endpoint", "from", current.Endpoints()[0], "to", healthy.Endpoints()[0])
 		}
-		e.discoverEndpoints(ctx, healthy)
+		if e.membersMayDiffer.Swap(false) {
+			e.discoverEndpoints(ctx, healthy)
+		}
 		delay = probeInterval
 	}
 }
@@ -135,6 +139,7 @@ func (e *endpointSelector) discoverEndpoints(ctx context.Context, selected *clie
 	defer cancel()
 	list, err := selected.MemberList(ctx, clientv3.WithSerializable())
 	if err != nil {
+		e.membersMayDiffer.Store(true)
 		return
 	}
 	unknownEndpoints := map[string]bool{}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
@@ -53,30 +54,34 @@ func (s *Store) holdLease(ctx context.Context, node *metapb.Node) error {
 		clientv3.OpPut(nodePrefix+node.Name, string(record)),
 		clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease.ID)),
 	}})
+	keyCheck := rate.Sometimes{Interval: LeaseTTL}
 	for err == nil && sleepContext(ctx, leaseRenewInterval) {
-		err = s.renewLease(ctx, lease.ID, node.Name)
+		if err = s.renewLease(ctx, lease.ID); err == nil {
+			keyCheck.Do(func() { err = s.checkLivenessKey(ctx, node.Name) })
+		}
 	}
 	return err
 }
 
-// renewLease also fails if the liveness key is gone, which happens when a second process has registered
-// under the same name and exited.
-func (s *Store) renewLease(ctx context.Context, lease clientv3.LeaseID, nodeName string) error {
-	err := s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
+func (s *Store) renewLease(ctx context.Context, lease clientv3.LeaseID) error {
+	return s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
 		// A member forwards renewals to the leader. Retry before the lease ends if that one is paused.
 		ctx, cancel := context.WithTimeout(ctx, LeaseTTL/3)
 		defer cancel()
 		_, err := client.KeepAliveOnce(ctx, lease)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	liveness, err := s.readRange(ctx, livenessPrefix+nodeName)
-	if err == nil && liveness.Count == 0 {
+}
+
+// checkLivenessKey fails if the key is gone although its lease is valid, which happens when a second
+// process has registered under the same name and exited. It never delays a renewal for long.
+func (s *Store) checkLivenessKey(ctx context.Context, nodeName string) error {
+	ctx, cancel := context.WithTimeout(ctx, leaseRenewInterval)
+	defer cancel()
+	if liveness, err := s.readRange(ctx, livenessPrefix+nodeName); err == nil && liveness.Count == 0 {
 		return fmt.Errorf("another process used the node name %q", nodeName)
 	}
-	return err
+	return nil
 }
 
 // revokeLease makes one attempt: a lease that is not revoked expires.
