@@ -1,0 +1,48 @@
+# The metadata client
+
+Timings are from a shared, loaded machine (32 cores, load average 90 to 180).
+
+## One endpoint at a time
+
+etcd's client balances over every open connection. A paused member keeps its connection, so by our reading a third
+of the calls would hang, and a watch on it would be silent until the keepalive (at least 10 s) fails.
+
+| Option | Verdict |
+|---|---|
+| Stock client, short timeouts | Repairs calls but not watches; a short timeout never lets a large listing finish |
+| Rotate endpoints on any timeout | On an overloaded machine it cancels calls that would have succeeded, on all members in turn |
+| One client per endpoint; probe every 500 ms, and change only when another member answers first | Chosen. A change cancels the calls and watches on the old member |
+
+Only the last was built. A broken watch always lists again, so compaction needs no path of its own.
+
+The three meta nodes of an idle 11-node cluster used 133, 145 and 135 ticks of CPU in 6 s when each probe also read
+the member list and each renewal the liveness key. Reading those only after a catalog change, and every 3 s, gave
+98, 110 and 97 (alternating runs; the two changes were not timed apart). The remaining 0.17 core is half thread
+wakeups and system calls. Longer probe and renewal intervals would lower it, but need a longer lease.
+
+## Sync without progress notifications
+
+Manifest commits advance etcd's revision without a catalog event, so waiting for the watch to reach the current
+revision can hang. `Sync` instead reads the newest modification revision and the key count. A snapshot that has both
+equals the current catalog, because only deletions can have followed.
+
+## Fencing
+
+etcd compares whole values, so a shard's epoch and manifest version have a small key of their own. A takeover then
+does not rewrite the manifest or wake its watchers. The coordinator has no session either: it is a name in one key,
+replaced when that node has no lease, and each of its writes requires that key to be no newer than its snapshot.
+
+## Foreign and regressed metadata
+
+Every transaction also compares and reads the cluster key, so a write cannot land in another cluster. The first
+version nested the caller's transaction in that check. etcd's `IsTxnReadonly` counts any nested transaction as a
+write, which would have put every read and probe through Raft and fsync; the check is now flattened into it.
+
+A regression is permanent for the process. A restored cluster reuses revision numbers, and at 26 commits a second
+would soon look current again.
+
+## Known growth
+
+Each watcher of manifests receives all of them. Estimate for 4,096 shards, 10 s seals, 100 watchers and 1 KB manifests:
+41,000 events and 41 MB a second over three meta nodes. A watch per shard would remove the factor of the node count.
+Not built, and not measured under load.
