@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
 // monitorInterval is how long an attempt is in progress, at least, before its gateway is probed.
@@ -36,6 +38,7 @@ type balancer struct {
 type endpoint struct {
 	address    string
 	connection *grpc.ClientConn
+	stub       veclogv1.VeclogClient
 
 	// An attempt in progress is counted in activeCounts[tickCount%2] as of its start. The monitor advances
 	// tickCount and waits; what remains in the other element has been in progress for that long.
@@ -68,7 +71,11 @@ func newBalancer(config Config) (*balancer, error) {
 		if err != nil {
 			return nil, errors.Join(err, b.close())
 		}
-		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection})
+		stub := veclogv1.NewVeclogClient(&streamingConnection{ClientConnInterface: connection})
+		if config.UnaryWrites {
+			stub = veclogv1.NewVeclogClient(connection)
+		}
+		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, stub: stub})
 	}
 	if len(config.Addresses) > 1 {
 		for _, e := range b.endpoints {

@@ -34,6 +34,10 @@ type Config struct {
 	ProbeTimeout time.Duration
 	// ConnectionsPerGateway defaults to 1. One goroutine reads each connection, which limits its request rate.
 	ConnectionsPerGateway int
+	// UnaryWrites sends every write as its own gRPC call, so that a proxy can balance and observe each one.
+	// It is off because small writes cost far less CPU on a shared stream (journal/write-stream.md).
+	// Turn it on behind a proxy that does not suit long-lived streams.
+	UnaryWrites bool
 	// TLS enables TLS if it is not nil.
 	TLS *tls.Config
 	// APIKey is sent as a bearer token. Without TLS, every address must be a loopback address.

@@ -37,7 +37,7 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 	failedAddress := ""
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		e := c.balancer.pickEndpoint(failedAddress)
-		err := e.runAttempt(ctx, func(ctx context.Context) error { return call.send(ctx, veclogv1.NewVeclogClient(e.connection)) })
+		err := e.runAttempt(ctx, func(ctx context.Context) error { return call.send(ctx, e.stub) })
 		if err == nil {
 			return nil
 		}

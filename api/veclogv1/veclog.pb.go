@@ -896,6 +896,254 @@ func (x *WriteResponse) GetShardPositions() []*ShardPosition {
 	return nil
 }
 
+type WriteStreamRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000.
+	Writes        []*StreamedWrite `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteStreamRequest) Reset() {
+	*x = WriteStreamRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteStreamRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteStreamRequest) ProtoMessage() {}
+
+func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
+func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type StreamedWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the client and repeated in the result. It plays no part in deduplication.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Counted from receipt; default 10,000.
+	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Exactly one is set: an encoded InsertRequest or DeleteRequest. As bytes, a malformed one fails alone.
+	InsertRequest []byte `protobuf:"bytes,3,opt,name=insert_request,json=insertRequest,proto3" json:"insert_request,omitempty"`
+	DeleteRequest []byte `protobuf:"bytes,4,opt,name=delete_request,json=deleteRequest,proto3" json:"delete_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamedWrite) Reset() {
+	*x = StreamedWrite{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamedWrite) ProtoMessage() {}
+
+func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
+func (*StreamedWrite) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StreamedWrite) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StreamedWrite) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *StreamedWrite) GetInsertRequest() []byte {
+	if x != nil {
+		return x.InsertRequest
+	}
+	return nil
+}
+
+func (x *StreamedWrite) GetDeleteRequest() []byte {
+	if x != nil {
+		return x.DeleteRequest
+	}
+	return nil
+}
+
+// The first response of a stream is empty and means that the stream was accepted.
+type WriteStreamResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*StreamedResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The gateway is shutting down. The client should close its side and read the remaining results.
+	IsDraining    bool `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteStreamResponse) Reset() {
+	*x = WriteStreamResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteStreamResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteStreamResponse) ProtoMessage() {}
+
+func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
+func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WriteStreamResponse) GetResults() []*StreamedResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *WriteStreamResponse) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+type StreamedResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Set if the write succeeded. Otherwise the other fields hold the error of the unary call.
+	Response *WriteResponse `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	// A gRPC status code.
+	Code          uint32       `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
+	Error         *ErrorDetail `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	RetryDelayMs  uint32       `protobuf:"varint,5,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamedResult) Reset() {
+	*x = StreamedResult{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamedResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamedResult) ProtoMessage() {}
+
+func (x *StreamedResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
+func (*StreamedResult) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StreamedResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StreamedResult) GetResponse() *WriteResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *StreamedResult) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *StreamedResult) GetError() *ErrorDetail {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *StreamedResult) GetRetryDelayMs() uint32 {
+	if x != nil {
+		return x.RetryDelayMs
+	}
+	return 0
+}
+
 type SearchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -918,7 +1166,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1178,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1191,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -1013,7 +1261,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1273,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1286,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hit) GetKey() string {
@@ -1073,7 +1321,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1333,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1346,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -1127,7 +1375,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1387,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1400,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -1194,7 +1442,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1454,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1467,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -1247,7 +1495,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1507,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1520,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -1306,7 +1554,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1566,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1579,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -1360,7 +1608,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1620,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1633,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -1427,7 +1675,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1687,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1700,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -1478,7 +1726,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1738,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1751,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -1522,7 +1770,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1782,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1795,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -1566,7 +1814,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1826,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1839,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -1618,7 +1866,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1878,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1891,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -1704,7 +1952,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1964,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1977,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -1749,7 +1997,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +2009,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +2022,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -1801,7 +2049,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +2061,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +2074,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -1864,7 +2112,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2124,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2137,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -1949,7 +2197,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2209,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2222,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 type GetStatusResponse struct {
@@ -1990,7 +2238,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2250,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2263,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2068,7 +2316,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2328,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2341,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2179,7 +2427,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2439,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2452,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -2246,7 +2494,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2506,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2519,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -2298,7 +2546,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2558,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2571,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -2360,7 +2608,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2620,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2633,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2468,7 +2716,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2728,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2741,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -2603,7 +2851,25 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"n\n" +
 	"\rWriteResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12A\n" +
-	"\x0fshard_positions\x18\x02 \x03(\v2\x18.veclog.v1.ShardPositionR\x0eshardPositions\"\x8e\x02\n" +
+	"\x0fshard_positions\x18\x02 \x03(\v2\x18.veclog.v1.ShardPositionR\x0eshardPositions\"F\n" +
+	"\x12WriteStreamRequest\x120\n" +
+	"\x06writes\x18\x01 \x03(\v2\x18.veclog.v1.StreamedWriteR\x06writes\"\x8c\x01\n" +
+	"\rStreamedWrite\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12%\n" +
+	"\x0einsert_request\x18\x03 \x01(\fR\rinsertRequest\x12%\n" +
+	"\x0edelete_request\x18\x04 \x01(\fR\rdeleteRequest\"k\n" +
+	"\x13WriteStreamResponse\x123\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.veclog.v1.StreamedResultR\aresults\x12\x1f\n" +
+	"\vis_draining\x18\x02 \x01(\bR\n" +
+	"isDraining\"\xbe\x01\n" +
+	"\x0eStreamedResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
+	"\bresponse\x18\x02 \x01(\v2\x18.veclog.v1.WriteResponseR\bresponse\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\rR\x04code\x12,\n" +
+	"\x05error\x18\x04 \x01(\v2\x16.veclog.v1.ErrorDetailR\x05error\x12$\n" +
+	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\x8e\x02\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -2751,14 +3017,15 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\xb1\b\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\x83\t\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
 	"\x12DescribeCollection\x12$.veclog.v1.DescribeCollectionRequest\x1a\x15.veclog.v1.Collection\x12U\n" +
 	"\x0eDropCollection\x12 .veclog.v1.DropCollectionRequest\x1a!.veclog.v1.DropCollectionResponse\x12<\n" +
 	"\x06Insert\x12\x18.veclog.v1.InsertRequest\x1a\x18.veclog.v1.WriteResponse\x12<\n" +
-	"\x06Delete\x12\x18.veclog.v1.DeleteRequest\x1a\x18.veclog.v1.WriteResponse\x12=\n" +
+	"\x06Delete\x12\x18.veclog.v1.DeleteRequest\x1a\x18.veclog.v1.WriteResponse\x12P\n" +
+	"\vWriteStream\x12\x1d.veclog.v1.WriteStreamRequest\x1a\x1e.veclog.v1.WriteStreamResponse(\x010\x01\x12=\n" +
 	"\x06Search\x12\x18.veclog.v1.SearchRequest\x1a\x19.veclog.v1.SearchResponse\x124\n" +
 	"\x03Get\x12\x15.veclog.v1.GetRequest\x1a\x16.veclog.v1.GetResponse\x12:\n" +
 	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12N\n" +
@@ -2782,7 +3049,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DrainNodeRequest)(nil),          // 0: veclog.v1.DrainNodeRequest
 	(*DrainNodeResponse)(nil),         // 1: veclog.v1.DrainNodeResponse
@@ -2799,92 +3066,102 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DeleteRequest)(nil),             // 12: veclog.v1.DeleteRequest
 	(*ShardPosition)(nil),             // 13: veclog.v1.ShardPosition
 	(*WriteResponse)(nil),             // 14: veclog.v1.WriteResponse
-	(*SearchRequest)(nil),             // 15: veclog.v1.SearchRequest
-	(*Hit)(nil),                       // 16: veclog.v1.Hit
-	(*SearchResponse)(nil),            // 17: veclog.v1.SearchResponse
-	(*GetRequest)(nil),                // 18: veclog.v1.GetRequest
-	(*GetResponse)(nil),               // 19: veclog.v1.GetResponse
-	(*CountRequest)(nil),              // 20: veclog.v1.CountRequest
-	(*CountResponse)(nil),             // 21: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),        // 22: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),       // 23: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),              // 24: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),             // 25: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),         // 26: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                     // 27: veclog.v1.Shard
-	(*ListShardsResponse)(nil),        // 28: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),            // 29: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 30: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                // 31: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),          // 32: veclog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 33: veclog.v1.GetStatusResponse
-	(*NodeStatus)(nil),                // 34: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),           // 35: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),             // 36: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),          // 37: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),               // 38: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),               // 39: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 40: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 41: google.protobuf.Struct
+	(*WriteStreamRequest)(nil),        // 15: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),             // 16: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),       // 17: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),            // 18: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),             // 19: veclog.v1.SearchRequest
+	(*Hit)(nil),                       // 20: veclog.v1.Hit
+	(*SearchResponse)(nil),            // 21: veclog.v1.SearchResponse
+	(*GetRequest)(nil),                // 22: veclog.v1.GetRequest
+	(*GetResponse)(nil),               // 23: veclog.v1.GetResponse
+	(*CountRequest)(nil),              // 24: veclog.v1.CountRequest
+	(*CountResponse)(nil),             // 25: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),        // 26: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),       // 27: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),              // 28: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),             // 29: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),         // 30: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                     // 31: veclog.v1.Shard
+	(*ListShardsResponse)(nil),        // 32: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),            // 33: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 34: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                // 35: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),          // 36: veclog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 37: veclog.v1.GetStatusResponse
+	(*NodeStatus)(nil),                // 38: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 39: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 40: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 41: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 42: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 43: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 44: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 45: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	40, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	40, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	44, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	44, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	2,  // 2: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	41, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	45, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
 	9,  // 4: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	10, // 5: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
 	10, // 6: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
 	13, // 7: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	41, // 8: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	16, // 9: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	9,  // 10: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	9,  // 11: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	27, // 12: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	38, // 13: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	31, // 14: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	34, // 15: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	37, // 16: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	35, // 17: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	36, // 18: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	36, // 19: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	2,  // 20: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	38, // 21: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	3,  // 22: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	4,  // 23: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	6,  // 24: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	7,  // 25: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	11, // 26: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	12, // 27: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	15, // 28: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	18, // 29: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	20, // 30: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	22, // 31: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	24, // 32: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	26, // 33: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	29, // 34: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	32, // 35: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	0,  // 36: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	2,  // 37: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	5,  // 38: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	2,  // 39: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	8,  // 40: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	14, // 41: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	14, // 42: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	17, // 43: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	19, // 44: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	21, // 45: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	23, // 46: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	25, // 47: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	28, // 48: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	30, // 49: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	33, // 50: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	1,  // 51: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	37, // [37:52] is the sub-list for method output_type
-	22, // [22:37] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 8: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	18, // 9: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	14, // 10: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	43, // 11: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	45, // 12: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	20, // 13: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	9,  // 14: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	9,  // 15: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	31, // 16: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	42, // 17: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	35, // 18: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	38, // 19: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	41, // 20: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	39, // 21: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	40, // 22: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	40, // 23: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	2,  // 24: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	42, // 25: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	3,  // 26: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	4,  // 27: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	6,  // 28: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	7,  // 29: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	11, // 30: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	12, // 31: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	15, // 32: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	19, // 33: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	22, // 34: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	24, // 35: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	26, // 36: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	28, // 37: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	30, // 38: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	33, // 39: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	36, // 40: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	0,  // 41: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	2,  // 42: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	5,  // 43: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	2,  // 44: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	8,  // 45: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	14, // 46: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	14, // 47: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	17, // 48: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	21, // 49: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	23, // 50: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	25, // 51: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	27, // 52: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	29, // 53: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	32, // 54: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	34, // 55: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	37, // 56: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	1,  // 57: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	42, // [42:58] is the sub-list for method output_type
+	26, // [26:42] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -2893,14 +3170,14 @@ func file_api_veclogv1_veclog_proto_init() {
 		return
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Veclog_DropCollection_FullMethodName     = "/veclog.v1.Veclog/DropCollection"
 	Veclog_Insert_FullMethodName             = "/veclog.v1.Veclog/Insert"
 	Veclog_Delete_FullMethodName             = "/veclog.v1.Veclog/Delete"
+	Veclog_WriteStream_FullMethodName        = "/veclog.v1.Veclog/WriteStream"
 	Veclog_Search_FullMethodName             = "/veclog.v1.Veclog/Search"
 	Veclog_Get_FullMethodName                = "/veclog.v1.Veclog/Get"
 	Veclog_Count_FullMethodName              = "/veclog.v1.Veclog/Count"
@@ -54,6 +55,9 @@ type VeclogClient interface {
 	Insert(ctx context.Context, in *InsertRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Deletes rows by key. Deleting a missing key succeeds.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
+	// in any order. If the stream breaks, the writes without a result may still commit.
+	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
 	// Returns the exact nearest neighbors of a vector or of a stored row.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	// Returns the rows that exist among the given keys.
@@ -142,6 +146,19 @@ func (c *veclogClient) Delete(ctx context.Context, in *DeleteRequest, opts ...gr
 	return out, nil
 }
 
+func (c *veclogClient) WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Veclog_ServiceDesc.Streams[0], Veclog_WriteStream_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WriteStreamRequest, WriteStreamResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Veclog_WriteStreamClient = grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse]
+
 func (c *veclogClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SearchResponse)
@@ -174,7 +191,7 @@ func (c *veclogClient) Count(ctx context.Context, in *CountRequest, opts ...grpc
 
 func (c *veclogClient) ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Veclog_ServiceDesc.Streams[0], Veclog_ExportShard_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Veclog_ServiceDesc.Streams[1], Veclog_ExportShard_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -259,6 +276,9 @@ type VeclogServer interface {
 	Insert(context.Context, *InsertRequest) (*WriteResponse, error)
 	// Deletes rows by key. Deleting a missing key succeeds.
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
+	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
+	// in any order. If the stream breaks, the writes without a result may still commit.
+	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
 	// Returns the exact nearest neighbors of a vector or of a stored row.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	// Returns the rows that exist among the given keys.
@@ -304,6 +324,9 @@ func (UnimplementedVeclogServer) Insert(context.Context, *InsertRequest) (*Write
 }
 func (UnimplementedVeclogServer) Delete(context.Context, *DeleteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
+}
+func (UnimplementedVeclogServer) WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error {
+	return status.Error(codes.Unimplemented, "method WriteStream not implemented")
 }
 func (UnimplementedVeclogServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
@@ -460,6 +483,13 @@ func _Veclog_Delete_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Veclog_WriteStream_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(VeclogServer).WriteStream(&grpc.GenericServerStream[WriteStreamRequest, WriteStreamResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Veclog_WriteStreamServer = grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]
 
 func _Veclog_Search_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SearchRequest)
@@ -681,6 +711,12 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WriteStream",
+			Handler:       _Veclog_WriteStream_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "ExportShard",
 			Handler:       _Veclog_ExportShard_Handler,

@@ -26,6 +26,7 @@ type Config struct {
 	StartUnixTime                                        int64
 
 	ConnectionCount, MaxPendingRequests int
+	UnaryWrites                         bool
 	RequestTimeout                      time.Duration
 	RetryWrites                         bool
 
@@ -66,6 +67,7 @@ func (c *Config) registerCommonFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.SealInterval, "seal-interval", c.SealInterval, "seal interval of the collection")
 	flags.IntVar(&c.BatchSize, "batch-size", c.BatchSize, "rows of a multi-row request")
 	flags.IntVar(&c.ConnectionCount, "connections", c.ConnectionCount, "connections per gateway")
+	flags.BoolVar(&c.UnaryWrites, "unary-writes", c.UnaryWrites, "send small writes as separate gRPC calls instead of through a write stream")
 	flags.IntVar(&c.MaxPendingRequests, "max-pending-requests", c.MaxPendingRequests, "requests of one kind in flight; later ones queue")
 	flags.DurationVar(&c.RequestTimeout, "request-timeout", c.RequestTimeout, "timeout of a request or probe, including retries")
 	c.Cluster.registerFlags(flags)

@@ -42,7 +42,7 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 	}()
 	t.client, err = client.New(client.Config{
 		Addresses: t.cluster.addresses, ConnectionsPerGateway: config.ConnectionCount, Timeout: config.RequestTimeout,
-		TLS: t.cluster.tlsConfig, APIKey: t.cluster.apiKey,
+		TLS: t.cluster.tlsConfig, APIKey: t.cluster.apiKey, UnaryWrites: config.UnaryWrites,
 	})
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -32,6 +33,7 @@ var requiredPermissions = indexPermissions([]callPermission{
 	{security.Read, veclogv1.Veclog_GetStatus_FullMethodName, "GET /v1/status"},
 	{security.Write, veclogv1.Veclog_Insert_FullMethodName, "POST /v1/collections/{collection=*}/insert"},
 	{security.Write, veclogv1.Veclog_Delete_FullMethodName, "POST /v1/collections/{collection=*}/delete"},
+	{security.Write, veclogv1.Veclog_WriteStream_FullMethodName, ""},
 	{security.Write, veclogv1.Veclog_Flush_FullMethodName, "POST /v1/collections/{collection=*}/flush"},
 	{security.Admin, veclogv1.Veclog_CreateCollection_FullMethodName, "POST /v1/collections"},
 	{security.Admin, veclogv1.Veclog_DropCollection_FullMethodName, "DELETE /v1/collections/{name=*}"},
@@ -64,6 +66,29 @@ func authorizeGRPCCalls(policy security.Policy) grpc.ServerOption {
 		}
 		return ctx, nil
 	})
+}
+
+// authorizeStreamMessages repeats the check for each message, so that a stream does not outlive its key.
+func authorizeStreamMessages(policy security.Policy) grpc.ServerOption {
+	if !policy.IsEnabled() {
+		return grpc.EmptyServerOption{}
+	}
+	return grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		header := strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")
+		return handler(server, authorizedStream{stream, func() error { return policy.Authorize(header, requiredPermissions[call.FullMethod]) }})
+	})
+}
+
+type authorizedStream struct {
+	grpc.ServerStream
+	authorize func() error
+}
+
+func (s authorizedStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return s.authorize()
 }
 
 // requireAPIKey refuses a request without a valid key before its body can occupy the gateway's memory.

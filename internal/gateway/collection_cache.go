@@ -52,9 +52,17 @@ type collectionCache struct {
 	byID    sync.Map // uint64 to *collection
 }
 
-func (c *collectionCache) resolveName(ctx context.Context, name string) (*collection, error) {
+// findCached returns nil if the local catalog does not have name.
+func (c *collectionCache) findCached(name string) *collection {
 	if schema := c.catalog.Snapshot().CollectionsByName[name]; schema != nil {
-		return c.getState(schema), nil
+		return c.getState(schema)
+	}
+	return nil
+}
+
+func (c *collectionCache) resolveName(ctx context.Context, name string) (*collection, error) {
+	if cached := c.findCached(name); cached != nil {
+		return cached, nil
 	}
 	if !collectionNamePattern.MatchString(name) {
 		return nil, newCollectionNotFoundError(name)
@@ -105,10 +113,21 @@ func (c *collectionCache) evictDropped() {
 	}
 }
 
-// checkNotDropped returns a NotFound error once the catalog holds the tombstone of target.
+// checkNotDropped returns an error once the catalog holds the tombstone of target.
 func (c *collectionCache) checkNotDropped(target *collection) error {
-	if c.catalog.Snapshot().Dropped[target.schema.Id] {
+	switch {
+	case !c.catalog.Snapshot().Dropped[target.schema.Id]:
+		return nil
+	case c.isNameDropped(target):
 		return newCollectionNotFoundError(target.schema.Name)
+	default:
+		return newError(codes.Unavailable, "collection %q was replaced by a recovery", target.schema.Name)
 	}
-	return nil
+}
+
+// isNameDropped reports whether the catalog shows a drop of target. A recovery also writes a tombstone,
+// but it moves the name to a new ID atomically, so the name never stops existing.
+func (c *collectionCache) isNameDropped(target *collection) bool {
+	snapshot := c.catalog.Snapshot()
+	return snapshot.Dropped[target.schema.Id] && len(snapshot.CollectionsByName[target.schema.Name].GetInitialPositions()) == 0
 }

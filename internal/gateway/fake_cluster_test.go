@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/security"
@@ -37,6 +39,8 @@ const testShardCount = 8
 
 // fakeCluster stands in for the meta, log, query and flush nodes around one real gateway.
 type fakeCluster struct {
+	streamedWriteCount atomic.Int64
+
 	mutex sync.Mutex
 	// cached becomes latest only in Sync, like a watch that lags.
 	cached, latest *metastore.Snapshot
@@ -48,8 +52,9 @@ type fakeCluster struct {
 }
 
 type fakeFaults struct {
-	metaError    error
-	appendErrors map[uint32]*logclient.AppendError
+	beforeStreamedAppend func(firstKey string)
+	metaError            error
+	appendErrors         map[uint32]*logclient.AppendError
 	// interceptCall runs before every call to a node, which fails if it returns an error.
 	interceptCall func(ctx context.Context, nodeName string, request any) error
 	isStale       func(nodeName string, shardIndex uint32) bool
@@ -140,6 +145,24 @@ func (c *fakeCluster) Append(_ context.Context, schema *metapb.Collection, write
 		}
 	}
 	return results
+}
+
+func (c *fakeCluster) StartAppend(schema *metapb.Collection, writes []logclient.Write, onDone func([]logclient.AppendResult)) func(error) {
+	c.streamedWriteCount.Add(1)
+	c.mutex.Lock()
+	beforeAppend := c.faults.beforeStreamedAppend
+	c.mutex.Unlock()
+	var once sync.Once
+	go func() {
+		if beforeAppend != nil {
+			beforeAppend(string(writes[0].Rows[0].Key))
+		}
+		once.Do(func() { onDone(c.Append(context.Background(), schema, writes)) })
+	}()
+	return func(error) {
+		unknown := logclient.AppendResult{Err: &logclient.AppendError{Code: logpb.Code_CODE_UNKNOWN_OUTCOME, MayCommit: true}}
+		once.Do(func() { onDone(slices.Repeat([]logclient.AppendResult{unknown}, len(writes))) })
+	}
 }
 
 func (c *fakeCluster) ReadHeads(_ context.Context, schema *metapb.Collection, request logclient.HeadsRequest) error {

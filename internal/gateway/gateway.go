@@ -91,9 +91,10 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 
 // publicServers holds the two transports of one service.
 type publicServers struct {
-	grpc   *grpc.Server
-	http   *http.Server
-	health *health.Server
+	grpc     *grpc.Server
+	http     *http.Server
+	health   *health.Server
+	draining chan<- struct{}
 }
 
 func newPublicServers(api *service, allowedHosts []string, policy security.Policy) (*publicServers, error) {
@@ -103,7 +104,7 @@ func newPublicServers(api *service, allowedHosts []string, policy security.Polic
 	}
 	healthServer := health.NewServer()
 	httpServer := newHTTPServer(protectOrigin(addStaticRoutes(requireAPIKey(policy, handler)), allowedHosts))
-	return &publicServers{newGRPCServer(api, healthServer, authorizeGRPCCalls(policy)), httpServer, healthServer}, nil
+	return &publicServers{newGRPCServer(api, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
 }
 
 // serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.
@@ -122,6 +123,7 @@ func (s *publicServers) serve(ctx context.Context, grpcListener, httpListener ne
 
 func (s *publicServers) shutDown() {
 	s.health.Shutdown()
+	close(s.draining)
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, s.grpc.Stop)

@@ -29,9 +29,8 @@ const (
 )
 
 // newGRPCServer returns the public gRPC server.
-func newGRPCServer(api veclogv1.VeclogServer, healthServer *health.Server, authorization grpc.ServerOption) *grpc.Server {
-	server := grpc.NewServer(
-		authorization,
+func newGRPCServer(api veclogv1.VeclogServer, healthServer *health.Server, authorization ...grpc.ServerOption) *grpc.Server {
+	server := grpc.NewServer(append(authorization,
 		grpc.ForceServerCodecV2(requestCodec{}),
 		grpc.MaxRecvMsgSize(transportMessageLimit),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -40,7 +39,7 @@ func newGRPCServer(api veclogv1.VeclogServer, healthServer *health.Server, autho
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
+	)...)
 	description := veclogv1.Veclog_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,22 +11,17 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
-// insertUnlessOverloaded refuses a whole insert, before any work per row, if the log could not take all of it.
-func (s *service) insertUnlessOverloaded(ctx context.Context, request *veclogv1.InsertRequest) (_ *veclogv1.WriteResponse, err error) {
-	target, err := s.collections.resolveName(ctx, request.Collection)
-	if err != nil {
-		return nil, refuseAllRows(err, len(request.Rows))
+// admitInsert refuses a whole insert, before any work per row, if the log could not take all of it.
+// After a nil error, the caller must release size bytes of insertLimiter.
+func (c *collection) admitInsert(now time.Time, rows []*veclogv1.Row, size int) error {
+	if err := c.checkShardBackoff(now, rows); err != nil {
+		return refuseAllRows(err, len(rows))
 	}
-	startTime, size := time.Now(), getRequestBytes(request)
-	if err := target.checkShardBackoff(startTime, request.Rows); err != nil {
-		return nil, refuseAllRows(err, len(request.Rows))
+	if !c.insertLimiter.Acquire(now, size) {
+		return refuseAllRows(newError(codes.ResourceExhausted,
+			"collection %q is overloaded: inserts arrive faster than the log commits them", c.schema.Name), len(rows))
 	}
-	if !target.insertLimiter.Acquire(startTime, size) {
-		return nil, refuseAllRows(newError(codes.ResourceExhausted,
-			"collection %q is overloaded: inserts arrive faster than the log commits them", target.schema.Name), len(request.Rows))
-	}
-	defer func() { target.insertLimiter.Release(startTime, time.Now(), size, err == nil) }()
-	return s.insertRows(ctx, target, request)
+	return nil
 }
 
 func (c *collection) checkShardBackoff(now time.Time, rows []*veclogv1.Row) error {

@@ -45,6 +45,7 @@ type metadataStore interface {
 
 type logClient interface {
 	Append(ctx context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult
+	StartAppend(schema *metapb.Collection, writes []logclient.Write, onDone func([]logclient.AppendResult)) (abort func(cause error))
 	ReadHeads(ctx context.Context, schema *metapb.Collection, request logclient.HeadsRequest) error
 	GetLeader(schema *metapb.Collection, shardIndex uint32) string
 }
@@ -70,6 +71,8 @@ type service struct {
 	limiters    limiters
 	metrics     metrics
 	methods     map[string]*methodPolicy
+	// draining is closed when the gateway starts to shut down.
+	draining chan struct{}
 }
 
 // methodPolicy holds the admission and timeout settings of one API method.
@@ -89,6 +92,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 		health:       newReplicaHealth(dependencies.connect),
 		limiters:     limiters,
 		metrics:      newMetrics(factory, limiters),
+		draining:     make(chan struct{}),
 		methods:      map[string]*methodPolicy{},
 	}
 	addMethods := func(limiter *byteLimiter, defaultTimeout, maxTimeout time.Duration, names ...string) {
@@ -109,8 +113,11 @@ func (p *methodPolicy) getTimeout(ctx context.Context, now time.Time) time.Durat
 	if !hasDeadline {
 		return p.defaultTimeout
 	}
-	timeout := deadline.Sub(now)
-	return min(timeout-min(timeout/20, maxDeadlineMargin), p.maxTimeout)
+	return p.adjustTimeout(deadline.Sub(now))
+}
+
+func (p *methodPolicy) adjustTimeout(clientTimeout time.Duration) time.Duration {
+	return min(clientTimeout-min(clientTimeout/20, maxDeadlineMargin), p.maxTimeout)
 }
 
 type sizedMessage interface{ SizeVT() int }
@@ -122,31 +129,52 @@ func getRequestBytes(request sizedMessage) int { return requestOverheadBytes + r
 func serveCall[Request, Response sizedMessage](
 	ctx context.Context, s *service, method string, request Request, handle func(context.Context, Request) (Response, error),
 ) (Response, error) {
-	fail := func(err error) (none Response, _ error) {
-		converted := convertError(err)
-		s.metrics.requestErrors.WithLabelValues(method, converted.code.String()).Inc()
-		s.metrics.refusedRows.Add(float64(len(converted.refusedRows)))
-		s.metrics.unknownRows.Add(float64(len(converted.unknownRows)))
-		return none, converted
+	var none Response
+	call, err := s.admitCall(method, request, time.Now())
+	if err != nil {
+		return none, s.recordFailure(method, err)
 	}
-	policy, startTime := s.methods[method], time.Now()
-	requestBytes := getRequestBytes(request)
-	if err := policy.limiter.acquire(requestBytes, 0); err != nil {
-		return fail(refuseAllRows(err, countWrittenRows(request)))
-	}
-	defer policy.limiter.release(requestBytes)
-	ctx, cancel := context.WithDeadline(ctx, startTime.Add(policy.getTimeout(ctx, startTime)))
+	defer call.finish()
+	ctx, cancel := context.WithDeadline(ctx, call.startTime.Add(call.policy.getTimeout(ctx, call.startTime)))
 	defer cancel()
 
 	response, err := handle(ctx, request)
-	policy.duration.Observe(time.Since(startTime).Seconds())
 	if err == nil {
 		err = checkResponseSize(response.SizeVT())
 	}
 	if err != nil {
-		return fail(err)
+		return none, s.recordFailure(method, err)
 	}
 	return response, nil
+}
+
+// admittedCall holds a request's reservation until finish.
+type admittedCall struct {
+	policy        *methodPolicy
+	startTime     time.Time
+	reservedBytes int
+}
+
+func (s *service) admitCall(method string, request sizedMessage, now time.Time) (admittedCall, error) {
+	call := admittedCall{s.methods[method], now, getRequestBytes(request)}
+	if err := call.policy.limiter.acquire(call.reservedBytes, 0); err != nil {
+		return admittedCall{}, refuseAllRows(err, countWrittenRows(request))
+	}
+	return call, nil
+}
+
+func (c admittedCall) finish() {
+	c.policy.limiter.release(c.reservedBytes)
+	c.policy.duration.Observe(time.Since(c.startTime).Seconds())
+}
+
+// recordFailure counts a failed call and returns its public error.
+func (s *service) recordFailure(method string, err error) *apiError {
+	failure := convertError(err)
+	s.metrics.requestErrors.WithLabelValues(method, failure.code.String()).Inc()
+	s.metrics.refusedRows.Add(float64(len(failure.refusedRows)))
+	s.metrics.unknownRows.Add(float64(len(failure.unknownRows)))
+	return failure
 }
 
 func checkResponseSize(size int) error {
@@ -173,11 +201,11 @@ func (s *service) DropCollection(ctx context.Context, request *veclogv1.DropColl
 }
 
 func (s *service) Insert(ctx context.Context, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
-	return serveCall(ctx, s, "Insert", request, s.insertUnlessOverloaded)
+	return serveCall(ctx, s, "Insert", writeRequest(request), s.writeRows)
 }
 
 func (s *service) Delete(ctx context.Context, request *veclogv1.DeleteRequest) (*veclogv1.WriteResponse, error) {
-	return serveCall(ctx, s, "Delete", request, s.deleteRows)
+	return serveCall(ctx, s, "Delete", writeRequest(request), s.writeRows)
 }
 
 func (s *service) Search(ctx context.Context, request *veclogv1.SearchRequest) (*veclogv1.SearchResponse, error) {

@@ -15,35 +15,78 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/token"
 )
 
-func (s *service) insertRows(ctx context.Context, target *collection, request *veclogv1.InsertRequest) (*veclogv1.WriteResponse, error) {
-	rows, err := buildInsertRows(request, target.space)
-	if err != nil {
-		return nil, err
-	}
-	return s.writeRows(ctx, target, rows, request.RequestId, request.Producer)
+// writeRequest is an InsertRequest or a DeleteRequest.
+type writeRequest interface {
+	sizedMessage
+	GetCollection() string
+	GetRequestId() string
+	GetProducer() *veclogv1.Producer
 }
 
-func (s *service) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest) (*veclogv1.WriteResponse, error) {
-	target, err := s.collections.resolveName(ctx, request.Collection)
-	if err != nil {
-		return nil, refuseAllRows(err, len(request.Keys))
-	}
-	rows, err := buildDeleteRows(request.Keys)
-	if err != nil {
-		return nil, err
-	}
-	return s.writeRows(ctx, target, rows, request.RequestId, request.Producer)
+// preparedWrite is a validated and admitted request. It holds resources until finishWrite.
+type preparedWrite struct {
+	target    *collection
+	startTime time.Time
+	// insertBytes is the size acquired from the collection's insert limiter, or 0 for a delete.
+	insertBytes int
+	// ownSequence is the sequence of the gateway's producer, or 0 if the request has its own ID.
+	ownSequence uint64
+	rows        []record.Row
+	writes      []logclient.Write
 }
 
-// writeRows appends validated rows to the logs of their shards.
-func (s *service) writeRows(
-	ctx context.Context, target *collection, rows []record.Row, requestID string, clientProducer *veclogv1.Producer,
-) (*veclogv1.WriteResponse, error) {
-	if err := validateWriteID(requestID, clientProducer); err != nil {
+// writeRows serves a unary insert or delete.
+func (s *service) writeRows(ctx context.Context, request writeRequest) (*veclogv1.WriteResponse, error) {
+	target, err := s.resolveWriteTarget(ctx, request)
+	if err != nil {
 		return nil, err
 	}
-	payloadHash := hashRows(rows)
+	prepared, err := s.prepareWrite(target, request, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	return s.finishWrite(&prepared, s.log.Append(ctx, target.schema, prepared.writes))
+}
+
+func (s *service) resolveWriteTarget(ctx context.Context, request writeRequest) (*collection, error) {
+	target, err := s.collections.resolveName(ctx, request.GetCollection())
+	if err != nil {
+		return nil, refuseAllRows(err, countWrittenRows(request))
+	}
+	return target, nil
+}
+
+// prepareWrite does everything that precedes the append, without blocking.
+func (s *service) prepareWrite(target *collection, request writeRequest, now time.Time) (prepared preparedWrite, err error) {
+	prepared = preparedWrite{target: target, startTime: now}
+	switch typed := request.(type) {
+	case *veclogv1.InsertRequest:
+		prepared.insertBytes = getRequestBytes(request)
+		if err := target.admitInsert(now, typed.Rows, prepared.insertBytes); err != nil {
+			return preparedWrite{}, err
+		}
+		prepared.rows, err = buildInsertRows(typed, target.space)
+	case *veclogv1.DeleteRequest:
+		prepared.rows, err = buildDeleteRows(typed.Keys)
+	}
 	var header record.WriteHeader
+	if err == nil {
+		header, err = s.buildWriteHeader(&prepared, request.GetRequestId(), request.GetProducer())
+	}
+	if err != nil {
+		s.releaseWrite(&prepared, false)
+		return preparedWrite{}, err
+	}
+	prepared.writes = partitionRows(prepared.rows, target.schema.ShardCount, header)
+	return prepared, nil
+}
+
+// buildWriteHeader identifies the write for deduplication. It sets ownSequence if the request has no ID.
+func (s *service) buildWriteHeader(prepared *preparedWrite, requestID string, clientProducer *veclogv1.Producer) (header record.WriteHeader, _ error) {
+	if err := validateWriteID(requestID, clientProducer); err != nil {
+		return header, err
+	}
+	payloadHash := hashRows(prepared.rows)
 	switch {
 	case clientProducer != nil:
 		header = record.WriteHeader{
@@ -52,17 +95,29 @@ func (s *service) writeRows(
 		}
 	case requestID != "":
 		header.Producer = hashRequestID(requestID)
-		if !s.requestIDs.recordUse(requestIDKey{target.schema.Id, header.Producer}, payloadHash, time.Now()) {
-			return nil, newInvalidError("request_id: value %.64q was already used for a request with other rows", requestID)
+		if !s.requestIDs.recordUse(requestIDKey{prepared.target.schema.Id, header.Producer}, payloadHash, prepared.startTime) {
+			return header, newInvalidError("request_id: value %.64q was already used for a request with other rows", requestID)
 		}
 	default:
 		header = s.producer.beginWrite()
-		defer s.producer.finishWrite(header.Sequence)
+		prepared.ownSequence = header.Sequence
 	}
 	header.PayloadHash = payloadHash
+	return header, nil
+}
 
-	writes := partitionRows(rows, target.schema.ShardCount, header)
-	results := s.log.Append(ctx, target.schema, writes)
+func (s *service) releaseWrite(prepared *preparedWrite, succeeded bool) {
+	if prepared.insertBytes > 0 {
+		prepared.target.insertLimiter.Release(prepared.startTime, time.Now(), prepared.insertBytes, succeeded)
+	}
+	if prepared.ownSequence > 0 {
+		s.producer.finishWrite(prepared.ownSequence)
+	}
+}
+
+// finishWrite converts the results of prepared.writes and releases the write's resources, without blocking.
+func (s *service) finishWrite(prepared *preparedWrite, results []logclient.AppendResult) (*veclogv1.WriteResponse, error) {
+	target, writes := prepared.target, prepared.writes
 	acknowledged := token.Token{CollectionID: target.schema.Id, Entries: make([]token.Entry, 0, len(writes))}
 	acknowledgedRowCount := 0
 	for index, result := range results {
@@ -72,13 +127,15 @@ func (s *service) writeRows(
 		}
 	}
 	s.metrics.acknowledgedRows.Add(float64(acknowledgedRowCount))
-	if acknowledgedRowCount < len(rows) {
-		target.recordRefusals(writes, results)
-		failure := buildWriteError(target.schema, rows, writes, results)
-		failure.position = acknowledged.Encode()
-		return nil, failure
+	succeeded := acknowledgedRowCount == len(prepared.rows)
+	s.releaseWrite(prepared, succeeded)
+	if succeeded {
+		return buildWriteResponse(acknowledged), nil
 	}
-	return buildWriteResponse(acknowledged), nil
+	target.recordRefusals(writes, results)
+	failure := buildWriteError(target.schema, prepared.rows, writes, results, s.collections.isNameDropped(target))
+	failure.position = acknowledged.Encode()
+	return nil, failure
 }
 
 // hashRows returns a hash of rows that does not depend on the transport or on the form of the vectors.

@@ -34,7 +34,7 @@ func convertLogCode(code logpb.Code) codes.Code {
 }
 
 // buildWriteError describes a request of which at least one write failed. results[i] belongs to writes[i].
-func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logclient.Write, results []logclient.AppendResult) *apiError {
+func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logclient.Write, results []logclient.AppendResult, isNameDropped bool) *apiError {
 	failures := map[uint32]*logclient.AppendError{}
 	var reportedShard uint32
 	var retryDelay time.Duration
@@ -52,7 +52,11 @@ func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logc
 	code, cause := writeCodePrecedence[bestRank], fmt.Sprintf("shard %d: %s", reportedShard, failures[reportedShard].Message)
 	switch code {
 	case codes.NotFound:
-		return newCollectionNotFoundError(schema.Name)
+		if isNameDropped {
+			return newCollectionNotFoundError(schema.Name)
+		}
+		// A retry resolves the name again.
+		code = codes.Unavailable
 	case codes.InvalidArgument:
 		cause = fmt.Sprintf("request_id or producer.sequence: shard %d already has a request with this ID and other rows", reportedShard)
 	}

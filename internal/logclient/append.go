@@ -39,7 +39,9 @@ func (e *AppendError) Error() string { return e.Message }
 type appendCall struct {
 	collection *metapb.Collection
 	startTime  time.Time
-	done       chan struct{}
+	pending    []pendingWrite
+	results    []AppendResult
+	onDone     func([]AppendResult)
 
 	// mutex also guards the attempt state of the call's pending writes.
 	mutex          sync.Mutex
@@ -64,26 +66,53 @@ func (c *Client) Append(ctx context.Context, collection *metapb.Collection, writ
 	if len(writes) == 0 {
 		return nil
 	}
-	call := &appendCall{collection: collection, startTime: time.Now(), done: make(chan struct{}), remainingCount: len(writes)}
-	results := make([]AppendResult, len(writes))
-	pending := make([]pendingWrite, len(writes))
-	batch := make([]*pendingWrite, len(writes))
-	for index := range writes {
-		pending[index] = pendingWrite{Write: &writes[index], call: call, group: getGroupID(collection, writes[index].Shard), result: &results[index]}
-		batch[index] = &pending[index]
-	}
+	done := make(chan struct{})
+	call := newAppendCall(collection, writes, func([]AppendResult) { close(done) })
 	if ctx.Err() == nil {
-		c.dispatchWrites(batch)
+		c.dispatchCall(call)
 	}
 	select {
-	case <-call.done:
+	case <-done:
 	case <-ctx.Done():
-		for index := range pending {
-			message := fmt.Sprintf("no log leader acknowledged the write to shard %d: %v", writes[index].Shard, ctx.Err())
-			pending[index].finish(0, &AppendError{Code: logpb.Code_CODE_NOT_LEADER, Message: message})
-		}
+		call.abort(ctx.Err())
 	}
-	return results
+	return call.results
+}
+
+// StartAppend is Append without blocking, for at least one write. It retries until the caller aborts it.
+// onDone is called once, possibly before StartAppend returns, and at the latest by abort. It runs on a shared
+// goroutine with locks held, so it must neither block nor call abort or the client.
+func (c *Client) StartAppend(collection *metapb.Collection, writes []Write, onDone func([]AppendResult)) (abort func(cause error)) {
+	call := newAppendCall(collection, writes, onDone)
+	c.dispatchCall(call)
+	return call.abort
+}
+
+func newAppendCall(collection *metapb.Collection, writes []Write, onDone func([]AppendResult)) *appendCall {
+	call := &appendCall{
+		collection: collection, startTime: time.Now(), onDone: onDone, remainingCount: len(writes),
+		pending: make([]pendingWrite, len(writes)), results: make([]AppendResult, len(writes)),
+	}
+	for index := range writes {
+		call.pending[index] = pendingWrite{Write: &writes[index], call: call, group: getGroupID(collection, writes[index].Shard), result: &call.results[index]}
+	}
+	return call
+}
+
+func (c *Client) dispatchCall(call *appendCall) {
+	batch := make([]*pendingWrite, len(call.pending))
+	for index := range batch {
+		batch[index] = &call.pending[index]
+	}
+	c.dispatchWrites(batch)
+}
+
+// abort fails the writes that have no result.
+func (c *appendCall) abort(cause error) {
+	for index := range c.pending {
+		message := fmt.Sprintf("no log leader acknowledged the write to shard %d: %v", c.pending[index].Shard, cause)
+		c.pending[index].finish(0, &AppendError{Code: logpb.Code_CODE_NOT_LEADER, Message: message})
+	}
 }
 
 // beginAttempt reports whether the write may be sent. A write reported as refused is never sent later.
@@ -122,7 +151,7 @@ func (w *pendingWrite) finish(position uint64, err *AppendError) {
 	}
 	*w.result, w.finished = AppendResult{position, err}, true
 	if w.call.remainingCount--; w.call.remainingCount == 0 {
-		close(w.call.done)
+		w.call.onDone(w.call.results)
 	}
 }
 
