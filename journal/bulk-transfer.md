@@ -1,0 +1,55 @@
+# Import and export
+
+## Import
+
+Three requirements conflict: several requests in flight, file order for a repeated key, and a simple statement of what
+was written when a row is invalid. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| One request at a time | Correct, but each commit is idle time |
+| Lanes by key hash | Keeps order without waiting, but a failure leaves no prefix of the file that is known to be written |
+| A window of four batches, where a batch waits for those that share a key | Kept. A file full of repeats degrades to one request at a time |
+
+Leaving validation to the gateway would refuse the invalid row's whole batch after later batches were sent. The importer
+calls the same validation functions first, so exactly the rows before the invalid one are written.
+
+Under overload it resends refused rows without limit. It stops on rows whose outcome is still unknown after the client's
+timeout: a resend has a new sequence number, and the first write could commit after a later row with the same key.
+
+## Export
+
+A view lives on one query node and cannot be resumed on another. A cursor by position would survive a failover, but a
+key overwritten in between would appear twice. Each shard is therefore one stream, spooled to an unlinked file and
+appended to the output only when complete. The gateway chooses the replica with an ordinary count of that shard, which
+reuses the waits, token checks and hedging of the other reads.
+
+## Measurements
+
+100,000 rows of 768 dimensions, 12 shards, single runs on a shared, loaded machine (load average about 120 on 32 cores).
+CPU and peak resident memory are the command's own.
+
+| Format | Import rows/s | CPU | Memory | Export rows/s | CPU | Memory |
+|---|---|---|---|---|---|---|
+| `.npy` | 42,000 | 1.4 s | 217 MB | | | |
+| Arrow | 42,000 | 1.0 s | 448 MB, with the mapped 307 MB file | 22,000 | 5.1 s | 174 MB |
+| Parquet | 31,000 | 2.6 s | 176 MB | 18,000 | 6.0 s | 207 MB |
+| JSON Lines | 18,000 | 11.9 s | 137 MB | 7,700 | 13.2 s | 87 MB |
+
+Export is limited by one core. Reading the next shard while writing the last, and a cheaper spool encoding than gob,
+have not been tried.
+
+## Faults found
+
+- arrow-go's float16 conversion keeps the fraction bits of a subnormal number and zeroes its exponent, so any component
+  below 2^-14 becomes almost zero. Half-precision embeddings have such components. Found by reading its source; we use
+  `x448/float16`, and the test files contain 2^-20.
+- arrow-go takes end-of-file between two messages for the end of a stream. Import now requires the end marker.
+- The first cluster round trip lost an empty list attribute: gob decodes an empty slice as nil, JSON wrote null, and
+  import skips null. The format's property test had passed, because it does not go through the spool.
+- `encoding/json` writes 1e18 as an integer, which import refuses as a rounded ID. Export writes the exponent form.
+- Of 53 variants of a JSON Lines file (encodings, line ends, spellings), none was misread. Ten were rejected with the
+  line and the cause: bare CR line ends, a JSON array, a comment, a code fence, a trailing comma, and non-numeric components.
+- Of 240 single-byte changes to small Parquet and Arrow files, none hung and 122 gave an error. One made arrow-go request
+  4 TB, which ends the command with the runtime's out-of-memory report; that remains. The other 117 were imported: these
+  files carry no checksums, so a changed value cannot be detected.

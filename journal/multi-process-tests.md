@@ -1,0 +1,24 @@
+# Multi-process tests of the promises
+
+The tests of the five promises and of the HTTP interface were written from the interface specification, separately from
+the server. They use public calls, signals, metrics and fault rules, and read sealed files with a plain Arrow reader.
+
+## Tests that could pass for the wrong reason
+
+| Naive test | Why it proves little | What the test does instead |
+|---|---|---|
+| Kill all nodes and read back | SIGKILL leaves the page cache, so it passes with no fsync | Also hangs fsync on two log nodes and requires that nothing is acknowledged |
+| Insert, then search with the position | On loopback the row usually arrives first anyway | Delays everything that query nodes receive by 50 ms, and reads through another gateway |
+| Time how soon a row is visible | Fails on a loaded machine | Partitions query nodes from the log, waits 1 s, and accepts the new version or an error, never the old one |
+| Overwrite a few keys during a crash | A later write hides a lost one | Uses 20,000 keys |
+| Crash a flush node and flush again | The successor's seal has the same name, so it passes without adoption | Writes more rows first, then checks the upload counter and that the files hold each position once |
+| Retry with the same ID by hand | Does not test the client | A proxy loses the reply, and holds the client until another write and a failover are done |
+
+## Results
+
+The first run found no fault in the server. One test failed, and the test was wrong: it waited for writes while every
+query node was dead, but the load's writers read some of their rows back and so blocked. Direct inserts in the same test
+had succeeded. It keeps that load and all its checks, and adds a write-only load for the wait.
+
+Since tests that pass at once may be unable to fail, three faults were put into one build of the server: no staleness
+limit, tokens ignored, and superseded rows left visible. All four tests aimed at them failed.
