@@ -145,6 +145,46 @@ class WriteResponse(_message.Message):
     shard_positions: _containers.RepeatedCompositeFieldContainer[ShardPosition]
     def __init__(self, position: _Optional[str] = ..., shard_positions: _Optional[_Iterable[_Union[ShardPosition, _Mapping]]] = ...) -> None: ...
 
+class WriteStreamRequest(_message.Message):
+    __slots__ = ("writes",)
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    writes: _containers.RepeatedCompositeFieldContainer[StreamedWrite]
+    def __init__(self, writes: _Optional[_Iterable[_Union[StreamedWrite, _Mapping]]] = ...) -> None: ...
+
+class StreamedWrite(_message.Message):
+    __slots__ = ("id", "timeout_ms", "insert_request", "delete_request")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    INSERT_REQUEST_FIELD_NUMBER: _ClassVar[int]
+    DELETE_REQUEST_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    timeout_ms: int
+    insert_request: bytes
+    delete_request: bytes
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., insert_request: _Optional[bytes] = ..., delete_request: _Optional[bytes] = ...) -> None: ...
+
+class WriteStreamResponse(_message.Message):
+    __slots__ = ("results", "is_draining")
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    IS_DRAINING_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[StreamedResult]
+    is_draining: bool
+    def __init__(self, results: _Optional[_Iterable[_Union[StreamedResult, _Mapping]]] = ..., is_draining: bool = ...) -> None: ...
+
+class StreamedResult(_message.Message):
+    __slots__ = ("id", "response", "code", "error", "retry_delay_ms")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    RESPONSE_FIELD_NUMBER: _ClassVar[int]
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    RETRY_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    response: WriteResponse
+    code: int
+    error: ErrorDetail
+    retry_delay_ms: int
+    def __init__(self, id: _Optional[int] = ..., response: _Optional[_Union[WriteResponse, _Mapping]] = ..., code: _Optional[int] = ..., error: _Optional[_Union[ErrorDetail, _Mapping]] = ..., retry_delay_ms: _Optional[int] = ...) -> None: ...
+
 class SearchRequest(_message.Message):
     __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
