@@ -36,6 +36,11 @@ the largest entries were system calls and scheduling for 20,000 unary calls a se
 - The first `failover` run (12 shards, 1,000 rows/s) delayed searches by 3.1 s for a 3 s pause of a query node; hedging
   did not exist yet. The first `chaos` run found no wrong answer, but showed that a gateway cut off from the cluster still
   answered the client's health probe, so writes waited out the whole partition (2.4 s).
+- With hedging, the same pause delayed searches by 143 ms (12 shards, 500 rows/s). The longest delays of that run were
+  592 ms for a paused log node and 331 ms for a paused gateway; no kill cost more than 90 ms.
+- `chaos --shard-count 12 --rows-per-s 500 --duration 140s --fault-duration 2s` with seeds 11 to 14, confined to four
+  cores, injected 1,212 faults drawn from all 16 kinds. There was no violation, and no write or search of the open-loop
+  load failed. The longest fault, recovery included, was an old disk on a log node (6.9 s).
 
 ## Billions of rows
 

@@ -56,7 +56,7 @@ func (c *Counts) add(other Counts) {
 }
 
 // generator sends the load of one trial. A request that fails or is never sent is recorded with a latency of
-// at least the request timeout, so that it cannot improve a percentile.
+// at least the request timeout, so that it cannot improve a percentile. Without retries, refusals are recorded apart.
 type generator struct {
 	config       Config
 	session      *load.Session
@@ -121,13 +121,14 @@ func (g *generator) sendWrite(ctx context.Context, scheduledAt time.Time, random
 	}
 	result, err := send(ctx, chooseKeys(random, rowCount), g.writeOptions...)
 	now := time.Now()
-	if err == nil {
+	failure, _ := errors.AsType[*client.Error](err)
+	switch {
+	case err == nil:
 		g.ack.recordLatency(now.Sub(scheduledAt))
-	} else {
-		g.recordFailure(g.ack, scheduledAt)
-	}
-	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == codes.ResourceExhausted {
+	case !g.config.RetryWrites && failure != nil && failure.Code == codes.ResourceExhausted:
 		g.refusal.recordLatency(now.Sub(scheduledAt))
+	default:
+		g.recordFailure(g.ack, scheduledAt)
 	}
 	g.updateCounts(err, func(counts *Counts) {
 		counts.AcknowledgedRowCount += result.AcknowledgedRowCount
