@@ -29,8 +29,8 @@ func (t *Table) Encode(maxPosition uint64) []byte {
 	for id, state := range t.producers.states {
 		buffer = appendIntegers(append(buffer, id[:]...), state.lowestPending, uint64(state.lastWrite), 0)
 		entriesStart := len(buffer)
-		for index := state.first; index != 0; index = t.producers.entries[index].next {
-			if entry := &t.producers.entries[index]; entry.position <= maxPosition {
+		for _, entry := range t.producers.getEntries(&state) {
+			if entry.position <= maxPosition {
 				buffer = appendIntegers(buffer, entry.sequence, uint64(entry.inserted), entry.payloadHash, entry.position)
 			}
 		}
@@ -117,12 +117,12 @@ func (d *decoder) readProducer(table *producerTable) {
 	state := producerState{lowestPending: d.readInteger(), lastWrite: time.Duration(d.readInteger())}
 	var previousSequence uint64
 	for range d.readCount(EncodedEntrySize) {
-		entry := listEntry{sequence: d.readInteger(), inserted: time.Duration(d.readInteger()), result: d.readResult()}
+		entry := producerEntry{sequence: d.readInteger(), inserted: time.Duration(d.readInteger()), result: d.readResult()}
 		if d.failed = d.failed || entry.sequence < previousSequence; d.failed {
 			return
 		}
 		previousSequence = entry.sequence
-		table.linkEntry(&state, entry)
+		table.addEntry(&state, entry)
 	}
 	d.failed = d.failed || table.contains(id)
 	table.storeState(id, state)

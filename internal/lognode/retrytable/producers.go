@@ -1,6 +1,9 @@
 package retrytable
 
 import (
+	"cmp"
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/record"
@@ -9,13 +12,14 @@ import (
 // sweepInterval is the minimum log time between two scans for expired producers.
 const sweepInterval = 30 * time.Second
 
-// producerTable holds the writes of producers with sequence numbers. Each producer has a doubly linked
-// list in ascending sequence order, so the common operations touch only its two ends.
+// producerTable holds the writes of producers with sequence numbers. Each producer has a sorted run of
+// entries within a block of the arena, which it extends at the end and releases from the start.
 type producerTable struct {
 	states map[record.ProducerID]producerState
-	// entries holds the nodes of all lists. Links are indexes; index 0 is unused and means none.
-	entries    []listEntry
-	firstFree  uint32
+	// arena consists of blocks whose sizes are powers of two.
+	arena []producerEntry
+	// freeBlocks[i] holds the offsets of the unused blocks of 2^i entries.
+	freeBlocks [32][]uint32
 	entryCount int
 	// sweptCutoff is the cutoff of the last scan.
 	sweptCutoff time.Duration
@@ -25,14 +29,14 @@ type producerState struct {
 	// lowestPending never decreases. Attempts below it are refused.
 	lowestPending uint64
 	lastWrite     time.Duration
-	first, last   uint32
+	// The producer's entries are arena[start:end], and blockStart <= start <= end <= blockEnd.
+	blockStart, start, end, blockEnd uint32
 }
 
-type listEntry struct {
+type producerEntry struct {
 	result
-	sequence       uint64
-	inserted       time.Duration
-	previous, next uint32
+	sequence uint64
+	inserted time.Duration
 }
 
 func (t *producerTable) contains(id record.ProducerID) bool {
@@ -40,13 +44,16 @@ func (t *producerTable) contains(id record.ProducerID) bool {
 	return found
 }
 
-// findFloor returns the index of the producer's last entry whose sequence is at most sequence, or 0.
-func (t *producerTable) findFloor(state *producerState, sequence uint64) uint32 {
-	index := state.last
-	for index != 0 && t.entries[index].sequence > sequence {
-		index = t.entries[index].previous
+func (t *producerTable) getEntries(state *producerState) []producerEntry {
+	return t.arena[state.start:state.end]
+}
+
+// findSequence returns the index at which entries holds sequence, or would hold it.
+func findSequence(entries []producerEntry, sequence uint64) (index int, found bool) {
+	if count := len(entries); count == 0 || entries[count-1].sequence < sequence {
+		return count, false
 	}
-	return index
+	return slices.BinarySearchFunc(entries, sequence, func(entry producerEntry, sequence uint64) int { return cmp.Compare(entry.sequence, sequence) })
 }
 
 func (t *producerTable) lookup(header *record.WriteHeader) (result, Outcome) {
@@ -54,8 +61,9 @@ func (t *producerTable) lookup(header *record.WriteHeader) (result, Outcome) {
 	if header.Sequence < state.lowestPending {
 		return result{}, Expired
 	}
-	if index := t.findFloor(&state, header.Sequence); index != 0 && t.entries[index].sequence == header.Sequence {
-		return t.entries[index].result, Duplicate
+	entries := t.getEntries(&state)
+	if index, found := findSequence(entries, header.Sequence); found {
+		return entries[index].result, Duplicate
 	}
 	return result{}, Absent
 }
@@ -64,13 +72,13 @@ func (t *producerTable) insert(header *record.WriteHeader, stored result, now ti
 	state := t.states[header.Producer]
 	state.lowestPending = max(state.lowestPending, header.LowestPendingSequence)
 	state.lastWrite = max(state.lastWrite, now)
-	for state.first != 0 {
-		if first := &t.entries[state.first]; first.sequence >= state.lowestPending && first.inserted >= now-Window {
+	for ; state.start < state.end; state.start++ {
+		if first := &t.arena[state.start]; first.sequence >= state.lowestPending && first.inserted >= now-Window {
 			break
 		}
-		t.unlinkEntry(&state, state.first)
+		t.entryCount--
 	}
-	t.linkEntry(&state, listEntry{result: stored, sequence: header.Sequence, inserted: now})
+	t.addEntry(&state, producerEntry{result: stored, sequence: header.Sequence, inserted: now})
 	t.storeState(header.Producer, state)
 }
 
@@ -81,11 +89,48 @@ func (t *producerTable) storeState(id record.ProducerID, state producerState) {
 	t.states[id] = state
 }
 
+func (t *producerTable) addEntry(state *producerState, entry producerEntry) {
+	if state.end == state.blockEnd {
+		t.moveEntries(state)
+	}
+	index, _ := findSequence(t.getEntries(state), entry.sequence)
+	state.end++
+	entries := t.getEntries(state)
+	copy(entries[index+1:], entries[index:])
+	entries[index] = entry
+	t.entryCount++
+}
+
+// moveEntries moves a producer's entries to the start of a block with room for half as many again.
+func (t *producerTable) moveEntries(state *producerState) {
+	entries := t.getEntries(state)
+	t.freeBlock(state)
+	sizeClass := bits.Len(uint(len(entries) + len(entries)/2))
+	offset, size := uint32(len(t.arena)), uint32(1)<<sizeClass
+	if free := t.freeBlocks[sizeClass]; len(free) > 0 {
+		offset, t.freeBlocks[sizeClass] = free[len(free)-1], free[:len(free)-1]
+	} else {
+		t.arena = append(t.arena, make([]producerEntry, size)...)
+	}
+	copy(t.arena[offset:], entries)
+	state.blockStart, state.start, state.end, state.blockEnd = offset, offset, offset+uint32(len(entries)), offset+size
+}
+
+func (t *producerTable) freeBlock(state *producerState) {
+	if size := state.blockEnd - state.blockStart; size > 0 {
+		sizeClass := bits.TrailingZeros32(size)
+		t.freeBlocks[sizeClass] = append(t.freeBlocks[sizeClass], state.blockStart)
+	}
+}
+
 // remove keeps the producer's lowestPending, which is true whether or not the write commits.
 func (t *producerTable) remove(header *record.WriteHeader) {
 	state := t.states[header.Producer]
-	if index := t.findFloor(&state, header.Sequence); index != 0 && t.entries[index].sequence == header.Sequence {
-		t.unlinkEntry(&state, index)
+	entries := t.getEntries(&state)
+	if index, found := findSequence(entries, header.Sequence); found {
+		copy(entries[index:], entries[index+1:])
+		state.end--
+		t.entryCount--
 		t.states[header.Producer] = state
 	}
 }
@@ -96,60 +141,25 @@ func (t *producerTable) expire(cutoff time.Duration) {
 	}
 	for id, state := range t.states {
 		if state.lastWrite < cutoff {
-			for state.first != 0 {
-				t.unlinkEntry(&state, state.first)
-			}
+			t.entryCount -= int(state.end - state.start)
+			t.freeBlock(&state)
 			delete(t.states, id)
 		}
 	}
-	if len(t.states) == 0 {
-		*t = producerTable{}
+	if len(t.arena) > 4*(t.entryCount+len(t.states)) {
+		*t = t.copyCompactly()
 	}
 	t.sweptCutoff = cutoff
 }
 
-func (t *producerTable) allocateEntry() uint32 {
-	if index := t.firstFree; index != 0 {
-		t.firstFree = t.entries[index].next
-		return index
+// copyCompactly releases the memory that a burst of pending writes or producers has left unused.
+func (t *producerTable) copyCompactly() (copied producerTable) {
+	for id, state := range t.states {
+		copiedState := producerState{lowestPending: state.lowestPending, lastWrite: state.lastWrite}
+		for _, entry := range t.getEntries(&state) {
+			copied.addEntry(&copiedState, entry)
+		}
+		copied.storeState(id, copiedState)
 	}
-	if len(t.entries) == 0 {
-		t.entries = append(t.entries, listEntry{})
-	}
-	t.entries = append(t.entries, listEntry{})
-	return uint32(len(t.entries) - 1)
-}
-
-// getForwardLink returns the link to the successor of index, where 0 precedes the first entry.
-func (t *producerTable) getForwardLink(state *producerState, index uint32) *uint32 {
-	if index == 0 {
-		return &state.first
-	}
-	return &t.entries[index].next
-}
-
-// getBackwardLink returns the link to the predecessor of index, where 0 follows the last entry.
-func (t *producerTable) getBackwardLink(state *producerState, index uint32) *uint32 {
-	if index == 0 {
-		return &state.last
-	}
-	return &t.entries[index].previous
-}
-
-func (t *producerTable) linkEntry(state *producerState, entry listEntry) {
-	index := t.allocateEntry()
-	entry.previous = t.findFloor(state, entry.sequence)
-	entry.next = *t.getForwardLink(state, entry.previous)
-	*t.getForwardLink(state, entry.previous) = index
-	*t.getBackwardLink(state, entry.next) = index
-	t.entries[index] = entry
-	t.entryCount++
-}
-
-func (t *producerTable) unlinkEntry(state *producerState, index uint32) {
-	entry := &t.entries[index]
-	*t.getForwardLink(state, entry.previous) = entry.next
-	*t.getBackwardLink(state, entry.next) = entry.previous
-	entry.next, t.firstFree = t.firstFree, index
-	t.entryCount--
+	return copied
 }

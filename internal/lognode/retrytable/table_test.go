@@ -97,7 +97,7 @@ func TestProducerReleasesEntries(t *testing.T) {
 		table.Insert(&record.WriteHeader{Sequence: sequence, LowestPendingSequence: max(sequence, 4) - 3}, sequence, 0)
 	}
 	require.Equal(t, 5, table.Len(), "four pending writes and their producer")
-	require.LessOrEqual(t, len(table.producers.entries), 5)
+	require.LessOrEqual(t, len(table.producers.arena), 16)
 	outcome, _ := table.Lookup(&record.WriteHeader{Sequence: 996})
 	require.Equal(t, Expired, outcome)
 	require.True(t, table.UnblocksProducer(&record.WriteHeader{Sequence: 1001, LowestPendingSequence: 1001}))
@@ -159,5 +159,15 @@ func BenchmarkRequestWrites(b *testing.B) {
 	benchmarkWrites(b, func(sequence uint64) (header record.WriteHeader) {
 		appendIntegers(header.Producer[:0], sequence)
 		return header
+	})
+}
+
+// BenchmarkReorderedProducerWrites models overload: one producer's writes arrive in an arbitrary order within
+// windows of 2^18.
+func BenchmarkReorderedProducerWrites(b *testing.B) {
+	const windowSize = 1 << 18
+	benchmarkWrites(b, func(sequence uint64) record.WriteHeader {
+		windowStart := sequence - sequence%windowSize + 1
+		return record.WriteHeader{Sequence: windowStart + sequence*162_013%windowSize, LowestPendingSequence: windowStart}
 	})
 }
