@@ -22,23 +22,24 @@ const (
 
 // Config holds the settings of a log node. RegisterFlags describes them.
 type Config struct {
-	WorkerCount      int
-	FailureTimeout   time.Duration
-	PeerGracePeriod  time.Duration
-	MaxBacklog       node.ByteSize
-	MaxShardBacklog  node.ByteSize
-	MaxQueued        node.ByteSize
-	MaxRetryEntries  int64
-	MaxStoredEntries int64
-	MaxQueryLag      time.Duration
-	DiskReserve      node.ByteSize
-	RetentionSize    node.ByteSize
-	RetentionTime    time.Duration
-	CacheSize        node.ByteSize
-	FileSize         node.ByteSize
-	BufferedWrites   bool
-	CommitInterval   time.Duration
-	ZeroesNewFiles   bool
+	WorkerCount       int
+	FailureTimeout    time.Duration
+	PeerGracePeriod   time.Duration
+	CommitNoticeDelay time.Duration
+	MaxBacklog        node.ByteSize
+	MaxShardBacklog   node.ByteSize
+	MaxQueued         node.ByteSize
+	MaxRetryEntries   int64
+	MaxStoredEntries  int64
+	MaxQueryLag       time.Duration
+	DiskReserve       node.ByteSize
+	RetentionSize     node.ByteSize
+	RetentionTime     time.Duration
+	CacheSize         node.ByteSize
+	FileSize          node.ByteSize
+	BufferedWrites    bool
+	CommitInterval    time.Duration
+	ZeroesNewFiles    bool
 	// FileSystem holds the WAL. Nil selects the operating system's.
 	FileSystem wal.FileSystem
 }
@@ -46,14 +47,15 @@ type Config struct {
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
 	return Config{
-		WorkerCount:     min(max(runtime.GOMAXPROCS(0)/2, 1), 4),
-		FailureTimeout:  500 * time.Millisecond,
-		PeerGracePeriod: 3 * time.Second,
-		MaxBacklog:      16 << 30,
-		MaxShardBacklog: 8 << 30,
-		MaxQueryLag:     time.Second,
-		RetentionSize:   1 << 30,
-		RetentionTime:   10 * time.Second,
+		WorkerCount:       min(max(runtime.GOMAXPROCS(0)/2, 1), 4),
+		FailureTimeout:    500 * time.Millisecond,
+		PeerGracePeriod:   3 * time.Second,
+		CommitNoticeDelay: 20 * time.Millisecond,
+		MaxBacklog:        16 << 30,
+		MaxShardBacklog:   8 << 30,
+		MaxQueryLag:       time.Second,
+		RetentionSize:     1 << 30,
+		RetentionTime:     10 * time.Second,
 	}
 }
 
@@ -62,6 +64,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.WorkerCount, "workers", c.WorkerCount, "number of event loops that drive the Raft groups")
 	flags.DurationVar(&c.FailureTimeout, "failure-timeout", c.FailureTimeout, "time without a probe response after which a log peer counts as failed")
 	flags.DurationVar(&c.PeerGracePeriod, "peer-grace-period", c.PeerGracePeriod, "time for which a starting node waits for absent peers to confirm that its disk is current")
+	flags.DurationVar(&c.CommitNoticeDelay, "commit-notice-delay", c.CommitNoticeDelay, "time for which a leader waits for another append to carry a commit to its followers")
 	flags.Var(&c.MaxBacklog, "max-backlog", "unflushed bytes on this node at which writes are refused")
 	flags.Var(&c.MaxShardBacklog, "max-shard-backlog", "unflushed bytes of one shard at which its writes are refused")
 	flags.Var(&c.MaxQueued, "max-queued", "uncommitted bytes at which writes are refused (0: derived from the memory limit)")

@@ -95,6 +95,12 @@ func (g *group) sendMessage(message *raftpb.Message) {
 		// The next append follows the snapshot on the same stream, and is rejected if the snapshot was lost.
 		g.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
+	if !g.holdCommitNotice(message) {
+		g.transmitMessage(message)
+	}
+}
+
+func (g *group) transmitMessage(message *raftpb.Message) {
 	if destination := g.routes[message.GetTo()]; destination.isAvailable() {
 		g.worker.outgoing[destination] = append(g.worker.outgoing[destination], groupMessage{groupID: g.id, message: message})
 	} else {

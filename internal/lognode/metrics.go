@@ -10,6 +10,7 @@ type metrics struct {
 	committedWrites   prometheus.Counter
 	duplicateWrites   prometheus.Counter
 	membershipChanges prometheus.Counter
+	sentMessages      prometheus.Counter
 	ledGroups         prometheus.Gauge
 	replicas          prometheus.Gauge
 }
@@ -44,6 +45,7 @@ func registerMetrics(n *logNode) metrics {
 		duplicateWrites:   registerCounter("veclog_log_duplicate_writes_total", "Retries answered with their original position."),
 		membershipChanges: registerCounter("veclog_log_membership_changes_total", "Membership changes that this node has proposed."),
 		replicas:          factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_replicas", Help: "Raft group replicas on this node."}),
+		sentMessages:      registerCounter("veclog_log_sent_messages_total", "Raft messages queued for peers."),
 		ledGroups:         factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_led_groups", Help: "Raft groups that this node leads."}),
 	}
 }

@@ -59,6 +59,10 @@ type worker struct {
 	updates     []logstore.Update
 	responses   []storageResponses
 	outgoing    map[*peer][]groupMessage
+	// noticeDeadlines includes every group that holds a commit notice.
+	noticeDeadlines  map[*group]time.Time
+	noticeTimer      *time.Timer
+	isNoticeTimerSet bool
 	// These buffers are reused between calls.
 	entryBuffer    []byte
 	decodedRecords []positionedRecord
@@ -79,13 +83,15 @@ type catchUpStep struct {
 
 func newWorker(node *logNode, index int) *worker {
 	return &worker{
-		node:           node,
-		index:          index,
-		wakeup:         newSignal(),
-		submittedBytes: semaphore.NewWeighted(maxSubmittedBytes),
-		groups:         map[logstore.GroupID]*group{},
-		tombstones:     map[logstore.GroupID]*logstore.Group{},
-		outgoing:       map[*peer][]groupMessage{},
+		node:            node,
+		index:           index,
+		wakeup:          newSignal(),
+		submittedBytes:  semaphore.NewWeighted(maxSubmittedBytes),
+		groups:          map[logstore.GroupID]*group{},
+		tombstones:      map[logstore.GroupID]*logstore.Group{},
+		noticeDeadlines: map[*group]time.Time{},
+		noticeTimer:     time.NewTimer(0),
+		outgoing:        map[*peer][]groupMessage{},
 	}
 }
 
@@ -115,13 +121,15 @@ func (w *worker) run(ctx context.Context) {
 	defer ticker.Stop()
 	var tasks []func()
 	for {
-		tickDue := false
+		tickDue, noticesDue := false, false
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.wakeup:
 		case <-ticker.C:
 			tickDue = true
+		case <-w.noticeTimer.C:
+			noticesDue = true
 		}
 		w.mutex.Lock()
 		tasks, w.tasks = w.tasks, tasks[:0]
@@ -133,6 +141,9 @@ func (w *worker) run(ctx context.Context) {
 		clear(tasks)
 		if tickDue {
 			w.tickGroups()
+		}
+		if noticesDue {
+			w.sendDueCommitNotices()
 		}
 		w.runCatchUpSteps()
 		w.finishRound()
@@ -180,6 +191,7 @@ func (w *worker) finishRound() {
 	for destination, messages := range w.outgoing {
 		if len(messages) > 0 {
 			destination.enqueueMessages(messages)
+			w.node.metrics.sentMessages.Add(float64(len(messages)))
 			w.outgoing[destination] = resetSlice(messages)
 		}
 	}
