@@ -26,6 +26,8 @@ const (
 	// A first attempt has initialAttemptTimeout, plus the time to transfer its bytes at minTransferRate per second.
 	initialAttemptTimeout = 10 * time.Second
 	minTransferRate       = 16 << 20
+	// deliveryInterval batches log records. Only a flush call waits for them.
+	deliveryInterval = 20 * time.Millisecond
 )
 
 type flushNode struct {
@@ -71,6 +73,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		workers:           map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
+	n.log.ConfigureSubscriptions(logclient.SubscriptionConfig{DeliveryInterval: deliveryInterval})
 	n.registerMetrics()
 	if err := n.claimBucket(ctx); err != nil {
 		return fmt.Errorf("--object-store %s: %w", config.ObjectStore, err)

@@ -3,6 +3,7 @@ package logclient
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
@@ -44,6 +45,20 @@ type subscriptionTable struct {
 	open     map[*Subscription]struct{}
 	attached map[uint64]*Subscription
 	lastID   uint64
+	config   SubscriptionConfig
+}
+
+// SubscriptionConfig applies to all subscriptions of a client. The zero value gives the lowest latency.
+type SubscriptionConfig struct {
+	// DeliveryInterval makes each log node send fewer, larger responses.
+	DeliveryInterval time.Duration
+}
+
+// ConfigureSubscriptions must precede the first Subscribe.
+func (c *Client) ConfigureSubscriptions(config SubscriptionConfig) {
+	c.subscriptions.mutex.Lock()
+	defer c.subscriptions.mutex.Unlock()
+	c.subscriptions.config = config
 }
 
 // Subscribe delivers the records after afterPosition, which must be the last position of a record, or 0.

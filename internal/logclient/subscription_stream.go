@@ -70,6 +70,7 @@ func (s *subscriptionStream) sendRequests(ctx context.Context, stream logpb.Log_
 		}
 		table.mutex.Lock()
 		request := s.request
+		request.DeliveryIntervalUs = uint32(table.config.DeliveryInterval.Microseconds())
 		s.request = new(logpb.SubscribeRequest)
 		table.mutex.Unlock()
 		if err := stream.Send(request); err != nil {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc/codes"
@@ -16,20 +18,24 @@ import (
 const (
 	// maxUnsentBytes is the size of a stream's queue at which its live subscriptions start to lag.
 	maxUnsentBytes            = 8 << 20
+	maxDeliveryInterval       = 100 * time.Millisecond
 	maxSubscriptionsPerStream = 1 << 20
 )
 
 // subscribeStream is the state of one Subscribe call.
 type subscribeStream struct {
 	wakeup signal
+	// deliveryInterval is the time.Duration that the last request asked for.
+	deliveryInterval atomic.Int64
 
 	mutex sync.Mutex
 	// subscriptions is nil once the call has ended.
 	subscriptions map[uint64]*subscription
 	// lagging holds the subscriptions that the call's goroutine owns, in the order of service.
-	lagging     []*subscription
-	response    *logpb.SubscribeResponse
-	unsentBytes int
+	lagging           []*subscription
+	response          *logpb.SubscribeResponse
+	unsentBytes       int
+	lastResponseBytes int
 }
 
 // Subscribe implements logpb.LogServer.
@@ -44,14 +50,18 @@ func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
 		if err := stream.advanceLagging(); err != nil {
 			return status.Errorf(codes.Internal, "read log: %v", err)
 		}
-		if response := stream.takeResponse(); response != nil {
-			return call.Send(response)
+		response := stream.takeResponse()
+		if response == nil {
+			return nil
 		}
-		return nil
+		err := call.Send(response)
+		time.Sleep(stream.getDeliveryDelay())
+		return err
 	})
 }
 
 func (s *logServer) updateSubscriptions(ctx context.Context, request *logpb.SubscribeRequest, stream *subscribeStream, starts *dispatcher[*subscription]) error {
+	stream.deliveryInterval.Store(int64(time.Duration(request.DeliveryIntervalUs) * time.Microsecond))
 	for _, start := range request.Starts {
 		g := s.node.getCollection(start.CollectionId).getGroupOfShard(start.Shard)
 		if g == nil {
@@ -155,11 +165,21 @@ func (s *subscribeStream) takeResponse() *logpb.SubscribeResponse {
 	if count == 0 && len(response.Ends) == 0 {
 		return nil
 	}
-	s.unsentBytes = 0
+	s.lastResponseBytes, s.unsentBytes = s.unsentBytes, 0
 	s.response = &logpb.SubscribeResponse{
 		SubscriptionIds: make([]uint64, 0, count), FirstPositions: make([]uint64, 0, count), Records: make([][]byte, 0, count),
 	}
 	return response
+}
+
+// getDeliveryDelay is 0 while the stream is behind, or if a delay could fill its queue.
+func (s *subscribeStream) getDeliveryDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.lagging) > 0 || s.lastResponseBytes >= maxUnsentBytes/2 {
+		return 0
+	}
+	return min(time.Duration(s.deliveryInterval.Load()), maxDeliveryInterval)
 }
 
 // addLagging passes the ownership of sub to the call's goroutine.

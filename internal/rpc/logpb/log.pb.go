@@ -437,8 +437,10 @@ type SubscribeRequest struct {
 	Starts []*SubscriptionStart   `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
 	// Applied after starts.
 	CanceledSubscriptionIds []uint64 `protobuf:"varint,2,rep,packed,name=canceled_subscription_ids,json=canceledSubscriptionIds,proto3" json:"canceled_subscription_ids,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The time for which the stream collects records after each response, unless it is behind.
+	DeliveryIntervalUs uint32 `protobuf:"varint,3,opt,name=delivery_interval_us,json=deliveryIntervalUs,proto3" json:"delivery_interval_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -483,6 +485,13 @@ func (x *SubscribeRequest) GetCanceledSubscriptionIds() []uint64 {
 		return x.CanceledSubscriptionIds
 	}
 	return nil
+}
+
+func (x *SubscribeRequest) GetDeliveryIntervalUs() uint32 {
+	if x != nil {
+		return x.DeliveryIntervalUs
+	}
+	return 0
 }
 
 type SubscriptionStart struct {
@@ -836,10 +845,11 @@ const file_internal_rpc_logpb_log_proto_rawDesc = "" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_delay_ms\x18\x04 \x01(\rR\fretryDelayMs\"\x85\x01\n" +
+	"\x0eretry_delay_ms\x18\x04 \x01(\rR\fretryDelayMs\"\xb7\x01\n" +
 	"\x10SubscribeRequest\x125\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1d.veclog.log.SubscriptionStartR\x06starts\x12:\n" +
-	"\x19canceled_subscription_ids\x18\x02 \x03(\x04R\x17canceledSubscriptionIds\"\x9e\x01\n" +
+	"\x19canceled_subscription_ids\x18\x02 \x03(\x04R\x17canceledSubscriptionIds\x120\n" +
+	"\x14delivery_interval_us\x18\x03 \x01(\rR\x12deliveryIntervalUs\"\x9e\x01\n" +
 	"\x11SubscriptionStart\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x06R\fcollectionId\x12\x14\n" +

@@ -173,6 +173,7 @@ func (m *SubscribeRequest) CloneVT() *SubscribeRequest {
 		return (*SubscribeRequest)(nil)
 	}
 	r := new(SubscribeRequest)
+	r.DeliveryIntervalUs = m.DeliveryIntervalUs
 	if rhs := m.Starts; rhs != nil {
 		tmpContainer := make([]*SubscriptionStart, len(rhs))
 		for k, v := range rhs {
@@ -569,6 +570,9 @@ func (this *SubscribeRequest) EqualVT(that *SubscribeRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DeliveryIntervalUs != that.DeliveryIntervalUs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1164,6 +1168,11 @@ func (m *SubscribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveryIntervalUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryIntervalUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.CanceledSubscriptionIds) > 0 {
 		var pksize2 int
 		for _, num := range m.CanceledSubscriptionIds {
@@ -1731,6 +1740,9 @@ func (m *SubscribeRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.DeliveryIntervalUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryIntervalUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2870,6 +2882,25 @@ func (m *SubscribeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CanceledSubscriptionIds", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryIntervalUs", wireType)
+			}
+			m.DeliveryIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveryIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -4935,6 +4966,25 @@ func (m *SubscribeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CanceledSubscriptionIds", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryIntervalUs", wireType)
+			}
+			m.DeliveryIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveryIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
