@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
@@ -23,6 +25,10 @@ type logServer struct {
 type peerServer struct {
 	peerpb.UnimplementedPeerServer
 	node *logNode
+}
+
+func findFieldNumber(message proto.Message, name protoreflect.Name) protoreflect.FieldNumber {
+	return message.ProtoReflect().Descriptor().Fields().ByName(name).Number()
 }
 
 // serveStream passes each request of a call to handle on a separate goroutine, and calls send after each

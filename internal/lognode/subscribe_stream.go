@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 )
 
@@ -21,6 +22,8 @@ const (
 	maxDeliveryInterval       = 100 * time.Millisecond
 	maxSubscriptionsPerStream = 1 << 20
 )
+
+var recordsField = findFieldNumber(&logpb.SubscribeResponse{}, "records")
 
 // subscribeStream is the state of one Subscribe call.
 type subscribeStream struct {
@@ -54,7 +57,9 @@ func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
 		if response == nil {
 			return nil
 		}
-		err := call.Send(response)
+		records := response.Records
+		response.Records = nil
+		err := call.SendMsg(&codec.PayloadMessage{Header: response, Field: recordsField, Payloads: records})
 		time.Sleep(stream.getDeliveryDelay())
 		return err
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
 )
 
 const (
@@ -18,6 +19,11 @@ const (
 	// targetBatchBytes is the size at which a batch takes no further message, and the size of a snapshot chunk.
 	targetBatchBytes = 1 << 20
 )
+
+var entryDataField = findFieldNumber(&peerpb.MessageBatch{}, "entry_data")
+
+// frameSender sends one MessageBatch.
+type frameSender func(*codec.PayloadMessage) error
 
 // groupMessage is an outgoing Raft message.
 type groupMessage struct {
@@ -77,6 +83,7 @@ func (p *peer) sendMessages(ctx context.Context, client peerpb.PeerClient) error
 	// Without a pending receive, only the next send would notice a broken stream, and lose its messages.
 	ended := make(chan error, 1)
 	go func() { ended <- call.RecvMsg(&peerpb.ReplicateResponse{}) }()
+	send := func(frame *codec.PayloadMessage) error { return call.SendMsg(frame) }
 	for {
 		select {
 		case <-p.messagesQueued:
@@ -84,7 +91,7 @@ func (p *peer) sendMessages(ctx context.Context, client peerpb.PeerClient) error
 			return err
 		}
 		for messages := p.takeMessages(); len(messages) > 0; {
-			if messages, err = p.sendBatch(call, messages); err != nil {
+			if messages, err = p.sendBatch(send, messages); err != nil {
 				return err
 			}
 		}
@@ -99,13 +106,13 @@ func (p *peer) resetReplication() {
 }
 
 // sendBatch sends a prefix of messages and returns the rest. A batch holds at most one snapshot.
-func (p *peer) sendBatch(call peerpb.Peer_ReplicateClient, messages []groupMessage) ([]groupMessage, error) {
+func (p *peer) sendBatch(send frameSender, messages []groupMessage) ([]groupMessage, error) {
 	count := 0
 	for size := 0; count < len(messages) && size < targetBatchBytes; count++ {
 		message := messages[count].message
 		size += getPayloadSize(message) + taskOverheadBytes
 		if message.Snapshot != nil {
-			if err := sendSnapshotChunks(call, message.Snapshot); err != nil {
+			if err := sendSnapshotChunks(send, message.Snapshot); err != nil {
 				return nil, err
 			}
 			size = targetBatchBytes
@@ -113,20 +120,24 @@ func (p *peer) sendBatch(call peerpb.Peer_ReplicateClient, messages []groupMessa
 	}
 	batch := &peerpb.MessageBatch{Sender: p.node.name, SyncCounter: p.node.getSyncCounter(), Messages: make([]*peerpb.Message, count)}
 	encoded := make([]peerpb.Message, count)
+	frame := &codec.PayloadMessage{Header: batch, Field: entryDataField, Payloads: make([][]byte, 0, count)}
 	for index := range encoded {
+		for _, entry := range messages[index].message.Entries {
+			frame.Payloads = append(frame.Payloads, entry.Data)
+		}
 		encodeMessage(&encoded[index], messages[index])
 		batch.Messages[index] = &encoded[index]
 	}
-	return messages[count:], call.Send(batch)
+	return messages[count:], send(frame)
 }
 
-func sendSnapshotChunks(call peerpb.Peer_ReplicateClient, snapshot *raftpb.Snapshot) error {
+func sendSnapshotChunks(send frameSender, snapshot *raftpb.Snapshot) error {
 	data, err := proto.Marshal(snapshot)
 	if err != nil {
 		return err
 	}
 	for chunk := range slices.Chunk(data, targetBatchBytes) {
-		if err := call.Send(&peerpb.MessageBatch{SnapshotChunk: chunk}); err != nil {
+		if err := send(&codec.PayloadMessage{Header: &peerpb.MessageBatch{SnapshotChunk: chunk}}); err != nil {
 			return err
 		}
 	}
@@ -141,12 +152,12 @@ func encodeMessage(target *peerpb.Message, source groupMessage) {
 	target.Reject, target.RejectHint, target.Context = m.GetReject(), m.GetRejectHint(), m.Context
 	target.Entries = make([]*peerpb.Entry, len(m.Entries))
 	for index, entry := range m.Entries {
-		target.Entries[index] = &peerpb.Entry{Term: entry.GetTerm(), Index: entry.GetIndex(), Type: int32(entry.GetType()), Data: entry.Data}
+		target.Entries[index] = &peerpb.Entry{Term: entry.GetTerm(), Index: entry.GetIndex(), Type: int32(entry.GetType())}
 	}
 }
 
 // decodeMessage returns a message whose optional fields point into m.
-func decodeMessage(m *peerpb.Message) *raftpb.Message {
+func decodeMessage(m *peerpb.Message, entryData [][]byte) *raftpb.Message {
 	message := &raftpb.Message{
 		Type: (*raftpb.MessageType)(&m.Type), To: &m.To, From: &m.From, Term: &m.Term,
 		LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
@@ -154,7 +165,7 @@ func decodeMessage(m *peerpb.Message) *raftpb.Message {
 		Entries: make([]*raftpb.Entry, len(m.Entries)),
 	}
 	for index, entry := range m.Entries {
-		message.Entries[index] = &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data}
+		message.Entries[index] = &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entryData[index]}
 	}
 	return message
 }
@@ -186,7 +197,11 @@ func (r *messageReceiver) dispatchBatch(ctx context.Context, batch *peerpb.Messa
 	sender := r.node.getPeer(batch.Sender)
 	r.node.state.recordSyncCounter(sender.name, batch.SyncCounter)
 	for _, encoded := range batch.Messages {
-		message := decodeMessage(encoded)
+		if len(batch.EntryData) < len(encoded.Entries) {
+			return fmt.Errorf("message has %d entries, but entry_data has %d left", len(encoded.Entries), len(batch.EntryData))
+		}
+		message := decodeMessage(encoded, batch.EntryData)
+		batch.EntryData = batch.EntryData[len(encoded.Entries):]
 		if message.GetType() == raftpb.MsgSnap {
 			message.Snapshot = &raftpb.Snapshot{}
 			if err := proto.Unmarshal(r.snapshot, message.Snapshot); err != nil {

@@ -29,7 +29,9 @@ type MessageBatch struct {
 	// The next part of the encoded raftpb.Snapshot that belongs to the stream's next MsgSnap.
 	SnapshotChunk []byte `protobuf:"bytes,3,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
 	// Covers every vote and append that the messages acknowledge.
-	SyncCounter   *SyncCounter `protobuf:"bytes,4,opt,name=sync_counter,json=syncCounter,proto3" json:"sync_counter,omitempty"`
+	SyncCounter *SyncCounter `protobuf:"bytes,4,opt,name=sync_counter,json=syncCounter,proto3" json:"sync_counter,omitempty"`
+	// The data of the messages' entries, in order. As a top-level field it can be sent without a copy.
+	EntryData     [][]byte `protobuf:"bytes,5,rep,name=entry_data,json=entryData,proto3" json:"entry_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *MessageBatch) GetSnapshotChunk() []byte {
 func (x *MessageBatch) GetSyncCounter() *SyncCounter {
 	if x != nil {
 		return x.SyncCounter
+	}
+	return nil
+}
+
+func (x *MessageBatch) GetEntryData() [][]byte {
+	if x != nil {
+		return x.EntryData
 	}
 	return nil
 }
@@ -274,7 +283,6 @@ type Entry struct {
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Type          int32                  `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,13 +336,6 @@ func (x *Entry) GetType() int32 {
 		return x.Type
 	}
 	return 0
-}
-
-func (x *Entry) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
 }
 
 type ProbeRequest struct {
@@ -925,12 +926,14 @@ var File_internal_lognode_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_lognode_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/lognode/peerpb/peer.proto\x12\x0eveclog.logpeer\x1a#internal/lognode/peerpb/state.proto\x1a\"internal/rpc/metapb/log_disk.proto\"\xc2\x01\n" +
+	"\"internal/lognode/peerpb/peer.proto\x12\x0eveclog.logpeer\x1a#internal/lognode/peerpb/state.proto\x1a\"internal/rpc/metapb/log_disk.proto\"\xe1\x01\n" +
 	"\fMessageBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x123\n" +
 	"\bmessages\x18\x02 \x03(\v2\x17.veclog.logpeer.MessageR\bmessages\x12%\n" +
 	"\x0esnapshot_chunk\x18\x03 \x01(\fR\rsnapshotChunk\x12>\n" +
-	"\fsync_counter\x18\x04 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\vsyncCounter\"\x13\n" +
+	"\fsync_counter\x18\x04 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\vsyncCounter\x12\x1d\n" +
+	"\n" +
+	"entry_data\x18\x05 \x03(\fR\tentryData\"\x13\n" +
 	"\x11ReplicateResponse\"\xdd\x02\n" +
 	"\aMessage\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
@@ -947,12 +950,11 @@ const file_internal_lognode_peerpb_peer_proto_rawDesc = "" +
 	"\vreject_hint\x18\v \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\f \x01(\fR\acontext\x12/\n" +
-	"\aentries\x18\r \x03(\v2\x15.veclog.logpeer.EntryR\aentries\"Y\n" +
+	"\aentries\x18\r \x03(\v2\x15.veclog.logpeer.EntryR\aentries\"E\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x86\x01\n" +
+	"\x04type\x18\x03 \x01(\x05R\x04type\"\x86\x01\n" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12%\n" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +

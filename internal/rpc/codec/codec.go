@@ -2,6 +2,8 @@
 package codec
 
 import (
+	"bytes"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -29,6 +31,15 @@ func (Codec) Name() string { return proto.Name }
 
 // Marshal implements encoding.CodecV2.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	if message, ok := value.(*PayloadMessage); ok {
+		parts, err := message.MarshalBuffers()
+		buffers := make(mem.BufferSlice, len(parts))
+		for index := range parts {
+			// Converting a pointer to an interface does not allocate.
+			buffers[index] = (*mem.SliceBuffer)(&parts[index])
+		}
+		return buffers, err
+	}
 	message, ok := value.(generatedMessage)
 	if !ok {
 		return standardCodec.Marshal(value)
@@ -47,7 +58,16 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if message, ok := value.(generatedMessage); ok {
-		return message.UnmarshalVTUnsafe(data.Materialize())
+		return message.UnmarshalVTUnsafe(joinBuffers(data))
 	}
 	return standardCodec.Unmarshal(data, value)
+}
+
+// joinBuffers is data.Materialize, except that bytes.Join does not clear the memory that it overwrites.
+func joinBuffers(data mem.BufferSlice) []byte {
+	parts := make([][]byte, 0, 16)
+	for _, buffer := range data {
+		parts = append(parts, buffer.ReadOnlyData())
+	}
+	return bytes.Join(parts, nil)
 }
