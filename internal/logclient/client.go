@@ -97,7 +97,7 @@ func (c *Client) followLeaders(ctx context.Context) {
 			writes = p.appends.takeMisrouted(writes)
 		}
 		c.dispatchWrites(writes)
-		c.reconcileSubscriptions(snapshot.Dropped)
+		c.reconcileSubscriptions(snapshot.Dropped, peers)
 		select {
 		case <-changed:
 		case <-ticker.C:

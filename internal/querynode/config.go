@@ -15,6 +15,10 @@ type Config struct {
 	GrowingMemoryLimit node.ByteSize
 	MaxPendingReads    int
 	MaxConcurrentScans int
+	// SubscribeToFollowers takes this node's traffic off the log leaders. It is off because a follower learns
+	// of a commit later. Turn it on, with --commit-notice-delay=0 on the log nodes, if a hot group saturates
+	// its leader's network. See journal/log-message-costs.md.
+	SubscribeToFollowers bool
 }
 
 // DefaultConfig returns the defaults. ObjectStore has none.
@@ -27,6 +31,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.ObjectStore, "object-store", c.ObjectStore, "URL of the object store that holds sealed segments")
 	flags.Var(&c.GrowingMemoryLimit, "growing-memory-limit",
 		"memory for growing rows, beyond which they are spilled to disk; capped at a quarter of --memory-limit")
+	flags.BoolVar(&c.SubscribeToFollowers, "subscribe-to-followers", c.SubscribeToFollowers, "read the log from followers instead of leaders")
 	flags.IntVar(&c.MaxPendingReads, "max-pending-reads", c.MaxPendingReads,
 		"reads that may be waiting or running; further reads get a retryable error")
 	flags.IntVar(&c.MaxConcurrentScans, "max-concurrent-scans", c.MaxConcurrentScans,

@@ -45,6 +45,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	logClient := logclient.New(runtime)
 	defer logClient.Close()
+	logClient.ConfigureSubscriptions(logclient.SubscriptionConfig{FromFollowers: config.SubscribeToFollowers})
 
 	n := newQueryNode(runtime.Name, config, runtime.Metrics, &dependencies{
 		logger:    runtime.Logger,
