@@ -30,3 +30,11 @@ byte twice, for the file and for its section; each reader hashes once.
 | `O_TMPFILE` and `linkat` | Leaks nothing, but is Linux-only and absent on NFS, so it needs a second mechanism |
 | Remove files above an age | Any age is wrong for a paused writer, and deleted rows stay until then |
 | **Hold `flock` on the file; remove unlocked files** | Exact, portable, no timeout |
+
+The first version kept all temporary files in one directory. A profile at 40,000 rows/s with repeated flush calls showed 30% of a flush node's CPU
+in `open(O_CREAT)`; we had expected `fsync`, which took 5%. The 256 uploads of a flush call contend for the directory's lock. Time for 256 concurrent
+objects of 200 KB, 18 alternating rounds each, ext4 on a shared, loaded machine:
+
+| Temporary directories | 1 | **16** | 64 |
+|---|---|---|---|
+| Median (range), ms | 166 (52-403) | 62 (46-95) | 60 (42-112) |

@@ -60,8 +60,9 @@ func openTestDirectory(t *testing.T, root string, injector *faults.Injector) Sto
 
 func requireTemporaryFileCount(t *testing.T, root string, expected int) {
 	t.Helper()
-	entries, _ := os.ReadDir(filepath.Join(root, temporaryDirectoryName))
-	require.Len(t, entries, expected)
+	paths, err := filepath.Glob(filepath.Join(root, temporaryDirectoryName, "*", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, expected)
 }
 
 func TestDirectoryConformance(t *testing.T) {

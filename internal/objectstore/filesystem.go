@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 )
 
@@ -33,6 +35,10 @@ type temporaryFile interface {
 
 type osFileSystem struct{}
 
+// temporarySubdirectoryCount spreads concurrent uploads, because the kernel locks a directory to
+// create a file in it. See journal/segment-format.md.
+const temporarySubdirectoryCount = 16
+
 // lockedFile holds a flock(2) lock. The kernel releases it when the process exits, which tells an
 // abandoned file from that of a slow or paused writer without any timeout.
 type lockedFile struct{ *os.File }
@@ -47,6 +53,7 @@ func tryLockFile(file *os.File) error {
 }
 
 func (f osFileSystem) CreateTemporary(directory string) (temporaryFile, error) {
+	directory = filepath.Join(directory, strconv.Itoa(mathrand.IntN(temporarySubdirectoryCount)))
 	if err := f.MakeDirectories(directory); err != nil {
 		return nil, err
 	}
@@ -70,17 +77,23 @@ func (f osFileSystem) CreateTemporary(directory string) (temporaryFile, error) {
 }
 
 func (osFileSystem) RemoveAbandoned(directory string) {
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		// NFS grants an exclusive lock only on a descriptor that is open for writing.
-		file, err := os.OpenFile(filepath.Join(directory, entry.Name()), os.O_WRONLY, 0)
-		if err != nil {
-			continue
+	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			removeFileIfUnlocked(path)
 		}
-		if tryLockFile(file) == nil {
-			_ = os.Remove(file.Name())
-		}
-		_ = file.Close()
+		return nil
+	})
+}
+
+func removeFileIfUnlocked(path string) {
+	// NFS grants an exclusive lock only on a descriptor that is open for writing.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if tryLockFile(file) == nil {
+		_ = os.Remove(path)
 	}
 }
 
