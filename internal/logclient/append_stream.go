@@ -16,11 +16,19 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 )
 
-// targetFrameSize ends an AppendRequest. A single larger write is sent alone.
-const targetFrameSize = 1 << 20
+const (
+	// targetFrameSize ends an AppendRequest. A single larger write is sent alone.
+	targetFrameSize = 1 << 20
+	// frameInterval is the period of frames under concurrent load. Each frame wakes every replica and
+	// consumer, so the number of frames, not of rows, sets the CPU cost (journal/write-path-batching.md).
+	frameInterval = 2 * time.Millisecond
+)
 
-// appendStream coalesces the writes for one log node: each frame holds what was queued while the
-// previous one was sent. The callers' limits on running Append calls bound its queue.
+// frameEpoch aligns the frames of all streams, so that a log node's own and replicated entries share an fsync.
+var frameEpoch = time.Now()
+
+// appendStream coalesces the writes for one log node into frames. The callers' limits on running
+// Append calls bound its queue.
 type appendStream struct {
 	peer      *peer
 	startOnce sync.Once
@@ -77,29 +85,43 @@ func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
 	defer s.mutex.Unlock()
 	s.queue = slices.AppendSeq(s.queue, maps.Values(s.inFlight))
 	clear(s.inFlight)
+	s.queued.notify()
 	return err
 }
 
 func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendClient) error {
 	var encoder frameEncoder
 	var batch []*pendingWrite
+	var nextFrameTime time.Time
 	for {
-		var firstWriteID uint64
-		var err error
-		if batch, firstWriteID = s.takeBatch(batch[:0]); len(batch) == 0 {
-			err = s.queued.wait(ctx)
-		} else {
-			err = stream.Send(encoder.encodeFrame(batch, firstWriteID))
-			clear(batch)
-		}
-		if err != nil {
+		if err := s.queued.wait(ctx); err != nil {
 			return err
+		}
+		// A lone writer, whose previous write is already answered, never waits.
+		if s.hasConcurrentWrites() {
+			time.Sleep(time.Until(nextFrameTime))
+		}
+		for hasMore := true; hasMore; clear(batch) {
+			var firstWriteID uint64
+			if batch, firstWriteID, hasMore = s.takeBatch(batch[:0]); len(batch) == 0 {
+				break
+			}
+			nextFrameTime = frameEpoch.Add(time.Since(frameEpoch).Truncate(frameInterval) + frameInterval)
+			if err := stream.Send(encoder.encodeFrame(batch, firstWriteID)); err != nil {
+				return err
+			}
 		}
 	}
 }
 
+func (s *appendStream) hasConcurrentWrites() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.inFlight) > 0 && len(s.queue) > 0
+}
+
 // takeBatch moves the queue's leading writes of one collection to the in-flight table, in shard order.
-func (s *appendStream) takeBatch(batch []*pendingWrite) (_ []*pendingWrite, firstWriteID uint64) {
+func (s *appendStream) takeBatch(batch []*pendingWrite) (_ []*pendingWrite, firstWriteID uint64, hasMore bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	size, takenCount := 0, 0
@@ -120,7 +142,7 @@ func (s *appendStream) takeBatch(batch []*pendingWrite) (_ []*pendingWrite, firs
 		s.inFlight[s.nextWriteID] = write
 		s.nextWriteID++
 	}
-	return batch, firstWriteID
+	return batch, firstWriteID, len(s.queue) > 0
 }
 
 // frameEncoder reuses its buffers, because Send has marshaled a frame when it returns.

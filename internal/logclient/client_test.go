@@ -38,6 +38,16 @@ func TestAppendMovesFromUnresponsiveLeader(t *testing.T) {
 	require.Equal(t, AppendResult{Position: 42}, receiveValue(t, result))
 }
 
+func TestAppendIsResentAfterTheStreamBreaks(t *testing.T) {
+	client, log, _ := startClient(t)
+	log.announceLeadership(0, 1)
+	startAppend(t.Context(), client, "resent")
+	receiveValue(t, log.appendRequests)
+
+	log.appendResponses <- nil
+	require.Contains(t, string(receiveValue(t, log.appendRequests).Records[0]), "resent")
+}
+
 func TestRefusalIsDefiniteOnlyIfEveryAttemptWasRejected(t *testing.T) {
 	for firstCode, expected := range map[logpb.Code]bool{logpb.Code_CODE_NOT_LEADER: false, logpb.Code_CODE_UNKNOWN_OUTCOME: true} {
 		client, log, _ := startClient(t)

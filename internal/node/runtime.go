@@ -30,7 +30,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
-const anyLoopbackPort = "127.0.0.1:0"
+const (
+	anyLoopbackPort    = "127.0.0.1:0"
+	heapBallastDivisor = 32
+	maxHeapBallast     = 128 << 20
+)
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
 
@@ -54,6 +58,9 @@ type Runtime struct {
 	dialOptions []grpc.DialOption
 	ready       atomic.Bool
 	cleanups    []func()
+	// heapBallast is never touched, so it takes no physical memory. It raises the garbage collector's
+	// target, which for a small heap would start dozens of cycles a second (journal/write-path-batching.md).
+	heapBallast []byte
 }
 
 // Open locks the data directory, applies the memory limit and starts the admin server.
@@ -113,6 +120,7 @@ func (r *Runtime) applyMemoryLimit() error {
 		r.MemoryLimit = ByteSize(float64(size) * defaultMemoryShare)
 	}
 	debug.SetMemoryLimit(int64(r.MemoryLimit))
+	r.heapBallast = make([]byte, min(r.MemoryLimit/heapBallastDivisor, maxHeapBallast))
 	r.Metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "veclog_memory_limit_bytes", Help: "The node's memory limit.",
 	}).Set(float64(r.MemoryLimit))
