@@ -31,3 +31,11 @@ state times out, and the Go client moves to another gateway.
   same lock, and a refusal is definite only if every attempt was rejected.
 - After a move, the old and new leader can both deliver the record at the cursor. The second copy is skipped.
 - `Resume` can run before the `Consume` call that pauses has returned. A counter keeps that wake-up.
+
+## A wrong assumption: an address names a node
+
+A power-loss test with ephemeral ports hung once in about 500 runs. A deterministic case gave the same
+symptom: `log-0` restarts on the former port of `log-1`, the streams meant for `log-1` attach to it, and
+they stay there because they never fail. Reused pod addresses would do the same in production. Every
+internal call now carries the expected cluster ID and node name, the server rejects a mismatch, and a
+change of address closes the old connection.

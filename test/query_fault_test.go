@@ -87,7 +87,7 @@ func TestQueryNodePausedPastTakeoverServesNothingStale(t *testing.T) {
 	harness.WaitUntil(t, "other nodes take over", func() bool { return !isPlaced() })
 	background.WaitForProgress()
 	cluster.ResumeNodes(pausedNode)
-	requireNoShardIsCovered(t, cluster.SelectNodes(pausedNode)[0])
+	requireNoShardIsCovered(t, cluster, cluster.SelectNodes(pausedNode)[0])
 
 	cluster.ClearFaults()
 	harness.WaitUntil(t, "shards move back", isPlaced)
@@ -96,10 +96,11 @@ func TestQueryNodePausedPastTakeoverServesNothingStale(t *testing.T) {
 }
 
 // requireNoShardIsCovered reads the node's shards as a gateway with an outdated placement would.
-func requireNoShardIsCovered(t *testing.T, node devcluster.Node) {
+func requireNoShardIsCovered(t *testing.T, cluster *harness.Cluster, node devcluster.Node) {
 	pool := rpc.NewPool()
 	defer pool.Close()
-	connection, err := pool.Get(node.Address)
+	_, catalog := cluster.OpenMetadata()
+	connection, err := pool.Get(rpc.Identity{ClusterID: catalog.Snapshot().ClusterID, NodeName: node.Name}, node.Address)
 	require.NoError(t, err)
 	queryClient := querypb.NewQueryClient(connection)
 	status, err := queryClient.GetStatus(harness.NewContext(t), &querypb.GetStatusRequest{})

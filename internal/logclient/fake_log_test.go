@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"context"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -29,10 +30,14 @@ type fakeLog struct {
 	headsResponses     chan *logpb.ReadHeadsResponse
 }
 
+// sendResponses breaks the stream when it receives nil.
 func sendResponses[Response any](ctx context.Context, responses <-chan *Response, send func(*Response) error) error {
 	for {
 		select {
 		case response := <-responses:
+			if response == nil {
+				return io.ErrUnexpectedEOF
+			}
 			if err := send(response); err != nil {
 				return err
 			}
@@ -101,7 +106,7 @@ func startClient(t *testing.T) (client *Client, first, second *fakeLog) {
 	t.Cleanup(pool.Close)
 	client = newClient(
 		func() *metastore.Snapshot { return snapshot },
-		func(name string) (*grpc.ClientConn, error) { return pool.Get(snapshot.Nodes[name].Address) })
+		func(name string) (*grpc.ClientConn, error) { return pool.Get(rpc.Identity{NodeName: name}, snapshot.Nodes[name].Address) })
 	t.Cleanup(client.Close)
 	return client, first, second
 }

@@ -192,7 +192,7 @@ func (c *testCluster) findLeader(collection *metapb.Collection, shardIndex uint3
 }
 
 func (c *testCluster) connect(n *testNode) logpb.LogClient {
-	connection, err := c.clientRuntime.Connections.Get(c.getAddress(n))
+	connection, err := c.clientRuntime.Connections.Get(c.clientRuntime.GetIdentity(n.name), c.getAddress(n))
 	require.NoError(c.t, err)
 	return logpb.NewLogClient(connection)
 }

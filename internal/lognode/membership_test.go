@@ -118,7 +118,7 @@ func (c *testCluster) placeGroup(collection *metapb.Collection, nodes ...*testNo
 		placement.Groups[0].Nodes = append(placement.Groups[0].Nodes, n.name)
 	}
 	c.meta.PutPlacement(c.t, collection.Id, placement)
-	connection, err := c.clientRuntime.Connections.Get(c.getAddress(nodes[0]))
+	connection, err := c.clientRuntime.Connections.Get(c.clientRuntime.GetIdentity(nodes[0].name), c.getAddress(nodes[0]))
 	require.NoError(c.t, err)
 	c.waitUntil("the preferred leader reports the new voters", func() bool {
 		report, err := metapb.NewReplicaReporterClient(connection).GetReplicaReport(c.t.Context(), &metapb.GetReplicaReportRequest{CollectionId: collection.Id})

@@ -117,7 +117,7 @@ func (p *peer) maintainStream(run func(context.Context, peerpb.PeerClient) error
 
 // runStream uses a new connection, which after a partition is not held up by TCP's retransmission backoff.
 func (p *peer) runStream(address string, run func(context.Context, peerpb.PeerClient) error) error {
-	connection, err := p.node.runtime.Connections.Dial(address)
+	connection, err := p.node.runtime.Connections.Dial(p.node.runtime.GetIdentity(p.name), address)
 	if err != nil {
 		return err
 	}

@@ -74,8 +74,8 @@ func Open(config Config) (*Runtime, error) {
 		Config:   config,
 		Logger:   slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", config.Name),
 		Registry: prometheus.NewRegistry(),
-		Server:   grpc.NewServer(rpc.ServerOptions()...),
 	}
+	r.Server = grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(func() rpc.Identity { return r.GetIdentity(r.Name) }))...)
 	r.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r.Metrics = promauto.With(r.Registry)
 	if config.FaultInjection {
@@ -188,7 +188,12 @@ func (r *Runtime) Connect(nodeName string) (*grpc.ClientConn, error) {
 	if !ok {
 		return nil, fmt.Errorf("node %q is not registered", nodeName)
 	}
-	return r.Connections.Get(registration.Address)
+	return r.Connections.Get(r.GetIdentity(nodeName), registration.Address)
+}
+
+// GetIdentity returns the identity of this cluster's node named nodeName.
+func (r *Runtime) GetIdentity(nodeName string) rpc.Identity {
+	return rpc.Identity{ClusterID: r.Catalog.Snapshot().ClusterID, NodeName: nodeName}
 }
 
 func (r *Runtime) addCleanup(cleanup func()) { r.cleanups = append(r.cleanups, cleanup) }

@@ -124,7 +124,8 @@ func (c Cluster) buildPlan(ctx context.Context, collection *metapb.Collection, n
 }
 
 func (c Cluster) connectNode(name string) (peerpb.PeerClient, error) {
-	connection, err := c.Connections.Get(c.Catalog.Snapshot().Nodes[name].GetAddress())
+	snapshot := c.Catalog.Snapshot()
+	connection, err := c.Connections.Get(rpc.Identity{ClusterID: snapshot.ClusterID, NodeName: name}, snapshot.Nodes[name].GetAddress())
 	return peerpb.NewPeerClient(connection), err
 }
 

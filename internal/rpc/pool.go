@@ -7,43 +7,50 @@ import (
 	"google.golang.org/grpc"
 )
 
+// The passthrough resolver looks the host up on every attempt; the DNS resolver caches it for 30 s.
+const targetPrefix = "passthrough:///"
+
 var errPoolClosed = errors.New("connection pool is closed")
 
-// Pool shares one connection per address.
+// Pool shares one connection per node.
 type Pool struct {
 	options []grpc.DialOption
 
 	mutex sync.Mutex
 	// connections is nil after Close.
-	connections map[string]*grpc.ClientConn
+	connections map[Identity]*grpc.ClientConn
 }
 
 // NewPool returns a pool that dials with DialOptions, overridden by extraOptions.
 func NewPool(extraOptions ...grpc.DialOption) *Pool {
-	return &Pool{options: append(DialOptions(), extraOptions...), connections: map[string]*grpc.ClientConn{}}
+	return &Pool{options: append(DialOptions(), extraOptions...), connections: map[Identity]*grpc.ClientConn{}}
 }
 
-// Get returns the shared connection to address. It connects lazily and reconnects by itself.
-func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
+// Get returns the shared connection to a node. It connects lazily and reconnects by itself. A change of
+// address closes the previous connection, which ends its streams.
+func (p *Pool) Get(identity Identity, address string) (*grpc.ClientConn, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connections == nil {
 		return nil, errPoolClosed
 	}
-	if connection, ok := p.connections[address]; ok {
-		return connection, nil
+	if connection, ok := p.connections[identity]; ok {
+		if connection.Target()[len(targetPrefix):] == address {
+			return connection, nil
+		}
+		delete(p.connections, identity)
+		go connection.Close()
 	}
-	connection, err := p.Dial(address)
+	connection, err := p.Dial(identity, address)
 	if err == nil {
-		p.connections[address] = connection
+		p.connections[identity] = connection
 	}
 	return connection, err
 }
 
 // Dial returns an unshared connection, for traffic that must not queue behind bulk data. The caller closes it.
-func (p *Pool) Dial(address string) (*grpc.ClientConn, error) {
-	// The passthrough resolver looks the host up on every attempt; the DNS resolver caches it for 30 s.
-	return grpc.NewClient("passthrough:///"+address, p.options...)
+func (p *Pool) Dial(identity Identity, address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient(targetPrefix+address, append([]grpc.DialOption{grpc.WithPerRPCCredentials(identity)}, p.options...)...)
 }
 
 // Close closes the shared connections.
