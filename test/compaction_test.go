@@ -26,8 +26,8 @@ import (
 // K3
 func TestDeletesDuringSlowUploadsLoadsAndCompactions(t *testing.T) {
 	t.Parallel()
-	for name, createBucket := range map[string]func(*testing.T) string{
-		"Directory": func(*testing.T) string { return "" }, "FakeS3": s3test.CreateFakeBucket, "S3Server": s3test.CreateServerBucket,
+	for name, createBucket := range map[string]func(testing.TB) string{
+		"Directory": func(testing.TB) string { return "" }, "FakeS3": s3test.CreateFakeBucket, "S3Server": s3test.CreateServerBucket,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

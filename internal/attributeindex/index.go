@@ -7,11 +7,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 const (
-	stripeRowCount      = 2048
-	maskRowCount        = 32
+	stripeRowCount      = vector.MaxTileRowCount
+	maskRowCount        = vector.PanelRowCount
 	maxColumnsPerStripe = 32
 )
 

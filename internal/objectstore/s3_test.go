@@ -9,7 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/objectstore/s3test"
 )
 
-func runS3ConformanceSuite(t *testing.T, createBucket func(*testing.T) string) {
+func runS3ConformanceSuite(t *testing.T, createBucket func(testing.TB) string) {
 	runConformanceSuite(t, func(t *testing.T) Store {
 		spoolDirectory := t.TempDir()
 		t.Cleanup(func() {

@@ -3,10 +3,18 @@ package querynode
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/node"
+)
+
+// The values of Config.SealSource.
+const (
+	sealSourceAuto     = "auto"
+	sealSourceDownload = "download"
+	sealSourceReencode = "reencode"
 )
 
 // Config configures a query node.
@@ -19,11 +27,16 @@ type Config struct {
 	// of a commit later. Turn it on, with --commit-notice-delay=0 on the log nodes, if a hot group saturates
 	// its leader's network. See journal/log-message-costs.md.
 	SubscribeToFollowers bool
+	// SealSource selects where a new seal's bytes come from. Re-encoding growing rows halves the bytes that
+	// the node receives and takes about 40% less CPU than an S3 download, but about 25% more than a copy
+	// from a local directory. "auto" therefore re-encodes except with a file:// store; choose "reencode"
+	// if that directory is on a network file system. See journal/seal-source.md.
+	SealSource string
 }
 
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
-	return Config{GrowingMemoryLimit: 768 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2}
+	return Config{SealSource: sealSourceAuto, GrowingMemoryLimit: 768 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2}
 }
 
 // RegisterFlags adds a flag for each field, with the current value as its default.
@@ -32,6 +45,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.GrowingMemoryLimit, "growing-memory-limit",
 		"memory for growing rows, beyond which they are spilled to disk; capped at a quarter of --memory-limit")
 	flags.BoolVar(&c.SubscribeToFollowers, "subscribe-to-followers", c.SubscribeToFollowers, "read the log from followers instead of leaders")
+	flags.StringVar(&c.SealSource, "seal-source", c.SealSource,
+		"source of new seals: download, reencode (from growing rows, verified by checksum), or auto (reencode unless the store is file://)")
 	flags.IntVar(&c.MaxPendingReads, "max-pending-reads", c.MaxPendingReads,
 		"reads that may be waiting or running; further reads get a retryable error")
 	flags.IntVar(&c.MaxConcurrentScans, "max-concurrent-scans", c.MaxConcurrentScans,
@@ -44,10 +59,16 @@ func (c *Config) validate() error {
 		return errors.New("--object-store is required")
 	case c.GrowingMemoryLimit < 1<<20:
 		return fmt.Errorf("--growing-memory-limit is %s, expected at least 1MiB", c.GrowingMemoryLimit)
+	case c.SealSource != sealSourceAuto && c.SealSource != sealSourceDownload && c.SealSource != sealSourceReencode:
+		return fmt.Errorf("--seal-source is %q, expected auto, download or reencode", c.SealSource)
 	case c.MaxPendingReads < 1:
 		return fmt.Errorf("--max-pending-reads is %d, expected at least 1", c.MaxPendingReads)
 	case c.MaxConcurrentScans < 1:
 		return fmt.Errorf("--max-concurrent-scans is %d, expected at least 1", c.MaxConcurrentScans)
 	}
 	return nil
+}
+
+func (c *Config) shouldReencodeSeals() bool {
+	return c.SealSource == sealSourceReencode || c.SealSource == sealSourceAuto && !strings.HasPrefix(c.ObjectStore, "file:")
 }

@@ -24,8 +24,8 @@ const benchmarkRowCount = 1 << 20
 
 var benchmarkSchema = &metapb.Collection{Dimension: 64, Metric: metapb.Metric_METRIC_L2, ShardCount: 256}
 
-func drawBenchmarkVector(random *rand.Rand) []float32 {
-	values := make([]float32, benchmarkSchema.Dimension)
+func drawBenchmarkVector(random *rand.Rand, dimension int) []float32 {
+	values := make([]float32, dimension)
 	for index := range values {
 		values[index] = float32(random.NormFloat64())
 	}
@@ -41,7 +41,7 @@ func drawBenchmarkRow(b *testing.B, random *rand.Rand) record.Row {
 	require.NoError(b, err)
 	encoded, err := attributes.Encode(fields)
 	require.NoError(b, err)
-	return record.Row{Key: strconv.AppendUint(nil, random.Uint64(), 36), Attributes: encoded, Vector: vector.AsBytes(drawBenchmarkVector(random))}
+	return record.Row{Key: strconv.AppendUint(nil, random.Uint64(), 36), Attributes: encoded, Vector: vector.AsBytes(drawBenchmarkVector(random, int(benchmarkSchema.Dimension)))}
 }
 
 // buildBenchmarkSources returns the chunks of 256 shards. Large chunks have as many rows as sealed batches do.
@@ -95,7 +95,7 @@ func BenchmarkFilteredScan(b *testing.B) {
 				for _, benchmark := range benchmarkFilters {
 					queries := make([]vector.Query, batchSize)
 					for index := range queries {
-						queries[index] = vector.Query{Vector: drawBenchmarkVector(random), TopK: 10}
+						queries[index] = vector.Query{Vector: drawBenchmarkVector(random, int(benchmarkSchema.Dimension)), TopK: 10}
 						if filter := drawBenchmarkFilter(b, random, benchmark.template); filter != nil {
 							filter.attachToQuery(b.Context(), &queries[index], sources, cache)
 						}

@@ -56,7 +56,8 @@ func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, meta: metatest.Start(t), cacheDirectory: t.TempDir(), config: DefaultConfig(), memoryLimit: 4 << 30}
 	var err error
-	f.objects, err = objectstore.Open("file://"+t.TempDir(), &f.faults)
+	f.config.ObjectStore = "file://" + t.TempDir()
+	f.objects, err = objectstore.Open(f.config.ObjectStore, &f.faults)
 	require.NoError(t, err)
 	f.schema, err = f.meta.Store.CreateCollection(t.Context(), &metapb.Collection{
 		Name: "images", Dimension: testDimension, Metric: metapb.Metric_METRIC_L2, ShardCount: testShardCount,

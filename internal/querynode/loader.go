@@ -251,7 +251,7 @@ func (l *shardLoader) loadSegments(ctx context.Context, m manifest.Manifest) ([]
 	segments := make([]*replica.Segment, len(m.Segments))
 	for index, entry := range m.Segments {
 		if l.segments[entry.SegmentID] == nil {
-			loaded, err := l.cache.LoadSegment(ctx, l.shard.id, getSpace(l.schema), entry)
+			loaded, err := l.loadSegment(ctx, entry)
 			if err != nil {
 				return nil, err
 			}
@@ -260,6 +260,34 @@ func (l *shardLoader) loadSegments(ctx context.Context, m manifest.Manifest) ([]
 		segments[index] = l.segments[entry.SegmentID]
 	}
 	return segments, nil
+}
+
+func (l *shardLoader) loadSegment(ctx context.Context, entry manifest.Segment) (*replica.Segment, error) {
+	if l.reencodesSeals {
+		if loaded := l.reencodeSeal(ctx, entry); loaded != nil {
+			l.metrics.reencodedSeals.Inc()
+			return loaded, nil
+		}
+	}
+	return l.cache.LoadSegment(ctx, l.shard.id, getSpace(l.schema), entry)
+}
+
+// reencodeSeal returns nil if the growing rows do not cover entry, or do not reproduce its checksum.
+func (l *shardLoader) reencodeSeal(ctx context.Context, entry manifest.Segment) *replica.Segment {
+	var view *replica.View
+	l.shard.accessReplica(func(r *replica.Replica) { view = new(r.AcquireView()) })
+	if view == nil {
+		return nil
+	}
+	defer view.Release()
+	if !view.CanWriteSeal(entry) {
+		return nil
+	}
+	loaded, err := l.cache.ReencodeSeal(ctx, l.shard.id, getSpace(l.schema), entry, *view)
+	if err != nil && ctx.Err() == nil {
+		l.logger.Info("cannot re-encode a seal; downloading it", "segment", entry.GetName(), "error", err)
+	}
+	return loaded
 }
 
 func (l *shardLoader) releaseSegmentsExcept(m manifest.Manifest) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -76,6 +77,34 @@ func TestCorruptSegmentIsNeverInstalled(t *testing.T) {
 	flipBit()
 	f.waitForHandoff(0)
 	f.requireCurrentRows()
+}
+
+func TestReencodedSealsNeedNoDownload(t *testing.T) {
+	f := newFixture(t)
+	f.config.SealSource = sealSourceReencode
+	f.faults.SetRules(faults.Rule{Point: objectstore.FaultGet, Action: faults.Fail})
+	f.insertRow(makeKey(0, 0), 1)
+	f.deleteRow(makeKey(0, 1))
+	f.startNode().requireCurrentRows()
+	f.sealShard(0)
+	f.waitForHandoff(0)
+	f.requireCurrentRows()
+
+	// Another encoder would produce another checksum.
+	f.insertRow(makeKey(1, 0), 1)
+	f.requireCurrentRows()
+	seal := f.uploadSeal(1)
+	seal.Checksum++
+	f.commitManifest(1, f.manifests[1].AppendSeal(seal))
+	f.waitUntil("the node tries to download the seal", func() bool {
+		return strings.Contains(f.getShardStatus(1).LoadError, faults.ErrInjected.Error())
+	})
+
+	f.faults.SetRules()
+	f.compactShard(0)
+	f.waitForHandoff(0)
+	f.requireCurrentRows()
+	require.EqualValues(t, 1, testutil.ToFloat64(f.node.metrics.reencodedSeals))
 }
 
 func TestRestartReusesOnlyIntactCacheFiles(t *testing.T) {

@@ -11,7 +11,7 @@ type metrics struct {
 	handoffs, rebuilds, loadFailures         prometheus.Counter
 	refusedReads, incompleteHeadRounds       prometheus.Counter
 	spillFailures, pauses, discardedReplicas prometheus.Counter
-	spillWrittenBytes                        prometheus.Counter
+	spillWrittenBytes, reencodedSeals        prometheus.Counter
 	batchSizes                               prometheus.Histogram
 }
 
@@ -26,6 +26,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 		refusedReads:         newCounter("refused_reads_total", "Reads refused because of a limit."),
 		incompleteHeadRounds: newCounter("incomplete_head_rounds_total", "Head polls that timed out before every shard was answered."),
 		spillWrittenBytes:    newCounter("spill_written_bytes_total", "Bytes of growing chunks written to disk."),
+		reencodedSeals:       newCounter("reencoded_seals_total", "Seals rebuilt from growing rows instead of being downloaded."),
 		spillFailures:        newCounter("spill_failures_total", "Failed attempts to write growing chunks to disk."),
 		pauses:               newCounter("pauses_total", "Times that a shard stopped reading its log because of a memory limit."),
 		discardedReplicas:    newCounter("discarded_replicas_total", "Replicas discarded because they could neither hand off nor spill."),

@@ -79,7 +79,7 @@ func (r logClientReader) Subscribe(schema *metapb.Collection, shardIndex uint32,
 	return r.Client.Subscribe(schema, shardIndex, afterPosition, consumer)
 }
 
-// dependencies is what all shards of a node share. newQueryNode sets metrics and rebuildSlots.
+// dependencies is what all shards of a node share. newQueryNode sets metrics and the fields after it.
 type dependencies struct {
 	logger    *slog.Logger
 	log       logReader
@@ -88,7 +88,8 @@ type dependencies struct {
 	memory    *memoryBudget
 	metrics   *metrics
 	// rebuildSlots bounds the key indexes that are being built, which the memory budget does not yet count.
-	rebuildSlots *semaphore.Weighted
+	rebuildSlots   *semaphore.Weighted
+	reencodesSeals bool
 }
 
 const maxConcurrentRebuilds = 8
@@ -124,6 +125,7 @@ type queryNode struct {
 
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
 	shared.metrics, shared.rebuildSlots = newMetrics(factory), semaphore.NewWeighted(maxConcurrentRebuilds)
+	shared.reencodesSeals = config.shouldReencodeSeals()
 	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: newScanner()}
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.assignment.Store(&assignment{})

@@ -20,14 +20,14 @@ import (
 const addressVariable = "VECLOG_TEST_S3_ADDRESS"
 
 // CreateFakeBucket returns the URL of an empty bucket on a new in-process server.
-func CreateFakeBucket(t *testing.T) string {
+func CreateFakeBucket(t testing.TB) string {
 	server := httptest.NewServer(gofakes3.New(s3mem.New()).Server())
 	t.Cleanup(server.Close)
 	return createBucket(t, server.Listener.Addr().String())
 }
 
 // CreateServerBucket returns the URL of an empty bucket on the real server, or skips the test if there is none.
-func CreateServerBucket(t *testing.T) string {
+func CreateServerBucket(t testing.TB) string {
 	address := os.Getenv(addressVariable)
 	if address == "" {
 		t.Skip(addressVariable + " is not set")
@@ -38,7 +38,7 @@ func CreateServerBucket(t *testing.T) string {
 
 // createBucket also replaces the AWS credentials of this process and its children. It cannot use
 // t.Setenv, which excludes parallel tests.
-func createBucket(t *testing.T, address string) string {
+func createBucket(t testing.TB, address string) string {
 	for name, value := range map[string]string{
 		"AWS_ACCESS_KEY_ID": "veclog-test", "AWS_SECRET_ACCESS_KEY": "veclog-test-secret",
 		"AWS_SESSION_TOKEN": "", "AWS_EC2_METADATA_DISABLED": "true",

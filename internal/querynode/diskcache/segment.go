@@ -1,6 +1,7 @@
 package diskcache
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -36,7 +37,7 @@ func (c *Cache) LoadSegment(ctx context.Context, shardID shard.ID, space vector.
 	}
 	defer c.loadSlots.Release(1)
 
-	load := segmentLoad{c, shardID, space, entry, filepath.Join(c.getShardDirectory(shardID), entry.GetName())}
+	load := c.newSegmentLoad(shardID, space, entry)
 	loaded, err := load.mapOrDownloadFile(ctx)
 	if c.isLocalError(err) {
 		localErr := err
@@ -48,6 +49,19 @@ func (c *Cache) LoadSegment(ctx context.Context, shardID shard.ID, space vector.
 		return nil, fmt.Errorf("load segment %s: %w", entry.GetObjectKey(shardID), err)
 	}
 	return loaded, nil
+}
+
+// ReencodeSeal is LoadSegment with the growing rows of view as the source, and without any fallback.
+// It requires view.CanWriteSeal(entry), and fails unless the result has the checksum of entry.
+func (c *Cache) ReencodeSeal(ctx context.Context, shardID shard.ID, space vector.Space, entry manifest.Segment, view replica.View) (*replica.Segment, error) {
+	if err := c.loadSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.loadSlots.Release(1)
+	return c.newSegmentLoad(shardID, space, entry).createAndMapFile(ctx, func(output io.Writer) error {
+		buffered := bufio.NewWriter(output)
+		return errors.Join(view.WriteSeal(buffered, shardID, entry), buffered.Flush())
+	})
 }
 
 func (c *Cache) isLocalError(err error) bool {
@@ -63,12 +77,22 @@ type segmentLoad struct {
 	path    string
 }
 
+func (c *Cache) newSegmentLoad(shardID shard.ID, space vector.Space, entry manifest.Segment) *segmentLoad {
+	return &segmentLoad{c, shardID, space, entry, filepath.Join(c.getShardDirectory(shardID), entry.GetName())}
+}
+
 func (l *segmentLoad) mapOrDownloadFile(ctx context.Context) (*replica.Segment, error) {
 	loaded, err := l.mapCachedFile()
 	if err == nil || errors.Is(err, errMappingLimit) {
 		return loaded, err
 	}
-	if err = l.downloadFile(ctx); err == nil {
+	return l.createAndMapFile(ctx, func(output io.Writer) error {
+		return l.copyObject(ctx, l.entry.GetObjectKey(l.shardID), l.entry.Size, output)
+	})
+}
+
+func (l *segmentLoad) createAndMapFile(ctx context.Context, write func(io.Writer) error) (loaded *replica.Segment, err error) {
+	if err = l.createFile(ctx, write); err == nil {
 		loaded, err = l.mapCachedFile()
 	}
 	if err != nil && !errors.Is(err, errMappingLimit) {
@@ -126,7 +150,7 @@ func decodeMappedSegment(data []byte) (file *segment.File, err error) {
 	return segment.Decode(data)
 }
 
-func (l *segmentLoad) downloadFile(ctx context.Context) error {
+func (l *segmentLoad) createFile(ctx context.Context, write func(io.Writer) error) error {
 	if err := l.faults.Inject(ctx, FaultWriteSegment, l.shardID.String()); err != nil {
 		return &fs.PathError{Op: "write", Path: l.path, Err: err}
 	}
@@ -138,7 +162,7 @@ func (l *segmentLoad) downloadFile(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(l.copyObject(ctx, l.entry.GetObjectKey(l.shardID), l.entry.Size, output), output.Close())
+	return errors.Join(write(output), output.Close())
 }
 
 func (l *segmentLoad) downloadIntoMemory(ctx context.Context) (loaded *replica.Segment, err error) {

@@ -11,7 +11,9 @@ import (
 
 const (
 	// slotSize covers the offset of a row's key, the key length and the attribute length.
-	slotSize        = 8
+	slotSize = 8
+	// tombstoneFlag is set in the offset of a delete.
+	tombstoneFlag   = 1 << 31
 	vectorAlignment = 64
 )
 
@@ -92,7 +94,11 @@ func (c *Chunk) appendRow(row *record.Row) {
 	copy(c.data[c.fieldsStart+len(row.Key):], row.Attributes)
 
 	slot := c.data[c.rowCount*slotSize:][:slotSize]
-	binary.LittleEndian.PutUint32(slot, uint32(c.fieldsStart))
+	offset := uint32(c.fieldsStart)
+	if row.Deleted {
+		offset |= tombstoneFlag
+	}
+	binary.LittleEndian.PutUint32(slot, offset)
 	binary.LittleEndian.PutUint16(slot[4:], uint16(len(row.Key)))
 	binary.LittleEndian.PutUint16(slot[6:], uint16(len(row.Attributes)))
 
@@ -103,9 +109,14 @@ func (c *Chunk) appendRow(row *record.Row) {
 
 func (c *Chunk) getFieldOffsets(row int) (keyStart, keyEnd, attributesEnd int) {
 	slot := c.data[row*slotSize:][:slotSize]
-	keyStart = int(binary.LittleEndian.Uint32(slot))
+	keyStart = int(binary.LittleEndian.Uint32(slot) &^ tombstoneFlag)
 	keyEnd = keyStart + int(binary.LittleEndian.Uint16(slot[4:]))
 	return keyStart, keyEnd, keyEnd + int(binary.LittleEndian.Uint16(slot[6:]))
+}
+
+// IsDeleted reports whether the row at index row is a tombstone.
+func (c *Chunk) IsDeleted(row int) bool {
+	return binary.LittleEndian.Uint32(c.data[row*slotSize:])&tombstoneFlag != 0
 }
 
 // GetKey returns the key of the row at index row. The result aliases the buffer.

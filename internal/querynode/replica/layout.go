@@ -14,6 +14,7 @@ import (
 type rowFields interface {
 	GetKey(row int) []byte
 	GetAttributes(row int) []byte
+	IsDeleted(row int) bool
 }
 
 // part is the rows [startRow, endRow) of one sealed batch or growing chunk.

@@ -161,6 +161,13 @@ func (m *model) checkReplica(t require.TestingT) {
 	for index := range m.keyCount {
 		require.Equal(t, livePositions[string(formatKey(index))], m.replica.FindPosition(formatKey(index)))
 	}
+	for _, entry := range m.getLatestManifest().Segments {
+		if view.CanWriteSeal(entry) {
+			var encoded bytes.Buffer
+			require.NoError(t, view.WriteSeal(&encoded, m.log.ShardID, entry))
+			require.Equal(t, m.objects[entry.SegmentID], encoded.Bytes())
+		}
+	}
 	statistics := m.replica.GetStatistics()
 	storedRowCount := statistics.GrowingRowCount
 	for _, entry := range view.Manifest().Segments {
