@@ -45,3 +45,9 @@ seal in the bucket starts at a position that was once the checkpoint, so adoptio
 - *A flush node with the wrong, empty bucket.* A cluster ID in the bucket stops a second cluster, but not a second
   bucket: the node would claim it, commit segments that no query node can read, and let the log truncate.
   The bucket therefore has its own ID, recorded in etcd.
+
+## Flush calls at peak
+
+`veclog bench peak --key-count 500000 --searches-per-s 5` (256 shards, 64 dimensions) with a flush call every 6 s, on a shared, loaded machine of 32 cores.
+At a load average of about 33, six calls took 0.08 to 0.22 s, and the segments leveled off at 226 MB for about 142 MB of live rows. Two earlier runs, at load
+averages of 87 to 205 and with one temporary directory (see segment-format.md), took 0.6 to 1.7 s. The loads differ too much to attribute that gain.
