@@ -1,0 +1,89 @@
+package audit
+
+import (
+	"fmt"
+	"time"
+)
+
+// Rule names a guarantee. docs/testing.md relates the rules to the documentation.
+type Rule string
+
+// The rules that CheckHistory applies.
+const (
+	RuleDurability    Rule = "durability"     // a position belongs to one row forever
+	RuleDeduplication Rule = "deduplication"  // a resent write keeps its positions
+	RuleRefusal       Rule = "refusal"        // the log holds only acknowledged rows and rows with an unknown outcome
+	RuleWriteOrder    Rule = "write-order"    // a write follows every position returned before it began
+	RuleToken         Rule = "token"          // a read includes its tokens
+	RuleStrong        Rule = "strong"         // a strong read includes every acknowledged write
+	RuleStaleness     Rule = "staleness"      // a read includes the writes acknowledged maxStaleness earlier
+	RuleSession       Rule = "session"        // a client library's read includes its earlier calls
+	RuleMonotonicRead Rule = "monotonic-read" // a read includes the earlier reads of its gateway
+	RuleUniqueKey     Rule = "unique-key"     // a result holds a key at most once
+	RuleContent       Rule = "content"        // a result equals the log replayed through its token
+	RuleResultOrder   Rule = "result-order"   // hits ascend by distance and key; get keeps the request order
+	RuleFlush         Rule = "flush"          // flushed writes are below the checkpoint and in the object store
+	RuleRetryable     Rule = "retryable"      // a valid call fails only with a retryable error
+	RuleProtocol      Rule = "protocol"       // a response is well formed
+)
+
+const maxStaleness = time.Second
+
+// Violation is one broken guarantee.
+type Violation struct {
+	Rule       Rule
+	EventIndex int
+	Message    string
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s: history line %d: %s", v.Rule, v.EventIndex+1, v.Message)
+}
+
+// call is an Event with the positions of its response: the token's, or the checkpoints.
+type call struct {
+	*Event
+	index     int
+	positions positions
+}
+
+type checker struct {
+	calls      []*call
+	log        replayedLog
+	violations []Violation
+}
+
+// CheckHistory returns the violations in a history that holds every write of one collection.
+func CheckHistory(events []Event) []Violation {
+	c := &checker{}
+	for index := range events {
+		current := &call{Event: &events[index], index: index}
+		current.positions = c.decodeToken(current, current.Response.Token)
+		copy(current.positions[:], current.Response.Checkpoints)
+		c.calls = append(c.calls, current)
+		if failure := current.Response.Failure; failure != nil && !failure.IsRetryable {
+			c.report(RuleRetryable, current, "the error is not retryable: %s", failure.Message)
+		}
+	}
+	c.rebuildLog()
+	c.checkOrdering()
+	for _, current := range c.calls {
+		if current.Response.Failure == nil {
+			c.checkResult(current)
+		}
+	}
+	return c.violations
+}
+
+func (c *checker) decodeToken(current *call, token string) positions {
+	decoded, err := decodeToken(token)
+	if err != nil {
+		c.report(RuleProtocol, current, "%v", err)
+	}
+	return decoded
+}
+
+func (c *checker) report(rule Rule, current *call, format string, arguments ...any) {
+	prefix := fmt.Sprintf("%s %s at %v: ", current.Transport, current.Request.Operation, current.Start)
+	c.violations = append(c.violations, Violation{rule, current.index, prefix + fmt.Sprintf(format, arguments...)})
+}

@@ -1,0 +1,203 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	maxFaultDuration = 5 * time.Second // longer than a lease and the takeover after it
+	// roundDuration is the time between two kills of the whole cluster.
+	roundDuration = 45 * time.Second
+)
+
+// TestGuaranteesUnderFaults runs an independent sequence of faults on each role. A round ends with SIGKILL
+// of all nodes and the loss of all query and flush disks.
+func TestGuaranteesUnderFaults(t *testing.T) {
+	duration, err := time.ParseDuration(cmp.Or(os.Getenv("VECLOG_TEST_AUDIT_DURATION"), "8s"))
+	require.NoError(t, err)
+	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("VECLOG_TEST_AUDIT_SEED"), "1"), 10, 64)
+	require.NoError(t, err)
+	// Compaction, purging, garbage collection and log truncation all happen within seconds.
+	t.Setenv("VECLOG_TARGET_SEGMENT_COUNT", "4")
+	t.Setenv("VECLOG_PURGE_DELAY", "3s")
+	t.Setenv("VECLOG_GC_GRACE_PERIOD", "1s")
+	t.Setenv("VECLOG_RETENTION_TIME", "1s")
+	cluster := startDevCluster(t, "--gateways", "2")
+
+	var faultCount atomic.Int64
+	events := recordHistory(t, cluster, seed, func(*Recorder) error {
+		random := rand.New(rand.NewPCG(seed, 0))
+		for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
+			if err := runFaultRound(t, cluster, random, min(roundDuration, time.Until(deadline)), &faultCount); err != nil {
+				return err
+			}
+		}
+		return waitUntil("a segment is compacted", func() bool {
+			paths, _ := filepath.Glob(filepath.Join(cluster.directory, "objects/collections/*/*/compacted-*"))
+			return len(paths) > 0
+		})
+	})
+	t.Logf("seed %d; %d faults; %s", seed, faultCount.Load(), SummarizeHistory(events))
+}
+
+// recordHistory runs scenario under load, and fails the test if the history has a violation.
+func recordHistory(t *testing.T, cluster *devCluster, seed uint64, scenario func(*Recorder) error) []Event {
+	t.Setenv("PYTHONPATH", "../../clients/python/src")
+	recorder, err := NewRecorder(t.Context(), Config{
+		GRPCAddresses: cluster.getGatewayFlags("--grpc-address"), HTTPAddresses: cluster.getGatewayFlags("--http-address"),
+		Python: os.Getenv("VECLOG_TEST_PYTHON"), ObjectDirectory: filepath.Join(cluster.directory, "objects"), Seed: seed,
+	})
+	require.NoError(t, err)
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	load.Go(func() { recorder.RunLoad(ctx) })
+	err = scenario(recorder)
+	stopLoad()
+	load.Wait()
+	if assert.NoError(t, err) {
+		assert.NoError(t, recorder.RecordFinalState())
+	}
+	assert.NoError(t, recorder.Close())
+
+	events := recorder.GetHistory()
+	violations := CheckHistory(events)
+	for _, violation := range violations[:min(len(violations), 30)] {
+		t.Error(violation)
+	}
+	if t.Failed() {
+		require.NoError(t, SaveHistory(filepath.Join(t.ArtifactDir(), "history.jsonl"), events))
+	}
+	return events
+}
+
+func runFaultRound(t *testing.T, cluster *devCluster, random *rand.Rand, duration time.Duration, faultCount *atomic.Int64) error {
+	var group errgroup.Group
+	for _, role := range []string{"meta", "log", "query", "flush", "gateway"} {
+		injector := faultInjector{t, cluster.getNodes(role), rand.New(rand.NewPCG(random.Uint64(), 0))}
+		group.Go(func() error {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); faultCount.Add(1) {
+				if err := injector.injectFault(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	logFault(t, "kill", cluster.Nodes, 0)
+	faultCount.Add(1)
+	err := restartNodes(cluster.Nodes, syscall.SIGKILL, 0, func(node *devNode) error {
+		if node.hasDurableState() {
+			return nil
+		}
+		return node.emptyDisk()
+	})
+	return errors.Join(err, applyToNodes(cluster.Nodes, (*devNode).waitUntilReady))
+}
+
+// faultInjector injects one fault at a time into the nodes of one role.
+type faultInjector struct {
+	t      *testing.T
+	nodes  []*devNode
+	random *rand.Rand
+}
+
+// drawDuration favors short durations.
+func (f faultInjector) drawDuration() time.Duration {
+	return time.Duration(f.random.Float64() * f.random.Float64() * float64(maxFaultDuration))
+}
+
+// injectFault does not wait for recovery from the previous fault, except before it destroys a durable disk.
+func (f faultInjector) injectFault() error {
+	time.Sleep(f.drawDuration() + f.drawDuration())
+	kinds := []string{"kill", "kill", "terminate", "pause", "pause", "empty-disk", "old-disk"}
+	kind, duration, index := kinds[f.random.IntN(len(kinds))], f.drawDuration(), f.random.IntN(len(f.nodes))
+	targets := f.nodes[index : index+1]
+	if targets[0].hasDurableState() && (kind == "empty-disk" || kind == "old-disk") {
+		if err := applyToNodes(f.nodes, (*devNode).waitUntilReady); err != nil {
+			return err
+		}
+	} else if f.random.IntN(5) == 0 {
+		targets = f.nodes[:index+1]
+	}
+	logFault(f.t, kind, targets, duration)
+	switch kind {
+	case "pause":
+		err := applyToNodes(targets, func(node *devNode) error { return node.sendSignal(syscall.SIGSTOP) })
+		time.Sleep(duration)
+		return errors.Join(err, applyToNodes(targets, func(node *devNode) error { return node.sendSignal(syscall.SIGCONT) }))
+	case "terminate":
+		return restartNodes(targets, syscall.SIGTERM, duration, (*devNode).backUpDisk)
+	case "empty-disk":
+		return restartNodes(targets, syscall.SIGKILL, duration, (*devNode).emptyDisk)
+	case "old-disk":
+		return restartNodes(targets, syscall.SIGKILL, duration, (*devNode).restoreDisk)
+	default:
+		return restartNodes(targets, syscall.SIGKILL, duration, (*devNode).backUpDisk)
+	}
+}
+
+func logFault(t *testing.T, kind string, nodes []*devNode, duration time.Duration) {
+	var names []string
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	t.Logf("%s %s %v for %v", time.Now().Format("15:04:05.000"), kind, names, duration.Round(time.Millisecond))
+}
+
+func applyToNodes(nodes []*devNode, action func(*devNode) error) error {
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error { return action(node) })
+	}
+	return group.Wait()
+}
+
+func restartNodes(nodes []*devNode, signal syscall.Signal, downtime time.Duration, changeDisk func(*devNode) error) error {
+	if err := applyToNodes(nodes, func(node *devNode) error { return node.stopProcess(signal) }); err != nil {
+		return err
+	}
+	time.Sleep(downtime)
+	return errors.Join(applyToNodes(nodes, changeDisk), applyToNodes(nodes, (*devNode).startProcess))
+}
+
+func (n *devNode) hasDurableState() bool { return n.Role == "log" || n.Role == "meta" }
+
+func (n *devNode) getBackupDirectory() string { return n.DataDirectory + ".backup" }
+
+func (n *devNode) emptyDisk() error {
+	return errors.Join(os.RemoveAll(n.DataDirectory), os.Mkdir(n.DataDirectory, 0o700))
+}
+
+// backUpDisk keeps an existing backup.
+func (n *devNode) backUpDisk() error {
+	if _, err := os.Stat(n.getBackupDirectory()); err == nil {
+		return nil
+	}
+	return os.CopyFS(n.getBackupDirectory(), os.DirFS(n.DataDirectory))
+}
+
+// restoreDisk empties the disk if it has no backup.
+func (n *devNode) restoreDisk() error {
+	if _, err := os.Stat(n.getBackupDirectory()); err != nil {
+		return n.emptyDisk()
+	}
+	return errors.Join(os.RemoveAll(n.DataDirectory), os.Rename(n.getBackupDirectory(), n.DataDirectory))
+}

@@ -1,0 +1,205 @@
+// Package audit records what clients send and receive, and checks the record against veclog's documented
+// guarantees. It is written from the documentation and shares no logic with the server or internal/checker.
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	dimension  = 24
+	shardCount = 16
+)
+
+// Operation is the kind of a call.
+type Operation string
+
+// The recorded operations. ReadBucket reads one shard from the object store's files, without the cluster.
+const (
+	Insert     Operation = "insert"
+	Delete     Operation = "delete"
+	Search     Operation = "search"
+	Get        Operation = "get"
+	Count      Operation = "count"
+	Export     Operation = "export"
+	Flush      Operation = "flush"
+	ListShards Operation = "shards"
+	ReadBucket Operation = "bucket"
+)
+
+func (o Operation) isWrite() bool { return o == Insert || o == Delete }
+
+// Request is what a client sent.
+type Request struct {
+	Operation Operation `json:"operation"`
+	// Version identifies a write and its resends. Each inserted row has it as its only attribute.
+	Version   int      `json:"version,omitempty"`
+	RequestID string   `json:"request_id,omitempty"`
+	Keys      []string `json:"keys,omitempty"` // distinct
+	// The fields of a search. It matches only rows whose version is at least MinVersion.
+	Vector      []float32 `json:"vector,omitempty"`
+	TopK        int       `json:"top_k,omitempty"`
+	MinVersion  int       `json:"min_version,omitempty"`
+	MaxDistance *float32  `json:"max_distance,omitempty"`
+
+	Shard    int           `json:"shard,omitempty"` // of Export and ReadBucket
+	Tokens   []string      `json:"tokens,omitempty"`
+	IsStrong bool          `json:"is_strong,omitempty"`
+	Timeout  time.Duration `json:"timeout"`
+}
+
+// Row is a returned row or search hit.
+type Row struct {
+	Key        string  `json:"key"`
+	Version    int     `json:"version"`
+	Distance   float32 `json:"distance,omitempty"`
+	VectorHash uint32  `json:"vector_hash,omitempty"`
+}
+
+// Failure is the error of a call. The row lists hold indexes into Request.Keys.
+type Failure struct {
+	Message     string `json:"message"`
+	IsRetryable bool   `json:"retryable"`
+	RefusedRows []int  `json:"refused_rows,omitempty"`
+	UnknownRows []int  `json:"unknown_rows,omitempty"`
+}
+
+// Response is what a client received.
+type Response struct {
+	Token       string   `json:"token,omitempty"`
+	Rows        []Row    `json:"rows,omitempty"`
+	RowCount    int      `json:"row_count,omitempty"`
+	Checkpoints []uint64 `json:"checkpoints,omitempty"`
+	Failure     *Failure `json:"failure,omitempty"`
+}
+
+// Event is one call. Start and End are readings of the recorder's monotonic clock.
+type Event struct {
+	Transport string `json:"transport"`
+	// Session names the client library instance that made the call; Gateway the address of a raw call.
+	Session  string        `json:"session,omitempty"`
+	Gateway  string        `json:"gateway,omitempty"`
+	Start    time.Duration `json:"start"`
+	End      time.Duration `json:"end"`
+	Request  Request       `json:"request"`
+	Response Response      `json:"response"`
+}
+
+// SaveHistory writes events to path as JSON Lines.
+func SaveHistory(path string, events []Event) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(file)
+	encoder := json.NewEncoder(writer)
+	for index := 0; index < len(events) && err == nil; index++ {
+		err = encoder.Encode(&events[index])
+	}
+	return errors.Join(err, writer.Flush(), file.Close())
+}
+
+// LoadHistory reads a file written by SaveHistory.
+func LoadHistory(path string) ([]Event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var events []Event
+	for decoder := json.NewDecoder(file); decoder.More(); {
+		var event Event
+		if err := decoder.Decode(&event); err != nil {
+			return nil, fmt.Errorf("%s: event %d: %w", path, len(events), err)
+		}
+		events = append(events, event)
+	}
+	return events, nil
+}
+
+// positions holds a log position for each shard.
+type positions [shardCount]uint64
+
+func (p *positions) merge(other positions) {
+	for shard := range p {
+		p[shard] = max(p[shard], other[shard])
+	}
+}
+
+// decodeToken follows docs/formats/token.md. An empty token has only zero positions.
+func decodeToken(token string) (positions, error) {
+	const headerSize, checksumSize = 9, 4
+	var result positions
+	if token == "" {
+		return result, nil
+	}
+	invalid := fmt.Errorf("token %q is malformed", token)
+	data, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil || len(data) < headerSize+checksumSize {
+		return result, invalid
+	}
+	runs := bytes.NewReader(data[headerSize : len(data)-checksumSize])
+	var shard, position uint64
+	for runs.Len() > 0 {
+		skipCount, skipErr := binary.ReadUvarint(runs)
+		runLength, lengthErr := binary.ReadUvarint(runs)
+		if shard += skipCount; skipErr != nil || lengthErr != nil {
+			return result, invalid
+		}
+		for range runLength {
+			difference, err := binary.ReadVarint(runs)
+			if err != nil || shard >= shardCount {
+				return result, invalid
+			}
+			position += uint64(difference)
+			result[shard] = position
+			shard++
+		}
+	}
+	return result, nil
+}
+
+func getShard(key string) int { return int(xxhash.Sum64String(key) % shardCount) }
+
+// generateVector returns the vector of a row version. Its components are small integers, so float32
+// distances are exact in any order of summation. A quarter of the rows share 16 vectors, which causes ties.
+func generateVector(key string, version int) []float32 {
+	random := rand.New(rand.NewPCG(xxhash.Sum64String(key), uint64(version)))
+	if sharedIndex := random.Uint64N(64); sharedIndex < 16 {
+		random = rand.New(rand.NewPCG(sharedIndex, 0))
+	}
+	vector := make([]float32, dimension)
+	for index := range vector {
+		vector[index] = float32(random.IntN(601) - 300)
+	}
+	return vector
+}
+
+// hashVector returns the CRC-32 of the vector's little-endian bytes.
+func hashVector(vector []float32) uint32 {
+	data := make([]byte, 0, 4*len(vector))
+	for _, component := range vector {
+		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(component))
+	}
+	return crc32.ChecksumIEEE(data)
+}
+
+func computeDistance(left, right []float32) (distance float32) {
+	for index := range left {
+		distance += (left[index] - right[index]) * (left[index] - right[index])
+	}
+	return distance
+}

@@ -1,0 +1,201 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+const (
+	workersPerTransport = 3
+	sealInterval        = 500 * time.Millisecond
+	// recoveryTimeout is the time that a cluster without faults has to answer.
+	recoveryTimeout = 2 * time.Minute
+)
+
+// Config describes the cluster to record.
+type Config struct {
+	GRPCAddresses []string
+	HTTPAddresses []string // optional
+	// Python is an interpreter that can import the veclog package. It is optional.
+	Python string
+	// ObjectDirectory is the directory of a file:// object store. It is optional.
+	ObjectDirectory string
+	Seed            uint64
+}
+
+// endpoint is a transport with the Event fields that identify it.
+type endpoint struct {
+	transport
+	name, session, gateway string
+}
+
+// Recorder sends calls to a collection of its own and records them.
+type Recorder struct {
+	start   time.Time
+	workers []*worker // the first uses raw gRPC
+	bucket  *endpoint // nil without Config.ObjectDirectory
+
+	lastVersion atomic.Int64
+	lastToken   atomic.Pointer[string] // of any worker's latest successful call
+
+	mutex  sync.Mutex
+	events []Event
+}
+
+// NewRecorder creates a collection and connects the clients.
+func NewRecorder(ctx context.Context, config Config) (*Recorder, error) {
+	name := fmt.Sprintf("audit-%d-%08x", config.Seed, rand.Uint32())
+	library, err := client.New(client.Config{Addresses: config.GRPCAddresses, Timeout: recoveryTimeout})
+	if err != nil {
+		return nil, err
+	}
+	defer library.Close()
+	collection, err := library.CreateCollection(ctx, client.Collection{
+		Name: name, Dimension: dimension, Metric: client.L2, ShardCount: shardCount, SealInterval: sealInterval,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("create collection %s: %w", name, err)
+	}
+	r := &Recorder{start: time.Now()}
+	if config.ObjectDirectory != "" {
+		r.bucket = &endpoint{transport: bucketTransport{filepath.Join(config.ObjectDirectory, "collections", collection.ID)}, name: "file"}
+	}
+	if err := r.addWorkers(config, name); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (r *Recorder) addWorkers(config Config, collection string) error {
+	addWorker := func(endpoints ...*endpoint) {
+		if len(endpoints) > 0 {
+			random := rand.New(rand.NewPCG(config.Seed, uint64(len(r.workers))))
+			r.workers = append(r.workers, &worker{recorder: r, endpoints: endpoints, random: random})
+		}
+	}
+	// The Go workers share one client, so that its producer has concurrent writes.
+	sharedClient, err := openGoTransport(config.GRPCAddresses, collection)
+	if err != nil {
+		return err
+	}
+	for index := range workersPerTransport {
+		grpcEndpoints, grpcErr := openRawEndpoints("grpc", config.GRPCAddresses, collection, openGRPCTransport)
+		httpEndpoints, httpErr := openRawEndpoints("http", config.HTTPAddresses, collection, openHTTPTransport)
+		addWorker(grpcEndpoints...)
+		addWorker(httpEndpoints...)
+		addWorker(&endpoint{transport: sharedClient, name: "go", session: "go"})
+		if err := errors.Join(grpcErr, httpErr); err != nil {
+			return err
+		}
+		if config.Python != "" {
+			process, err := openPythonTransport(config.Python, config.GRPCAddresses, collection)
+			if err != nil {
+				return err
+			}
+			addWorker(&endpoint{transport: process, name: "python", session: fmt.Sprint("python-", index)})
+		}
+	}
+	return nil
+}
+
+func openRawEndpoints(name string, addresses []string, collection string, open func(address, collection string) (transport, error)) ([]*endpoint, error) {
+	var endpoints []*endpoint
+	for _, address := range addresses {
+		opened, err := open(address, collection)
+		if err != nil {
+			return endpoints, err
+		}
+		endpoints = append(endpoints, &endpoint{transport: opened, name: name, gateway: address})
+	}
+	return endpoints, nil
+}
+
+// Close disconnects the clients. The collection stays, for inspection.
+func (r *Recorder) Close() (err error) {
+	isClosed := map[transport]bool{}
+	for _, worker := range r.workers {
+		for _, target := range worker.endpoints {
+			if !isClosed[target.transport] {
+				isClosed[target.transport], err = true, errors.Join(err, target.Close())
+			}
+		}
+	}
+	return err
+}
+
+// RunLoad sends calls until ctx ends, then waits for those in progress.
+func (r *Recorder) RunLoad(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, worker := range r.workers {
+		group.Go(func() { worker.sendCalls(ctx) })
+	}
+	group.Wait()
+}
+
+// RecordFinalState requires a successful call of each kind from every client, then reads every shard from the
+// cluster and from the object store. It must not run beside RunLoad.
+func (r *Recorder) RecordFinalState() error {
+	for _, worker := range r.workers {
+		for _, operation := range []Operation{Insert, Delete, Search, Get, Count, Flush} {
+			if err := worker.sendUntilSuccess(worker.generateRequest(operation)); err != nil {
+				return err
+			}
+		}
+	}
+	requests := []Request{{Operation: ListShards}}
+	for shard := range shardCount {
+		requests = append(requests, Request{Operation: Export, Shard: shard, IsStrong: true})
+		if r.bucket != nil {
+			requests = append(requests, Request{Operation: ReadBucket, Shard: shard})
+		}
+	}
+	for _, request := range requests {
+		if err := r.workers[0].sendUntilSuccess(request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetHistory returns the calls recorded so far.
+func (r *Recorder) GetHistory() []Event {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.events
+}
+
+func (r *Recorder) recordCall(target *endpoint, request Request) Response {
+	ctx, cancel := context.WithTimeout(context.Background(), request.Timeout)
+	defer cancel()
+	event := Event{Transport: target.name, Session: target.session, Gateway: target.gateway, Request: request, Start: time.Since(r.start)}
+	event.Response = target.sendRequest(ctx, &request)
+	event.End = time.Since(r.start)
+	if token := event.Response.Token; token != "" {
+		r.lastToken.Store(&token)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.events = append(r.events, event)
+	return event.Response
+}
+
+// SummarizeHistory returns the numbers of successful and failed calls of each transport, as one line.
+func SummarizeHistory(events []Event) string {
+	successCounts, failureCounts := map[string]int{}, map[string]int{}
+	for _, event := range events {
+		if event.Response.Failure == nil {
+			successCounts[event.Transport]++
+		} else {
+			failureCounts[event.Transport]++
+		}
+	}
+	return fmt.Sprintf("%d calls; succeeded: %v; failed: %v", len(events), successCounts, failureCounts)
+}

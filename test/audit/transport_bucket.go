@@ -1,0 +1,125 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/manifest/manifestpb"
+)
+
+// bucketTransport reads a shard from a directory object store as docs/formats/bucket.md describes, with the
+// Arrow library's reader. It is safe for concurrent use.
+type bucketTransport struct {
+	collectionDirectory string
+}
+
+func (bucketTransport) Close() error { return nil }
+
+func (t bucketTransport) sendRequest(_ context.Context, request *Request) Response {
+	directory := filepath.Join(t.collectionDirectory, fmt.Sprintf("%04d", request.Shard))
+	names, end, err := listSegments(directory)
+	rows := map[string]Row{}
+	for index := 0; index < len(names) && err == nil; index++ {
+		err = replaySegment(filepath.Join(directory, names[index]), rows)
+	}
+	if err != nil {
+		// Garbage collection can delete a listed file.
+		return Response{Failure: &Failure{Message: err.Error(), IsRetryable: os.IsNotExist(err)}}
+	}
+	checkpoints := make([]uint64, shardCount)
+	checkpoints[request.Shard] = end
+	return Response{Rows: slices.Collect(maps.Values(rows)), Checkpoints: checkpoints}
+}
+
+const sealNameFormat = "seal-%012d-%012d.arrow"
+
+// listSegments returns the segments of the highest manifest copy, then the seals that reach furthest.
+func listSegments(directory string) (names []string, end uint64, err error) {
+	files, err := os.ReadDir(directory)
+	if err != nil && !os.IsNotExist(err) {
+		return nil, 0, err
+	}
+	for _, file := range slices.Backward(files) {
+		if strings.HasPrefix(file.Name(), "manifest-") {
+			if names, end, err = readManifest(filepath.Join(directory, file.Name())); err != nil {
+				return nil, 0, err
+			}
+			break
+		}
+	}
+	chains := map[uint64][]string{end: names} // by last position
+	for _, file := range files {
+		var sealStart, sealEnd uint64
+		if _, err := fmt.Sscanf(file.Name(), sealNameFormat, &sealStart, &sealEnd); err != nil {
+			continue
+		}
+		if chain, isReachable := chains[sealStart]; isReachable {
+			chains[sealEnd], end = append(slices.Clip(chain), file.Name()), max(end, sealEnd)
+		}
+	}
+	return chains[end], end, nil
+}
+
+func readManifest(path string) (names []string, checkpoint uint64, err error) {
+	const headerSize, checksumSize = 8, 8
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	var manifest manifestpb.Manifest
+	if len(data) < headerSize+checksumSize || proto.Unmarshal(data[headerSize:len(data)-checksumSize], &manifest) != nil {
+		return nil, 0, fmt.Errorf("manifest %s is malformed", path)
+	}
+	for _, segment := range manifest.Segments {
+		name := fmt.Sprintf(sealNameFormat, segment.Start, segment.End)
+		if segment.Epoch != 0 {
+			name = fmt.Sprintf("compacted-%012d-%012d-%d-%d.arrow", segment.Start, segment.End, segment.Epoch, segment.Sequence)
+		}
+		names = append(names, name)
+	}
+	return names, manifest.Checkpoint, nil
+}
+
+func replaySegment(path string, rows map[string]Row) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	reader, err := ipc.NewFileReader(bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for batchIndex := range reader.NumRecords() {
+		batch, err := reader.RecordBatch(batchIndex)
+		if err != nil {
+			return err
+		}
+		keys, deleted := batch.Column(0).(*array.String), batch.Column(2).(*array.Boolean)
+		vectors := batch.Column(3).(*array.FixedSizeList).ListValues().(*array.Float32).Float32Values()
+		for index := range keys.Len() {
+			key := strings.Clone(keys.Value(index))
+			if deleted.Value(index) {
+				delete(rows, key)
+				continue
+			}
+			decoded, err := attributes.Decode(batch.Column(4).(*array.Binary).Value(index))
+			if err != nil {
+				return err
+			}
+			rows[key] = Row{Key: key, Version: getVersion(decoded.AsMap()), VectorHash: hashVector(vectors[index*dimension:][:dimension])}
+		}
+	}
+	return nil
+}
