@@ -92,6 +92,22 @@ func (a *admissionControl) getDiskHeadroom() int64 {
 	return a.usage.freeDiskBytes.Load() - a.insertLimits.DiskReserveBytes
 }
 
+// findLeastDiskHeadroom returns the least headroom of this node and the group's available replicas.
+func (a *admissionControl) findLeastDiskHeadroom(g *group) int64 {
+	headroom := a.getDiskHeadroom()
+	for _, replica := range g.routes {
+		if replica.isAvailable() {
+			headroom = min(headroom, replica.diskHeadroom.Load())
+		}
+	}
+	return headroom
+}
+
+// isDiskLow reports whether this node's disk would make it refuse writes as a leader.
+func (a *admissionControl) isDiskLow() bool {
+	return a.insertLimits.IsDiskLow(a.usage.backlogBytes.Load(), a.usage.freeDiskBytes.Load())
+}
+
 // recordVerdict is the decision for the writes of one record, by kind of write.
 type recordVerdict struct {
 	insertReason, deleteReason admission.Reason
@@ -102,12 +118,14 @@ func (a *admissionControl) checkRecord(g *group, s *shardLog, r record.Record) (
 	state := admission.State{
 		Backlog: admission.Usage{Shard: s.backlogBytes, Collection: g.collection.usage.backlogBytes.Load(), Node: a.usage.backlogBytes.Load()},
 		// The shards of a group share one queue, so each is charged for all of it.
-		Queued:               admission.Usage{Shard: g.queuedBytes, Collection: g.collection.usage.queuedBytes.Load(), Node: a.usage.queuedBytes.Load()},
-		FreeDiskBytes:        a.usage.freeDiskBytes.Load(),
-		ReplicaFreeDiskBytes: a.usage.freeDiskBytes.Load(),
-		StoredEntryCount:     a.usage.storedEntryCount.Load(),
-		QueryLag:             s.queryLag.GetLag(g.worker.now),
-		IsStalled:            s.stall.IsStalled(),
+		Queued:           admission.Usage{Shard: g.queuedBytes, Collection: g.collection.usage.queuedBytes.Load(), Node: a.usage.queuedBytes.Load()},
+		FreeDiskBytes:    a.usage.freeDiskBytes.Load(),
+		StoredEntryCount: a.usage.storedEntryCount.Load(),
+		QueryLag:         s.queryLag.GetLag(g.worker.now),
+		IsStalled:        s.stall.IsStalled(),
+	}
+	if state.IsStalled {
+		state.ReplicaFreeDiskBytes = a.findLeastDiskHeadroom(g) + a.insertLimits.DiskReserveBytes
 	}
 	size := int64(len(r.Bytes()))
 	if verdict.insertReason = a.insertLimits.CheckRecord(&state, size); verdict.insertReason != admission.Admitted {

@@ -19,6 +19,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wal"
+	"github.com/gunnarsen-visual/veclog/internal/wal/crashfs"
 )
 
 const (
@@ -38,6 +40,8 @@ type testCluster struct {
 
 type testNode struct {
 	name, directory string
+	// fileSystem is nil for the real one.
+	fileSystem wal.FileSystem
 	// runtime is nil while the node is stopped.
 	runtime *node.Runtime
 	cancel  context.CancelFunc
@@ -79,7 +83,9 @@ func (c *testCluster) startNode(n *testNode) {
 	adminAddress := runtime.AdminAddress
 	ctx, cancel := context.WithCancel(context.Background())
 	n.runtime, n.cancel, n.result = runtime, cancel, make(chan error, 1)
-	go func() { n.result <- Run(ctx, runtime, c.config) }()
+	config := c.config
+	config.FileSystem = n.fileSystem
+	go func() { n.result <- Run(ctx, runtime, config) }()
 	c.waitUntil(n.name+" is registered", func() bool { return c.meta.Catalog.Snapshot().Nodes[n.name].GetAdminAddress() == adminAddress })
 }
 
@@ -95,7 +101,7 @@ func (c *testCluster) waitUntilReady(n *testNode) {
 // stopNode acts as SIGTERM does.
 func (c *testCluster) stopNode(n *testNode) {
 	n.cancel()
-	if err := <-n.result; !errors.Is(err, context.Canceled) {
+	if err := <-n.result; !errors.Is(err, context.Canceled) && !errors.Is(err, crashfs.ErrPowerLoss) {
 		require.NoError(c.t, err)
 	}
 	n.runtime.Close()

@@ -29,6 +29,8 @@ type peer struct {
 	// available is true while the probes succeed in both directions. No Raft message is exchanged with an
 	// unavailable peer, which turns a one-way partition into a symmetric one.
 	available atomic.Bool
+	// diskHeadroom is the result of the peer's getDiskHeadroom, as of its last probe response.
+	diskHeadroom atomic.Int64
 	// disk is nil until the first probe response.
 	disk atomic.Pointer[metapb.LogDisk]
 	// fitSince is this node's uptime when the peer began to accept leadership, or 0 while it does not.

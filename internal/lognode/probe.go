@@ -146,6 +146,7 @@ func (p *peer) handleProbeResponse(response *peerpb.ProbeResponse) {
 	if response.Disk != nil {
 		p.disk.Store(response.Disk)
 	}
+	p.diskHeadroom.Store(response.DiskHeadroomBytes)
 	if response.AcceptsLeadership {
 		p.fitSince.CompareAndSwap(0, int64(p.node.getUptime()))
 	} else {
@@ -189,6 +190,7 @@ func (s *peerServer) Probe(call peerpb.Peer_ProbeServer) error {
 		response := &peerpb.ProbeResponse{
 			Terms:             make([]uint64, count),
 			ReachesSender:     s.node.getPeer(request.Sender).reachable.Load(),
+			DiskHeadroomBytes: s.node.admission.getDiskHeadroom(),
 			AcceptsLeadership: s.node.acceptsLeadership(),
 			Disk:              unsentDisk,
 		}

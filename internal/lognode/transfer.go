@@ -36,7 +36,7 @@ type transferState struct {
 
 // isUnfitToLead reports whether the node should give its leaderships away.
 func (n *logNode) isUnfitToLead() bool {
-	return n.stopping.Load() || n.getUptime() < time.Duration(n.slowDiskUntil.Load())
+	return n.stopping.Load() || n.admission.isDiskLow() || n.getUptime() < time.Duration(n.slowDiskUntil.Load())
 }
 
 // acceptsLeadership reports whether other leaders may transfer their groups to this node.

@@ -139,3 +139,8 @@ func (l *Limits) CheckRecord(state *State, size int64) Reason {
 	}
 	return Admitted
 }
+
+// IsDiskLow reports whether a node is close to refusing a shard for DiskSpace, or already does.
+func (l *Limits) IsDiskLow(backlogBytes, freeDiskBytes int64) bool {
+	return backlogBytes >= (shardFreeMultiple-1)*(freeDiskBytes-l.DiskReserveBytes)/diskShareDivisor
+}

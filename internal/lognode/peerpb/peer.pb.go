@@ -496,9 +496,11 @@ type ProbeResponse struct {
 	// Whether leaders may transfer groups to the responder.
 	AcceptsLeadership bool `protobuf:"varint,3,opt,name=accepts_leadership,json=acceptsLeadership,proto3" json:"accepts_leadership,omitempty"`
 	// The responder's disk. Only a stream's first response has it.
-	Disk          *metapb.LogDisk `protobuf:"bytes,4,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disk *metapb.LogDisk `protobuf:"bytes,4,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The responder's free disk space less its reserve.
+	DiskHeadroomBytes int64 `protobuf:"zigzag64,10,opt,name=disk_headroom_bytes,json=diskHeadroomBytes,proto3" json:"disk_headroom_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -557,6 +559,13 @@ func (x *ProbeResponse) GetDisk() *metapb.LogDisk {
 		return x.Disk
 	}
 	return nil
+}
+
+func (x *ProbeResponse) GetDiskHeadroomBytes() int64 {
+	if x != nil {
+		return x.DiskHeadroomBytes
+	}
+	return 0
 }
 
 type GetSyncCounterRequest struct {
@@ -1043,12 +1052,14 @@ const file_internal_lognode_peerpb_peer_proto_rawDesc = "" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
-	"replicaIds\"\xa5\x01\n" +
+	"replicaIds\"\xd5\x01\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender\x12-\n" +
 	"\x12accepts_leadership\x18\x03 \x01(\bR\x11acceptsLeadership\x12(\n" +
-	"\x04disk\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\x04disk\"+\n" +
+	"\x04disk\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\x04disk\x12.\n" +
+	"\x13disk_headroom_bytes\x18\n" +
+	" \x01(\x12R\x11diskHeadroomBytes\"+\n" +
 	"\x15GetSyncCounterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\">\n" +
 	"\x17DescribeReplicasRequest\x12#\n" +

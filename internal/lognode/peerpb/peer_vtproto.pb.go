@@ -207,6 +207,7 @@ func (m *ProbeResponse) CloneVT() *ProbeResponse {
 	r := new(ProbeResponse)
 	r.ReachesSender = m.ReachesSender
 	r.AcceptsLeadership = m.AcceptsLeadership
+	r.DiskHeadroomBytes = m.DiskHeadroomBytes
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -669,6 +670,9 @@ func (this *ProbeResponse) EqualVT(that *ProbeResponse) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Disk, that.Disk) {
+		return false
+	}
+	if this.DiskHeadroomBytes != that.DiskHeadroomBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1368,6 +1372,11 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskHeadroomBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.DiskHeadroomBytes)<<1)^uint64((m.DiskHeadroomBytes>>63))))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Disk != nil {
 		if vtmsg, ok := interface{}(m.Disk).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2051,6 +2060,9 @@ func (m *ProbeResponse) SizeVT() (n int) {
 			l = proto.Size(m.Disk)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DiskHeadroomBytes != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.DiskHeadroomBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3505,6 +3517,27 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHeadroomBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.DiskHeadroomBytes = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5755,6 +5788,27 @@ func (m *ProbeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHeadroomBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.DiskHeadroomBytes = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

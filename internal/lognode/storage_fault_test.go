@@ -1,0 +1,118 @@
+package lognode
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/wal"
+	"github.com/gunnarsen-visual/veclog/internal/wal/crashfs"
+)
+
+// startClusterOnFileSystems starts one node for each file system.
+func startClusterOnFileSystems(t *testing.T, fileSize node.ByteSize, fileSystems ...*crashfs.FileSystem) *testCluster {
+	c := startTestCluster(t, 0, func(config *Config) { config.FileSize, config.RetentionTime = fileSize, 0 })
+	for index, fileSystem := range fileSystems {
+		n := &testNode{name: fmt.Sprintf("log-%d", index), directory: t.TempDir(), fileSystem: fileSystem}
+		c.nodes = append(c.nodes, n)
+		t.Cleanup(func() { c.killNode(n) })
+		c.startNode(n)
+	}
+	for _, n := range c.nodes {
+		c.waitUntilReady(n)
+	}
+	return c
+}
+
+func TestPowerLossOnAllReplicasKeepsAcknowledgedRows(t *testing.T) {
+	fileSystems := []*crashfs.FileSystem{crashfs.New(), crashfs.New(), crashfs.New()}
+	c := startClusterOnFileSystems(t, 32<<10, fileSystems...)
+	load := c.startWorkload(c.createCollection(6, 3))
+	random := rand.New(rand.NewPCG(1, 0))
+	for round := range 8 {
+		// Slow syncs make it likely that the power loss finds unsynced writes, or an early acknowledgement.
+		for _, n := range c.nodes {
+			n.runtime.Faults.SetRules(faults.Rule{Point: wal.FaultPointSync, Action: faults.Delay, Delay: 5 * time.Millisecond})
+		}
+		load.waitForProgress()
+		for _, fileSystem := range fileSystems {
+			fileSystem.LosePowerAfter(round % 2 * random.IntN(10))
+		}
+		time.Sleep(time.Duration(random.IntN(30)) * time.Millisecond)
+		for index, n := range c.nodes {
+			fileSystems[index] = fileSystems[index].Crash(random, []float64{0, 0.5, 0.9}[round%3])
+			n.fileSystem = fileSystems[index]
+		}
+		for _, n := range c.nodes {
+			c.killNode(n)
+		}
+		for _, n := range c.nodes {
+			c.startNode(n)
+		}
+	}
+	load.verifyHistory()
+}
+
+// appendUntilRefused writes about 6 MB/s, so that a 16 MiB reserve lasts for many samples of the free space.
+func (c *testCluster) appendUntilRefused(collection *metapb.Collection, shardIndex uint32) *logclient.AppendError {
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		if err := c.tryAppend(collection, newLargeWrite(shardIndex, "key")).Err; err != nil {
+			require.Equal(c.t, logpb.Code_CODE_OVERLOADED, err.Code, err.Message)
+			return err
+		}
+	}
+}
+
+func requireFreeSpace(t *testing.T, fileSystem *crashfs.FileSystem, minFreeBytes int64) {
+	space, err := fileSystem.GetSpace("")
+	require.NoError(t, err)
+	require.Greater(t, space.FreeBytes, minFreeBytes)
+}
+
+func TestStallOnSharedDiskEndsInRefusals(t *testing.T) {
+	shared := crashfs.New()
+	shared.SetCapacity(64 << 20)
+	c := startClusterOnFileSystems(t, 256<<10, shared, shared, shared)
+	collection := c.createCollection(2, 2)
+	require.Contains(t, c.appendUntilRefused(collection, 0).Message, "disk-reserve")
+	requireFreeSpace(t, shared, 8<<20)
+	deletion := newWrite(0)
+	deletion.Rows = []record.Row{{Key: []byte("key"), Deleted: true}}
+	head := c.appendWrite(collection, deletion)
+	require.Greater(t, head, uint64(150), "most of the disk must be usable")
+
+	c.advanceCheckpoint(collection, 0, head)
+	c.waitUntil("inserts are admitted", func() bool { return c.tryAppend(collection, newLargeWrite(0, "key")).Err == nil })
+}
+
+func TestSmallDiskLosesLeadershipAndStopsOnlyAStalledShard(t *testing.T) {
+	small := crashfs.New()
+	small.SetCapacity(64 << 20)
+	c := startClusterOnFileSystems(t, 256<<10, small, crashfs.New(), crashfs.New())
+	collection := c.createCollection(1, 1)
+	c.waitUntil("log-0 leads", func() bool { return c.findLeader(collection, 0) == c.nodes[0] })
+
+	small.SetCapacity(15 << 20) // Another program has taken the rest. The reserve is 16 MiB.
+	c.waitUntil("log-0 gives up leadership", func() bool { return c.findLeader(collection, 0) != c.nodes[0] })
+	c.appendWrite(collection, newWrite(0, "key"))
+	var refusal *logclient.AppendError
+	c.waitUntil("the overdue checkpoint causes a refusal", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		refusal = c.tryAppend(collection, newWrite(0, "key")).Err
+		return refusal != nil
+	})
+	require.Contains(t, refusal.Message, "free disk space of a log replica")
+	requireFreeSpace(t, small, 8<<20)
+
+	c.advanceCheckpoint(collection, 0, c.readHeads(collection)[0])
+	c.waitUntil("inserts are admitted", func() bool { return c.tryAppend(collection, newWrite(0, "key")).Err == nil })
+}
