@@ -17,7 +17,7 @@ const (
 	overloadDelay       = 500 * time.Millisecond
 	overloadWindowCount = 4
 	// targetDelay is the queueing delay that the limit maintains, which keeps every stage busy.
-	targetDelay = 100 * time.Millisecond
+	targetDelay = 200 * time.Millisecond
 	// releaseTimeout is the time without a refusal after which the limit is removed.
 	releaseTimeout = time.Second
 	// minLimitBytes is always available, so a light user is not refused because of a heavy one.
@@ -26,6 +26,10 @@ const (
 	minRequestCount = 16
 	// throughputWeight is the weight of the newest window in the moving average.
 	throughputWeight = 0.25
+	// A fall of the throughput below throughputLossRatio of its peak raises the base latency, which then
+	// decays by baseLatencyDecay for each round trip.
+	throughputLossRatio = 0.7
+	baseLatencyDecay    = 0.05
 )
 
 // Limiter limits the bytes in flight to the throughput times a target latency (Little's law), but
@@ -42,8 +46,8 @@ type Limiter struct {
 	bytesPerSecond  float64
 	// baseLatency estimates the latency without queueing.
 	baseLatency time.Duration
-	// lastAboveMinimum is when a request was last admitted that the lowest limit would have refused.
-	lastAboveMinimum time.Time
+	// peakBytesPerSecond is the highest bytesPerSecond since the limit began or baseLatency was raised.
+	peakBytesPerSecond float64
 
 	// These describe the requests that have succeeded since windowStart. Latencies are weighted by size.
 	windowStart                    time.Time
@@ -57,13 +61,9 @@ func (l *Limiter) Acquire(now time.Time, size int) bool {
 	if now.Sub(l.lastNeeded) > releaseTimeout {
 		l.limitBytes = 0
 	}
-	isAboveMinimum := l.inFlightBytes >= minLimitBytes && l.inFlightCount >= minRequestCount
-	if isAboveMinimum && l.limitBytes > 0 && l.inFlightBytes >= l.limitBytes {
+	if l.limitBytes > 0 && l.inFlightBytes >= l.limitBytes && l.inFlightCount >= minRequestCount {
 		l.lastNeeded = now
 		return false
-	}
-	if isAboveMinimum {
-		l.lastAboveMinimum = now
 	}
 	l.inFlightBytes += int64(size)
 	l.inFlightCount++
@@ -90,11 +90,7 @@ func (l *Limiter) Release(startTime, now time.Time, size int, succeeded bool) {
 }
 
 func (l *Limiter) updateLimit(now time.Time, meanLatency time.Duration) {
-	// Latency that remains at the lowest limit is not queueing, but a slow disk or network.
-	isAtMinimum := l.limitBytes > 0 && now.Sub(l.lastAboveMinimum) > 2*meanLatency
-	if meanLatency < l.baseLatency || isAtMinimum {
-		l.baseLatency = meanLatency
-	}
+	l.baseLatency = min(l.baseLatency, meanLatency)
 	l.slowWindowCount++
 	if meanLatency <= l.baseLatency+overloadDelay {
 		l.slowWindowCount = 0
@@ -103,7 +99,21 @@ func (l *Limiter) updateLimit(now time.Time, meanLatency time.Duration) {
 		if l.slowWindowCount < overloadWindowCount {
 			return
 		}
-		l.lastNeeded = now
+		l.lastNeeded, l.peakBytesPerSecond = now, 0
 	}
+	l.updateBaseLatency(meanLatency)
 	l.limitBytes = max(minLimitBytes, int64(l.bytesPerSecond*(l.baseLatency+targetDelay).Seconds()))
+}
+
+// updateBaseLatency prevents a collapse. If the latency stays above the target although the throughput
+// falls, it is not queueing but a slow disk, network or scheduler, and a lower limit would not reduce it.
+func (l *Limiter) updateBaseLatency(meanLatency time.Duration) {
+	l.peakBytesPerSecond = max(l.peakBytesPerSecond, l.bytesPerSecond)
+	isLimitHarmful := l.bytesPerSecond < throughputLossRatio*l.peakBytesPerSecond || l.limitBytes == minLimitBytes
+	if isLimitHarmful && meanLatency > l.baseLatency+targetDelay {
+		l.baseLatency, l.peakBytesPerSecond = meanLatency, l.bytesPerSecond
+		return
+	}
+	roundTrips := float64(windowDuration) / float64(l.baseLatency+targetDelay)
+	l.baseLatency -= time.Duration(float64(l.baseLatency) * baseLatencyDecay * roundTrips)
 }

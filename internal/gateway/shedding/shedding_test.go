@@ -1,10 +1,12 @@
 package shedding
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -84,6 +86,26 @@ func TestRefusalsEndWhenLatencyIsNotQueueing(t *testing.T) {
 	slow := phase{40 * time.Second, 700 * time.Millisecond, capacity / 3, capacity}
 	s.runPhase(slow)
 	require.Zero(t, s.runPhase(slow).refusedCount)
+}
+
+// A limit that aims below the latency of an idle system lowers the throughput, and with it the next limit.
+func TestGoodputDoesNotCollapseAtAnyBaseLatency(t *testing.T) {
+	for _, milliseconds := range []time.Duration{5, 110, 190, 210, 300, 700, 2000} {
+		s, random := newSimulation(), rand.New(rand.NewPCG(1, 0))
+		var completedCount, capacityCount int
+		var maxLatency time.Duration
+		for step := range 600 {
+			servedCount := capacity - 2 + random.IntN(5)
+			result := s.runPhase(phase{200 * time.Millisecond, milliseconds * time.Millisecond, 3 * capacity, servedCount})
+			if step >= 50 {
+				completedCount, capacityCount = completedCount+result.completedCount, capacityCount+200*servedCount
+				maxLatency = max(maxLatency, result.maxLatency)
+			}
+		}
+		t.Logf("base latency %d ms: goodput %d%%, maximum latency %s", milliseconds, 100*completedCount/capacityCount, maxLatency)
+		assert.Greater(t, completedCount, capacityCount*9/10, "base latency %d ms", milliseconds)
+		assert.Less(t, maxLatency, (3*milliseconds+1500)*time.Millisecond, "base latency %d ms", milliseconds)
+	}
 }
 
 func TestBackoffCoversOnlyBrieflyRefusedShards(t *testing.T) {
