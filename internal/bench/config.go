@@ -18,6 +18,7 @@ type Config struct {
 
 	Duration                                             time.Duration
 	RowRate, SearchRate, ProbeRate                       float64
+	FilteredOutFraction                                  float64
 	BatchSize, TopK                                      int
 	SingleRowFraction, OverwriteFraction, DeleteFraction float64
 	ZipfExponent                                         float64
@@ -79,6 +80,8 @@ func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.SearchRate, "searches-per-s", c.SearchRate, "searches per second, besides the probes")
 	flags.Float64Var(&c.ProbeRate, "probes-per-s", c.ProbeRate, "findability probes per second")
 	flags.IntVar(&c.TopK, "top-k", c.TopK, "hits per search")
+	flags.Float64Var(&c.FilteredOutFraction, "filtered-out-fraction", c.FilteredOutFraction,
+		"fraction of rows that a range filter excludes from searches, but not from probes (0: no attributes or filter)")
 	flags.Float64Var(&c.SingleRowFraction, "single-row-fraction", c.SingleRowFraction, "fraction of rows sent in single-row requests")
 	flags.Float64Var(&c.OverwriteFraction, "overwrite-fraction", c.OverwriteFraction, "fraction of rows that overwrite a Zipf-distributed key")
 	flags.Float64Var(&c.DeleteFraction, "delete-fraction", c.DeleteFraction, "fraction of rows that delete a uniformly chosen key")
@@ -127,6 +130,7 @@ func (c *Config) validate() error {
 		checkRange("searches-per-s", c.SearchRate, 0, maxRate),
 		checkRange("probes-per-s", c.ProbeRate, 0, 10_000),
 		checkRange("batch-size", c.BatchSize, 1, 10_000),
+		checkRange("filtered-out-fraction", c.FilteredOutFraction, 0, 1),
 		checkRange("top-k", c.TopK, 1, 16_384),
 		checkRange("single-row-fraction", c.SingleRowFraction, 0, 1),
 		checkRange("delete-fraction", c.DeleteFraction, 0, 1),

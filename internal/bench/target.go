@@ -68,7 +68,10 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 }
 
 func (c *Config) getModelConfig() checker.Config {
-	return checker.Config{Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, KeyPrefix: "image-"}
+	return checker.Config{
+		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, KeyPrefix: "image-",
+		MinRank: int(c.FilteredOutFraction * checker.RankCount),
+	}
 }
 
 func (t *target) createCollection(ctx context.Context, config Config) error {

@@ -32,6 +32,8 @@ type Config struct {
 	KeyPrefix string
 	// SharedCollection permits rows with other key prefixes. They are checked only for uniqueness and order.
 	SharedCollection bool
+	// MinRank, if positive, gives every row a rank attribute, and the queries of NewQuery a filter on it.
+	MinRank int
 	// Clock returns monotonic time. The default is the system clock.
 	Clock func() time.Duration
 }

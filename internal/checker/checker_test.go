@@ -207,3 +207,21 @@ func TestPlantedNeighborsAreNearest(t *testing.T) {
 	set.CheckGet([]uint64{0}, []Row{{rows[0].Key, rows[1].Vector}})
 	require.Equal(t, map[Kind]bool{MissingRow: true, WrongVersion: true}, getKinds(store.Checker))
 }
+
+func TestFilterDecidesWhetherRowIsRequiredOrForbidden(t *testing.T) {
+	for _, isFilteredOut := range []bool{false, true} {
+		for _, hits := range [][]Hit{nil, {{Key: "k0"}}} {
+			f := newFixture()
+			sequence := f.insertKey(acknowledgeAt(1)).firstSequence
+			query := Query{Vector: f.NewVector(0, sequence), TopK: 1, MinRank: f.computeRank(0, sequence)}
+			if isFilteredOut {
+				query.MinRank++
+			}
+			read := f.BeginRead(ReadOptions{Latest: true})
+			read.CheckSearch(query, hits)
+			read.End()
+			_, violationCount := f.GetViolations()
+			require.Equal(t, isFilteredOut == (hits == nil), violationCount == 0)
+		}
+	}
+}

@@ -137,6 +137,13 @@ func (d *Dataset) hashVersion(key, sequence uint64) uint64 {
 	return mixBits(mixBits(d.seed+key*0x9e3779b97f4a7c15) + sequence*0xd1b54a32d192ed03)
 }
 
+// RankCount is the number of values of the uniformly distributed rank attribute.
+const RankCount = 100_000
+
+func (d *Dataset) computeRank(key, sequence uint64) int {
+	return int(mixBits(d.hashVersion(key, sequence)) % RankCount)
+}
+
 func mixBits(value uint64) uint64 {
 	high, low := bits.Mul64(value^0xa0761d6478bd642f, value^0xe7037ed1a0b428db)
 	return high ^ low

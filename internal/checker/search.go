@@ -11,6 +11,8 @@ type Query struct {
 	Vector    []float32
 	TargetKey uint64
 	TopK      int
+	// MinRank is a filter: only versions with at least that rank are hits.
+	MinRank int
 	// Exact compares the hits with every key, at a cost linear in the key count.
 	// Otherwise only TargetKey is checked for being wrongly absent.
 	Exact bool
@@ -26,7 +28,7 @@ type Hit struct {
 // return, or a current version, which must; the latter is recent half of the time, to coincide with its handoff.
 func (c *Checker) NewQuery(random *rand.Rand, topK int) Query {
 	target := c.chooseTarget(random)
-	return Query{Vector: c.NewVector(target.key, target.sequence), TargetKey: target.key, TopK: topK}
+	return Query{Vector: c.NewVector(target.key, target.sequence), TargetKey: target.key, TopK: topK, MinRank: c.config.MinRank}
 }
 
 func (c *Checker) chooseTarget(random *rand.Rand) versionID {
@@ -111,19 +113,19 @@ func (s *searchCheck) checkHit(hit Hit) {
 	s.hitKeys[key] = true
 	s.candidates = s.listCandidates(s.candidates, key)
 	if !s.observeVersion(s.candidates, func(v *version) bool {
-		return !v.deleted && math.Abs(s.computeDistance(v)-float64(hit.Distance)) <= c.GetTolerance()
+		return s.isEligible(v) && math.Abs(s.computeDistance(v)-float64(hit.Distance)) <= c.GetTolerance()
 	}) {
-		s.reportKey(WrongVersion, key, fmt.Sprintf("a search returned a stale, refused or corrupt version at distance %g", hit.Distance), s.candidates)
+		s.reportKey(WrongVersion, key, fmt.Sprintf("a search returned a stale, refused, filtered or corrupt version at distance %g", hit.Distance), s.candidates)
 	}
 }
 
-// checkAbsence checks that key, unless it is a hit, may be deleted or no nearer than the last hit.
+// checkAbsence checks that key, unless it is a hit, may be deleted, filtered out or no nearer than the last hit.
 func (s *searchCheck) checkAbsence(key uint64) {
 	if s.hitKeys[key] {
 		return
 	}
 	s.candidates = s.listCandidates(s.candidates, key)
-	if !s.observeVersion(s.candidates, func(v *version) bool { return v.deleted || s.computeDistance(v) >= s.cutoff }) {
+	if !s.observeVersion(s.candidates, func(v *version) bool { return !s.isEligible(v) || s.computeDistance(v) >= s.cutoff }) {
 		s.reportKey(MissingRow, key, fmt.Sprintf("absent from a search that covers distances below %g", s.cutoff), s.candidates)
 	}
 }
@@ -145,6 +147,10 @@ func (s *searchCheck) checkAllAbsences() {
 			}
 		}
 	}
+}
+
+func (s *searchCheck) isEligible(v *version) bool {
+	return !v.deleted && s.checker.computeRank(v.key, v.sequence) >= s.query.MinRank
 }
 
 func (s *searchCheck) computeDistance(v *version) float64 {

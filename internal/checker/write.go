@@ -76,6 +76,14 @@ func (w *Write) FillVector(output []float32, rowIndex int) {
 	w.checker.FillVector(output, w.rows[rowIndex].key, w.firstSequence+uint64(rowIndex))
 }
 
+// GetAttributes returns the attributes of the row at rowIndex, which are nil unless searches are filtered.
+func (w *Write) GetAttributes(rowIndex int) map[string]any {
+	if w.checker.config.MinRank == 0 {
+		return nil
+	}
+	return map[string]any{"rank": w.checker.computeRank(w.rows[rowIndex].key, w.firstSequence+uint64(rowIndex))}
+}
+
 // End records the outcome. It is called once.
 func (w *Write) End(outcome Outcome) {
 	c := w.checker

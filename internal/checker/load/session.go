@@ -82,7 +82,7 @@ func (s *Session) SendInsert(ctx context.Context, write *checker.Write, options 
 	for index, key := range write.Keys {
 		vector := buffer.vectors[index*s.dimension : (index+1)*s.dimension]
 		write.FillVector(vector, index)
-		buffer.rows = append(buffer.rows, client.Row{Key: key, Vector: vector})
+		buffer.rows = append(buffer.rows, client.Row{Key: key, Vector: vector, Attributes: write.GetAttributes(index)})
 	}
 	response, err := s.client.Insert(ctx, s.collection, buffer.rows, options...)
 	return endWrite(write, response, err), err
@@ -125,7 +125,11 @@ func findPosition(positions []*veclogv1.ShardPosition, shard uint32) uint64 {
 func (s *Session) Search(ctx context.Context, query checker.Query, consistency Consistency, onResponse func([]checker.Hit)) error {
 	read := s.beginRead(consistency)
 	defer read.End()
-	response, err := s.client.Search(ctx, s.collection, client.Query{Vector: query.Vector, TopK: query.TopK}, consistency.request...)
+	request := client.Query{Vector: query.Vector, TopK: query.TopK}
+	if query.MinRank > 0 {
+		request.Filter = fmt.Sprintf("attributes.rank >= %d", query.MinRank)
+	}
+	response, err := s.client.Search(ctx, s.collection, request, consistency.request...)
 	if err != nil {
 		return err
 	}
