@@ -15,7 +15,7 @@ A filter runs before top-k, so a selective one runs on nearly every row, and a 6
 | Three terms | 5,989 | 230 | 132 |
 
 We use the last. It still costs more than a 64-dimension distance: a filter that almost no row passes must be evaluated on all of
-them, and only attribute columns or a cached bitmap for each segment would change that. Neither was built here.
+them, and only attribute columns or a cached bitmap for each segment would change that. attribute-index.md describes the columns.
 
 A subexpression has four outcomes: false, true, error and undecided. Error is separate from false because `!(attributes.a == 1)`
 must not match a row without `a`. Undecided marks a term that only cel-go evaluates, so `attributes.safe && attributes.title.matches("x")`

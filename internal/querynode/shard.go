@@ -25,7 +25,8 @@ type servedShard struct {
 	// loadError is nil unless the latest load or handoff failed.
 	loadError atomic.Pointer[error]
 
-	// mutex guards the fields below and all stores to those above. It is never held during I/O.
+	// mutex guards the fields below and all stores to those above. Its holder does no I/O, except to
+	// fault in a stored key.
 	mutex sync.Mutex
 	// replica is nil while the loader rebuilds it.
 	replica   *replica.Replica

@@ -1,3 +1,6 @@
+// A run is single-threaded, so the race detector would only slow it down.
+//go:build !race
+
 package simulation
 
 import (

@@ -1,0 +1,64 @@
+# Bounded memory on a query node
+
+## Problem
+
+A 60 s storage stall at peak leaves 7.4 GB of growing vectors on each query node, and 9 GiB with their
+quantized codes. They must stay searchable while anonymous memory grows by at most 1 GiB.
+
+## Where spilled rows go
+
+| Option | Verdict |
+|---|---|
+| Write every chunk through a shared file mapping | Not built. A full disk would be a SIGBUS, and write-back throttling would block log consumption |
+| One file per chunk | Not built. 36,000 mappings for one stall (calculated), against a kernel limit of 65,530 |
+| Large files shared by shards | Not built. One shard that cannot hand off would pin every file |
+| One unlinked file for all frozen chunks of a shard | Chosen. A chunk has no pointers, so it is written and mapped unchanged, codes included |
+
+The scanner first kept codes on the heap. `TestHeapPerSealedRow` rejected that: 76 bytes per row at 64 dimensions,
+and about 2 GB in a stall. They now live in the chunk's buffer, or after the segment in its cache file. They
+are regenerated at every load instead of being checksummed, which needs no format or version.
+
+## Which shard to spill
+
+The first policy was largest first. But with codes, the steady state at peak is about 900 MiB, just over the
+768 MiB threshold, and the largest shard is the one about to hand off: spilling it frees memory for a moment.
+
+`bench peak-768` at an eighth of the scale (5,000 rows/s, 32 shards, 96 MiB threshold, 30 s), three seeds:
+
+| Policy | MiB written to spill files | Most mappings |
+|---|---|---|
+| Largest shard first | 387, 374, 365 | 98 |
+| Smallest (most recently handed off) first | 47, 44, 44 | 132 to 140 |
+
+Both kept about 17 MiB on disk. In a stall everything is written anyway and small files only cost mappings,
+so the node switches to largest first once half a threshold is on disk.
+
+## The stall
+
+One run on a shared, loaded machine, with one node of each role to fit the disk: `bench stall --duration 67s`,
+40,000 rows/s at 768 dimensions in 100-row requests, 256 shards in 12 log groups, 2 searches and 4 probes a second.
+
+| Query node | Result |
+|---|---|
+| Anonymous memory | 665 MiB when the stall began, 947 MiB at most |
+| Spilled | 9,117 MiB, with at most 2,662 mappings |
+| Paused subscriptions, refused rows | 0, 0 |
+| Findable | p99 152 ms, maximum 291 ms |
+
+No violation was reported, but a time limit on the run cut off the final read-back of every key.
+
+## Deadlocks found by reasoning, each now a test
+
+- **A full disk.** A paused shard never reaches the checkpoint, so it never hands off, so it stays paused.
+  After 2 s it now rebuilds at the checkpoint, which also lets a lagging replica skip the log.
+- **Spill files or one unreadable segment fill the disk.** The download that would free them has no room.
+  Segments fall back on a bounded amount of memory; past that, the shard discards its replica. It serves
+  again only from the highest position that it had applied.
+- **A long scan holds old chunks.** Spilling them frees nothing until it ends. The trigger is therefore the
+  bytes allocated, not the bytes in current layouts, so new chunks are spilled instead. Partly filled chunks
+  were cut from 128 to 64 MiB per collection, to leave room for two such scans under the hard limit.
+
+## Not bounded or not checked
+
+- A response is limited to 64 MiB and reads to 4,096, but their product has no limit of its own.
+- A mapped file is verified once. Silent corruption of the cache disk after that is found only at the next start.
