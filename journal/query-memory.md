@@ -47,6 +47,12 @@ One run on a shared, loaded machine, with one node of each role to fit the disk:
 
 No violation was reported, but a time limit on the run cut off the final read-back of every key.
 
+## Search overload
+
+One 12 s run with all nodes on 4 CPUs of a shared, loaded machine: 1 million rows, 10,000 rows/s, and 9,000 searches/s
+offered, of which 1,435 completed. About 1,000 reads were pending throughout. Every one-second sample showed no
+stale shard and no lag, and no subscription paused.
+
 ## Deadlocks found by reasoning, each now a test
 
 - **A full disk.** A paused shard never reaches the checkpoint, so it never hands off, so it stays paused.
