@@ -39,7 +39,6 @@ type Config struct {
 	FileSize          node.ByteSize
 	BufferedWrites    bool
 	CommitInterval    time.Duration
-	ZeroesNewFiles    bool
 	// FramedReplication sends Raft messages over plain TCP instead of gRPC, which saves a copy and a goroutine
 	// wake-up on each side. It is off because it listens on a second, random port. Turn it on where CPU is
 	// scarce and no firewall separates the log nodes. See journal/log-message-costs.md.
@@ -82,7 +81,6 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.CacheSize, "wal-cache-size", "bytes of recent log kept in memory (0: derived from the memory limit)")
 	flags.BoolVar(&c.BufferedWrites, "wal-buffered-writes", c.BufferedWrites, "write the WAL through the page cache instead of with direct I/O")
 	flags.DurationVar(&c.CommitInterval, "wal-commit-interval", c.CommitInterval, "minimum time between the starts of two WAL syncs")
-	flags.BoolVar(&c.ZeroesNewFiles, "wal-zero-files", c.ZeroesNewFiles, "fill new WAL files with zeros before use")
 	flags.Var(&c.FileSize, "wal-file-size", "size of one WAL file (0: the WAL's default)")
 }
 
@@ -93,6 +91,9 @@ func (c *Config) resolve(memoryLimit node.ByteSize) error {
 	}
 	if c.FailureTimeout < tickInterval {
 		return fmt.Errorf("failure-timeout is %s, expected at least %s", c.FailureTimeout, tickInterval)
+	}
+	if c.CommitInterval < 0 || c.CommitInterval > tickInterval/4 {
+		return fmt.Errorf("wal-commit-interval is %s, expected 0 to %s", c.CommitInterval, tickInterval/4)
 	}
 	if c.MaxQueryLag <= 0 {
 		return fmt.Errorf("max-query-lag is %s, expected a positive duration", c.MaxQueryLag)

@@ -63,7 +63,6 @@ func (n *logNode) openStore() error {
 		CacheBytes:     int64(n.config.CacheSize),
 		BufferedWrites: n.config.BufferedWrites,
 		CommitInterval: n.config.CommitInterval,
-		ZeroesNewFiles: n.config.ZeroesNewFiles,
 		Faults:         n.runtime.Faults,
 		Logger:         n.logger,
 	})

@@ -35,7 +35,6 @@ type Config struct {
 	CacheBytes     int64
 	BufferedWrites bool
 	CommitInterval time.Duration
-	ZeroesNewFiles bool
 	Faults         *faults.Injector
 	Logger         *slog.Logger
 }
@@ -92,7 +91,6 @@ func Open(config Config) (*Store, error) {
 		CacheBytes:     config.CacheBytes,
 		BufferedWrites: config.BufferedWrites,
 		CommitInterval: config.CommitInterval,
-		ZeroesNewFiles: config.ZeroesNewFiles,
 		Faults:         config.Faults,
 	}, s.applyPayload)
 	if err != nil {

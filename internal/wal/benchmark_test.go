@@ -24,9 +24,6 @@ var benchmarkVariants = []struct {
 	name   string
 	config wal.Config
 }{
-	{"buffered-new", wal.Config{BufferedWrites: true, NoRecycle: true}},
-	{"direct-new", wal.Config{NoRecycle: true}},
-	{"direct-zeroed", wal.Config{NoRecycle: true, ZeroesNewFiles: true}},
 	{"buffered", wal.Config{BufferedWrites: true}},
 	{"direct", wal.Config{}},
 	{"direct-paced", wal.Config{CommitInterval: 2 * time.Millisecond}},

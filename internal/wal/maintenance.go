@@ -46,7 +46,7 @@ func (s *fileSet) runStep(ctx context.Context) (progressed bool, err error) {
 	s.mutex.RLock()
 	end, hasReleased, isWriterWaiting := s.getEndLocked(), s.oldest < s.firstNeeded, s.isWriterWaiting
 	spareCount := end - s.active - 1
-	isRecyclable := hasReleased && s.files[0].size == s.config.FileSize && !s.config.NoRecycle
+	isRecyclable := hasReleased && s.files[0].size == s.config.FileSize
 	s.mutex.RUnlock()
 	if isRecyclable && spareCount < maxSpareFileCount {
 		return true, s.recycleOldestFile(end)
@@ -101,7 +101,7 @@ func (s *fileSet) writeZeros(ctx context.Context, file File) error {
 func (s *fileSet) hasTimeForZeroing() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.config.ZeroesNewFiles && s.active+1 < s.getEndLocked() && (s.config.NoRecycle || s.fillDuration >= minFillDurationForZeroing)
+	return s.active+1 < s.getEndLocked() && s.fillDuration >= minFillDurationForZeroing
 }
 
 // recycleOldestFile renames a released file to number. Its old frames become invalid, because a

@@ -50,12 +50,14 @@ type Config struct {
 	FileSize int64
 	// CacheBytes limits the memory that holds the newest frames.
 	CacheBytes int64
-	// BufferedWrites writes through the page cache.
+	// BufferedWrites writes through the page cache, from which a backlog can then be read without disk
+	// I/O. It is off because it adds about 12% to the median latency and the CPU time at 123 MB/s. Turn
+	// it on for a machine with spare memory and a disk with slow reads. See journal/wal-write-path.md.
 	BufferedWrites bool
-	// CommitInterval is the shortest time between the starts of two group commits.
+	// CommitInterval is the shortest time between the starts of two group commits. At 2 ms it needs 7
+	// times fewer syncs and saves 3 to 12% of a cluster's CPU time. It is off because it adds 1.4 ms to the
+	// median append. Turn it on for a volume with an IOPS quota. See journal/wal-write-path.md.
 	CommitInterval time.Duration
-	NoRecycle      bool
-	ZeroesNewFiles bool
 	Faults         *faults.Injector
 }
 
