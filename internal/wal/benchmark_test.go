@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -108,7 +109,8 @@ func reportLatencies(b *testing.B, latencies []time.Duration) {
 func BenchmarkBacklogRead(b *testing.B) {
 	const groupCount, entryCount = 256, 512 << 20 / benchmarkEntrySize
 	var spans []wal.Span
-	log, err := wal.Open(wal.Config{Directory: b.TempDir(), CacheBytes: 1}, func(payload []byte, start wal.Location) error {
+	logDirectory := b.TempDir()
+	log, err := wal.Open(wal.Config{Directory: logDirectory, CacheBytes: 1}, func(payload []byte, start wal.Location) error {
 		for offset := 0; offset < len(payload) && len(spans) < entryCount; offset += benchmarkEntrySize {
 			checksum := wal.ComputeChecksum(payload[offset:][:benchmarkEntrySize])
 			spans = append(spans, wal.Span{Location: start.Add(offset), Size: benchmarkEntrySize, Checksum: checksum})
@@ -119,6 +121,12 @@ func BenchmarkBacklogRead(b *testing.B) {
 	defer log.Close()
 	_, err = appendAtRate(log, 500e6, entryCount)
 	require.NoError(b, err)
+	for number := range log.GetUsage().ActiveFile {
+		file, err := wal.OSFileSystem{}.OpenFile(filepath.Join(logDirectory, wal.FormatFileName(number+1)))
+		require.NoError(b, err)
+		file.DropCache()
+		require.NoError(b, file.Close())
+	}
 
 	var latencies []time.Duration
 	var appender errgroup.Group

@@ -10,18 +10,10 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
-const (
-	fileSuffix = ".wal"
-	// A region is prefetched at its prefetchThreshold-th read, and again after every
-	// prefetchPeriod reads in case it has been evicted.
-	prefetchRegionSize = 1 << 20
-	prefetchThreshold  = 4
-	prefetchPeriod     = 128
-)
+const fileSuffix = ".wal"
 
 func formatFileName(number uint32) string { return fmt.Sprintf("%010d%s", number, fileSuffix) }
 
@@ -43,22 +35,6 @@ func removeIfPresent(fileSystem FileSystem, path string) error {
 		return err
 	}
 	return nil
-}
-
-type logFile struct {
-	File
-	size int64
-	// readCounts has one counter per region of the preallocated size.
-	readCounts []atomic.Uint32
-}
-
-// recordRead prefetches a region that receives several reads. The entries of one group are scattered,
-// so the kernel sees random reads, but groups that catch up together read nearly every byte.
-func (f logFile) recordRead(offset uint32) {
-	region := int(offset / prefetchRegionSize)
-	if region < len(f.readCounts) && f.readCounts[region].Add(1)%prefetchPeriod == prefetchThreshold {
-		f.Prefetch(int64(region)*prefetchRegionSize, prefetchRegionSize)
-	}
 }
 
 // fileSet holds the consecutively numbered files of a log. Its goroutine creates, recycles and removes
@@ -99,14 +75,14 @@ func (s *fileSet) getFile(number uint32) (logFile, bool) {
 func (s *fileSet) getEndLocked() uint32 { return s.oldest + uint32(len(s.files)) }
 
 // addFile takes ownership of the file that follows the newest one.
-func (s *fileSet) addFile(file File) error {
+func (s *fileSet) addFile(file File, isBuffered bool) error {
 	size, err := file.GetSize()
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.files = append(s.files, logFile{file, size, make([]atomic.Uint32, size/prefetchRegionSize)})
+	s.files = append(s.files, newLogFile(file, size, isBuffered || s.config.BufferedWrites))
 	s.diskBytes += size
 	s.isWriterWaiting = false
 	s.created.notify()

@@ -33,8 +33,9 @@ type File interface {
 	// WriteDirect writes past the page cache where the file system supports that. The address and
 	// length of blocks, and offset, are multiples of BlockSize. Durability still requires Sync.
 	WriteDirect(blocks []byte, offset int64) (int, error)
-	// Prefetch is a hint that a range will be read soon.
-	Prefetch(offset, size int64)
+	// DisableReadAhead and DropCache are hints about the file's use of the page cache.
+	DisableReadAhead()
+	DropCache()
 	// Allocate reserves disk space and extends the file with zeros to at least size bytes.
 	Allocate(size int64) error
 	// Sync makes the file's contents and size durable.

@@ -77,13 +77,15 @@ func (s *fileSet) createFile(ctx context.Context, number uint32) error {
 	if err != nil {
 		return err
 	}
-	if err = file.Allocate(s.config.FileSize); err == nil {
+	isZeroed := s.hasTimeForZeroing()
+	if err = file.Allocate(s.config.FileSize); err == nil && isZeroed {
 		err = s.writeZeros(ctx, file)
 	}
 	if err := errors.Join(err, file.Sync(), s.syncDirectory()); err != nil {
 		return errors.Join(err, s.removeFile(file, path))
 	}
-	return s.addFile(file)
+	// A log that grows quickly is accumulating a backlog, which the page cache can later serve.
+	return s.addFile(file, !isZeroed)
 }
 
 // writeZeros initializes the extents of a new file for as long as the writer has no need of it.
@@ -91,7 +93,7 @@ func (s *fileSet) createFile(ctx context.Context, number uint32) error {
 func (s *fileSet) writeZeros(ctx context.Context, file File) error {
 	zeros := allocateBlocks(zeroingWriteSize)
 	for offset := int64(0); offset < s.config.FileSize && ctx.Err() == nil && s.hasTimeForZeroing(); offset += zeroingWriteSize {
-		if err := s.config.writeBlocks(file, zeros[:min(zeroingWriteSize, s.config.FileSize-offset)], offset); err != nil {
+		if _, err := file.WriteDirect(zeros[:min(zeroingWriteSize, s.config.FileSize-offset)], offset); err != nil {
 			return err
 		}
 	}
@@ -111,7 +113,10 @@ func (s *fileSet) recycleOldestFile(number uint32) error {
 	if err := errors.Join(s.config.FileSystem.Rename(path, s.getPath(number)), s.syncDirectory()); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	return s.addFile(file)
+	if !s.config.BufferedWrites {
+		file.DropCache() // Otherwise each direct write would have to invalidate pages.
+	}
+	return s.addFile(file, false)
 }
 
 func (s *fileSet) detachOldestFile() (File, string) {

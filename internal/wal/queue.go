@@ -5,8 +5,7 @@ import "sync"
 const (
 	// writeBufferSize is the smallest allocation from which consecutive frames are sliced.
 	writeBufferSize = 2 << 20
-	// maxQueuedBytes is the size of the next frame at which Append blocks.
-	maxQueuedBytes = 256 << 20
+	minQueueLimit   = 16 << 20
 	// maxQueuedCallbacks is the number of waiting callbacks at which Append blocks.
 	maxQueuedCallbacks = 1 << 20
 	// MaxAppendSize keeps every offset within 32 bits.
@@ -25,6 +24,9 @@ type batch struct {
 
 // appendQueue collects the next batch while the writer syncs the previous one.
 type appendQueue struct {
+	// limit is the size of the next frame at which Append blocks.
+	limit int
+
 	mutex sync.Mutex
 	// drained is broadcast when next is taken.
 	drained sync.Cond
@@ -36,7 +38,7 @@ type appendQueue struct {
 func (q *appendQueue) push(maxSize int, encode func([]byte) []byte, done func(error)) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.next.frame) >= maxQueuedBytes || len(q.next.callbacks) >= maxQueuedCallbacks {
+	for len(q.next.frame) >= q.limit || len(q.next.callbacks) >= maxQueuedCallbacks {
 		q.drained.Wait()
 	}
 	if q.err != nil {

@@ -48,11 +48,11 @@ type Config struct {
 	FileSystem FileSystem
 	// FileSize is the preallocated size of a file. A larger frame extends its file.
 	FileSize int64
-	// CacheBytes limits the memory that holds the newest frames.
+	// CacheBytes limits the memory that holds the newest frames. Append blocks while as many bytes are queued.
 	CacheBytes int64
-	// BufferedWrites writes through the page cache, from which a backlog can then be read without disk
-	// I/O. It is off because it adds about 12% to the median latency and the CPU time at 123 MB/s. Turn
-	// it on for a machine with spare memory and a disk with slow reads. See journal/wal-write-path.md.
+	// BufferedWrites turns off direct I/O, which is otherwise used unless the log is growing quickly.
+	// Lagging readers then need no disk reads. It is off because it adds about 12% to the median latency
+	// and the CPU time at 123 MB/s. Turn it on for a disk with slow reads. See journal/wal-write-path.md.
 	BufferedWrites bool
 	// CommitInterval is the shortest time between the starts of two group commits. At 2 ms it needs 7
 	// times fewer syncs and saves 3 to 12% of a cluster's CPU time. It is off because it adds 1.4 ms to the
@@ -133,6 +133,7 @@ func Open(config Config, apply ApplyFunc) (*Log, error) {
 	l.files = fileSet{config: &l.config, wakeup: newNotifier(), created: newNotifier()}
 	l.queue.drained.L = &l.queue.mutex
 	l.cache.limit = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	l.queue.limit = int(max(l.cache.limit, minQueueLimit))
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	w, err := l.recoverState()
 	if err != nil {
@@ -215,7 +216,7 @@ func (l *Log) Read(span Span) ([]byte, error) {
 	if !exists {
 		return nil, cmp.Or(l.Err(), ErrReleased)
 	}
-	file.recordRead(span.Offset)
+	file.prepareRead(span.Offset)
 	data := make([]byte, span.Size)
 	if _, err := file.ReadAt(data, int64(span.Offset)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, cmp.Or(l.Err(), err)

@@ -257,6 +257,22 @@ func TestReleasedFilesAreNotReplayed(t *testing.T) {
 	require.Equal(t, expected, openLog(t, newConfig(fileSystem)).spans)
 }
 
+func TestRecycledFileDoesNotReplayItsOldFrames(t *testing.T) {
+	fileSystem, _ := writeClosedLog(t)
+	names, err := fileSystem.ListDirectory(directory)
+	require.NoError(t, err)
+	fileSystem.SetCapacity(0) // Every further file has to be a recycled one.
+	log := openLog(t, newConfig(fileSystem))
+	for round := range 10 * len(names) {
+		require.NoError(t, log.ReleaseFiles(log.GetUsage().ActiveFile))
+		require.NoError(t, log.appendAndWait([]byte{byte(round)}))
+	}
+	require.NoError(t, log.Close())
+	replayed := openLog(t, newConfig(fileSystem)).applied
+	require.NotEmpty(t, replayed)
+	require.True(t, bytes.HasSuffix(log.applied, replayed))
+}
+
 func TestCacheIsBoundedAndDiskReadsAreVerified(t *testing.T) {
 	fileSystem := crashfs.New()
 	config := wal.Config{Directory: directory, FileSystem: fileSystem, FileSize: 1 << 20, CacheBytes: 4 << 20}

@@ -115,7 +115,7 @@ func (l *Log) writeDurably(blocks []byte, start Location) error {
 	file, _ := l.files.getFile(start.File)
 	err := l.config.Faults.Inject(l.ctx, FaultPointWrite, l.config.Directory)
 	if err == nil {
-		err = l.config.writeBlocks(file, blocks, int64(start.Offset))
+		err = file.writeBlocks(blocks, int64(start.Offset))
 	}
 	if err != nil {
 		return fmt.Errorf("write %d bytes at offset %d of WAL file %d: %w", len(blocks), start.Offset, start.File, err)
@@ -130,13 +130,4 @@ func (l *Log) writeDurably(blocks []byte, start Location) error {
 		return fmt.Errorf("sync WAL file %d: %w", start.File, err)
 	}
 	return nil
-}
-
-func (c *Config) writeBlocks(file File, blocks []byte, offset int64) (err error) {
-	if c.BufferedWrites {
-		_, err = file.WriteAt(blocks, offset)
-	} else {
-		_, err = file.WriteDirect(blocks, offset)
-	}
-	return err
 }

@@ -125,5 +125,6 @@ func (f *file) WriteDirect(blocks []byte, offset int64) (int, error) {
 	return f.WriteAt(blocks, offset)
 }
 
-// Prefetch does nothing, because all data is in memory.
-func (f *file) Prefetch(_, _ int64) {}
+// The page cache hints do nothing, because all data is in memory.
+func (*file) DisableReadAhead() {}
+func (*file) DropCache()        {}
