@@ -129,7 +129,12 @@ func (m *Member) Close() {
 
 // GetServerOptions returns the options of any gRPC server on the client address.
 func (c Config) GetServerOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true})}
+	// A static window turns off gRPC's bandwidth estimation, which follows each lone request with a ping.
+	const windowSize = 4 << 20
+	return []grpc.ServerOption{
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
+	}
 }
 
 // WaitUntilReady returns once the member has reached a quorum.

@@ -38,6 +38,8 @@ type endpointSelector struct {
 	reachable       atomic.Bool
 	// membersMayDiffer is set on each catalog change, which the registration of a new meta node is.
 	membersMayDiffer atomic.Bool
+	// probeTimer expires when the next probe is due.
+	probeTimer *time.Timer
 }
 
 type probeFunc func(context.Context, *clientv3.Client) error
@@ -73,7 +75,7 @@ func newEndpointSelector(config Config) (*endpointSelector, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("the list of meta endpoints is empty")
 	}
-	selector := &endpointSelector{logger: config.Logger, dialOptions: config.DialOptions, configuredCount: len(config.Endpoints)}
+	selector := &endpointSelector{logger: config.Logger, dialOptions: config.DialOptions, configuredCount: len(config.Endpoints), probeTimer: time.NewTimer(0)}
 	for _, endpoint := range config.Endpoints {
 		client, err := NewEtcdClient(endpoint, config.DialOptions)
 		if err != nil {
@@ -111,8 +113,20 @@ func (e *endpointSelector) cancelCalls(client *clientv3.Client) {
 	}
 }
 
+// postponeProbe is called after a lease renewal, which shows that the endpoint reaches the leader.
+func (e *endpointSelector) postponeProbe(delay time.Duration) {
+	if e.reachable.Load() && !e.membersMayDiffer.Load() {
+		e.probeTimer.Reset(delay)
+	}
+}
+
 func (e *endpointSelector) monitorHealth(ctx context.Context, probe probeFunc) {
-	for delay := time.Duration(0); sleepContext(ctx, delay); {
+	for delay := time.Duration(0); ; e.probeTimer.Reset(delay) {
+		select {
+		case <-e.probeTimer.C:
+		case <-ctx.Done():
+			return
+		}
 		current := e.selected.Load().client
 		healthy := e.findHealthyClient(ctx, current, probe)
 		if wasReachable := e.reachable.Swap(healthy != nil); healthy == nil {

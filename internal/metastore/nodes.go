@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -14,35 +15,50 @@ import (
 const (
 	// LeaseTTL is how long a node stays in Snapshot.LiveNodes after its last renewal.
 	LeaseTTL           = 3 * time.Second
-	leaseRenewInterval = 500 * time.Millisecond
+	leaseRenewInterval = time.Second
+	// keyCheckInterval also bounds the time between two checks of the cluster ID and revision on an idle node.
+	keyCheckInterval = 5 * time.Second
 	// leaseRevokeTimeout bounds the delay of a shutdown while the meta nodes are down.
 	leaseRevokeTimeout = 500 * time.Millisecond
 )
 
+// Registration holds the record of a registered node.
+type Registration struct {
+	record atomic.Pointer[metapb.Node]
+}
+
+// SetStorageUnreachable changes that field of the record, which is stored after the next lease renewal.
+// Calls must be serial.
+func (r *Registration) SetStorageUnreachable(isUnreachable bool) {
+	if next := r.record.Load().CloneVT(); next.StorageUnreachable != isUnreachable {
+		next.StorageUnreachable = isUnreachable
+		r.record.Store(next)
+	}
+}
+
 // RegisterNode returns at once. In the background it stores the node's record and keeps the node in
 // Snapshot.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
-func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) {
+func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registration {
+	registration := &Registration{}
+	registration.record.Store(node)
 	s.background.Go(func() {
 		ctx, cancel := joinContexts(ctx, s.lifetime)
 		defer cancel()
 		for {
-			err := s.holdLease(ctx, node)
+			err := s.holdLease(ctx, registration)
 			if !sleepContext(ctx, retryDelay) {
 				return
 			}
 			s.logger.Warn("lost the liveness lease; registering again", "error", err)
 		}
 	})
+	return registration
 }
 
-// holdLease registers node under one lease and renews it until it expires or ctx ends.
-func (s *Store) holdLease(ctx context.Context, node *metapb.Node) error {
-	record, err := node.MarshalVT()
-	if err != nil {
-		return err
-	}
+// holdLease registers a node under one lease and renews it until it expires or ctx ends.
+func (s *Store) holdLease(ctx context.Context, registration *Registration) error {
 	var lease *clientv3.LeaseGrantResponse
-	err = s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+	err := s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
 		lease, err = client.Grant(ctx, int64(LeaseTTL/time.Second))
 		return err
 	})
@@ -50,16 +66,31 @@ func (s *Store) holdLease(ctx context.Context, node *metapb.Node) error {
 		return err
 	}
 	defer s.revokeLease(lease.ID)
-	_, err = s.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{
-		clientv3.OpPut(nodePrefix+node.Name, string(record)),
-		clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease.ID)),
-	}})
-	keyCheck := rate.Sometimes{Interval: LeaseTTL}
+	stored := registration.record.Load()
+	err = s.putNode(ctx, stored, lease.ID)
+	keyCheck := rate.Sometimes{Interval: keyCheckInterval}
 	for err == nil && sleepContext(ctx, leaseRenewInterval) {
-		if err = s.renewLease(ctx, lease.ID); err == nil {
-			keyCheck.Do(func() { err = s.checkLivenessKey(ctx, node.Name) })
+		if err := s.renewLease(ctx, lease.ID); err != nil {
+			return err
+		}
+		if current := registration.record.Load(); current != stored {
+			stored, err = current, s.putNode(ctx, current, lease.ID)
+		} else {
+			keyCheck.Do(func() { err = s.checkLivenessKey(ctx, stored.Name) })
 		}
 	}
+	return err
+}
+
+func (s *Store) putNode(ctx context.Context, node *metapb.Node, lease clientv3.LeaseID) error {
+	record, err := node.MarshalVT()
+	if err != nil {
+		return err
+	}
+	_, err = s.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{
+		clientv3.OpPut(nodePrefix+node.Name, string(record)),
+		clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease)),
+	}})
 	return err
 }
 
@@ -69,6 +100,9 @@ func (s *Store) renewLease(ctx context.Context, lease clientv3.LeaseID) error {
 		ctx, cancel := context.WithTimeout(ctx, LeaseTTL/3)
 		defer cancel()
 		_, err := client.KeepAliveOnce(ctx, lease)
+		if err == nil {
+			s.endpoints.postponeProbe(leaseRenewInterval + probeHedgeDelay)
+		}
 		return err
 	})
 }
@@ -76,7 +110,7 @@ func (s *Store) renewLease(ctx context.Context, lease clientv3.LeaseID) error {
 // checkLivenessKey fails if the key is gone although its lease is valid, which happens when a second
 // process has registered under the same name and exited. It never delays a renewal for long.
 func (s *Store) checkLivenessKey(ctx context.Context, nodeName string) error {
-	ctx, cancel := context.WithTimeout(ctx, leaseRenewInterval)
+	ctx, cancel := context.WithTimeout(ctx, leaseRenewInterval/4)
 	defer cancel()
 	if liveness, err := s.readRange(ctx, livenessPrefix+nodeName); err == nil && liveness.Count == 0 {
 		return fmt.Errorf("another process used the node name %q", nodeName)

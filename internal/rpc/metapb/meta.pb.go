@@ -138,9 +138,11 @@ type Node struct {
 	AdminAddress string `protobuf:"bytes,4,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
 	Zone         string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The node's share of its role's replicas, relative to the other nodes. Zero means 1.
-	Capacity      uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Capacity uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// Set by a flush node while its writes to the object store fail.
+	StorageUnreachable bool `protobuf:"varint,7,opt,name=storage_unreachable,json=storageUnreachable,proto3" json:"storage_unreachable,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -213,6 +215,13 @@ func (x *Node) GetCapacity() uint32 {
 		return x.Capacity
 	}
 	return 0
+}
+
+func (x *Node) GetStorageUnreachable() bool {
+	if x != nil {
+		return x.StorageUnreachable
+	}
+	return false
 }
 
 // Collection is an immutable schema.
@@ -569,14 +578,15 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x1einternal/rpc/metapb/meta.proto\x12\vveclog.meta\"@\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\x9d\x01\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xce\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
 	"\radmin_address\x18\x04 \x01(\tR\fadminAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1a\n" +
-	"\bcapacity\x18\x06 \x01(\rR\bcapacity\"\x9b\x02\n" +
+	"\bcapacity\x18\x06 \x01(\rR\bcapacity\x12/\n" +
+	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\"\x9b\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
