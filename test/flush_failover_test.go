@@ -215,3 +215,17 @@ func TestUsedObjectStoreIsRefused(t *testing.T) {
 	cluster.StartNodes("flush")
 	verifyFromObjectStore(cluster, collection)
 }
+
+func TestFlushNodeWithoutStorageLosesItsShardsUntilItRecovers(t *testing.T) {
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: map[string][]string{"meta": {"--replacement-delay=2s"}}})
+	collection := cluster.CreateCollection(client.Collection{SealInterval: time.Second})
+	cluster.AddFaults("flush-0", faults.Rule{Point: "objectstore.", Action: faults.Fail})
+	collection.InsertKeys(0, 1000)
+	collection.Flush()
+	waitForFlushOwnership(t, collection, "flush-0", false)
+
+	cluster.ClearFaults("flush-0")
+	waitForFlushOwnership(t, collection, "flush-0", true)
+	collection.InsertKeys(500, 1500)
+	verifyFromObjectStore(cluster, collection)
+}

@@ -89,11 +89,23 @@ func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterI
 // verifyConditionalCreate refuses a server that ignores If-None-Match, as older S3 implementations do.
 func verifyConditionalCreate(ctx context.Context, store objectstore.Store) error {
 	for range 2 {
-		if err := objectstore.CreateFromBytes(ctx, store, probeKey, []byte{'\n'}); errors.Is(err, objectstore.ErrExists) {
+		if err := createProbe(ctx, store); errors.Is(err, objectstore.ErrExists) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: it overwrote %s despite If-None-Match", ErrUnusable, probeKey)
+}
+
+// ProbeWrite returns nil if the store answers a write. It changes nothing in a claimed bucket.
+func ProbeWrite(ctx context.Context, store objectstore.Store) error {
+	if err := createProbe(ctx, store); !errors.Is(err, objectstore.ErrExists) {
+		return err
+	}
+	return nil
+}
+
+func createProbe(ctx context.Context, store objectstore.Store) error {
+	return objectstore.CreateFromBytes(ctx, store, probeKey, []byte{'\n'})
 }

@@ -61,3 +61,25 @@ func TestResolveAddressAdvertisesAWildcardAsTheNodeHost(t *testing.T) {
 	_, _, err = resolveAddress("127.0.0.1:0", "127.0.0.1:7402")
 	require.ErrorContains(t, err, "port is 0")
 }
+
+func TestUnreachableStorageCountsOnlyWhileAnotherFlushNodeReachesIt(t *testing.T) {
+	first := &metapb.Node{Name: "flush-0", Role: metapb.RoleFlush, StorageUnreachable: true}
+	second := &metapb.Node{Name: "flush-1", Role: metapb.RoleFlush}
+	snapshot := &metastore.Snapshot{
+		Nodes:     map[string]*metapb.Node{first.Name: first, second.Name: second},
+		LiveNodes: map[string]bool{first.Name: true, second.Name: true},
+	}
+	tracker := newLivenessTracker(time.Unix(0, 0), 10*time.Second)
+	for _, step := range []struct {
+		unixTime            int64
+		isSecondUnreachable bool
+		expected            placement.Liveness
+	}{
+		{0, false, placement.Suspect}, {9, true, placement.Live}, {60, true, placement.Live},
+		{61, false, placement.Suspect}, {70, false, placement.Suspect}, {71, false, placement.Dead},
+	} {
+		second.StorageUnreachable = step.isSecondUnreachable
+		nodes := tracker.classifyNodes(snapshot, time.Unix(step.unixTime, 0))
+		require.Equal(t, step.expected, nodes[metapb.RoleFlush][0].Liveness, "at %d s", step.unixTime)
+	}
+}

@@ -17,12 +17,12 @@ const (
 	flushReplacementDelay = time.Second
 )
 
-// livenessTracker turns the absence of a lease into placement.Suspect and later placement.Dead.
+// livenessTracker turns the absence of a lease, or unreachable storage, into placement.Suspect and later placement.Dead.
 type livenessTracker struct {
 	replacementDelay time.Duration
 	// No node becomes dead before graceEnd.
 	graceEnd time.Time
-	// absences holds the registered nodes without a lease.
+	// absences holds the registered nodes without a lease or without storage.
 	absences map[string]absence
 }
 
@@ -45,11 +45,15 @@ func (t *livenessTracker) startGracePeriod(now time.Time) {
 func (t *livenessTracker) classifyNodes(snapshot *metastore.Snapshot, now time.Time) map[string][]placement.Node {
 	nodes := map[string][]placement.Node{}
 	absences := map[string]absence{}
+	// While no flush node reaches the store, a move would only discard write buffers.
+	isStorageUp := slices.ContainsFunc(listLiveNodes(snapshot, metapb.RoleFlush), func(name string) bool {
+		return !snapshot.Nodes[name].StorageUnreachable
+	})
 	for _, name := range slices.Sorted(maps.Keys(snapshot.Nodes)) {
 		record := snapshot.Nodes[name]
 		node := placement.Node{Name: name, Zone: record.Zone, Capacity: int(record.Capacity), Draining: snapshot.Draining[name]}
-		if !snapshot.LiveNodes[name] {
-			absences[name] = t.extendAbsence(record, now)
+		if isLive := snapshot.LiveNodes[name]; !isLive || record.StorageUnreachable && isStorageUp {
+			absences[name] = t.extendAbsence(record, isLive, now)
 			node.Liveness = placement.Suspect
 			if absences[name].isDead {
 				node.Liveness = placement.Dead
@@ -61,13 +65,13 @@ func (t *livenessTracker) classifyNodes(snapshot *metastore.Snapshot, now time.T
 	return nodes
 }
 
-func (t *livenessTracker) extendAbsence(record *metapb.Node, now time.Time) absence {
+func (t *livenessTracker) extendAbsence(record *metapb.Node, hasLease bool, now time.Time) absence {
 	current, wasAbsent := t.absences[record.Name]
 	if !wasAbsent {
 		current.startTime = now
 	}
 	delay := t.replacementDelay
-	if record.Role == metapb.RoleFlush {
+	if record.Role == metapb.RoleFlush && !hasLease {
 		delay = flushReplacementDelay
 	}
 	current.isDead = current.isDead || now.Sub(current.startTime) >= delay && !now.Before(t.graceEnd)

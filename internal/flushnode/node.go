@@ -31,15 +31,16 @@ const (
 )
 
 type flushNode struct {
-	config            Config
-	runtime           *node.Runtime
-	log               *logclient.Client
-	environment       shardowner.Environment
-	budget            *memoryBudget
-	uploadPermits     *semaphore.Weighted
-	metrics           metrics
-	compactionConfig  shardowner.CompactionConfig
-	dropCleanupNeeded chan struct{}
+	config             Config
+	runtime            *node.Runtime
+	log                *logclient.Client
+	environment        shardowner.Environment
+	budget             *memoryBudget
+	uploadPermits      *semaphore.Weighted
+	metrics            metrics
+	compactionConfig   shardowner.CompactionConfig
+	dropCleanupNeeded  chan struct{}
+	storageProbeNeeded chan struct{}
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	goroutines sync.WaitGroup
@@ -64,13 +65,14 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	n := &flushNode{
 		config: config, runtime: runtime, log: logclient.New(runtime),
-		environment:       shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults},
-		budget:            newMemoryBudget(int64(config.BufferLimit)),
-		uploadPermits:     semaphore.NewWeighted(int64(config.UploadConcurrency)),
-		compactionConfig:  config.buildCompactionConfig(runtime.MemoryLimit),
-		dropCleanupNeeded: make(chan struct{}, 1),
-		failureLog:        rate.NewLimiter(1, 10),
-		workers:           map[shard.ID]*shardWorker{},
+		environment:        shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults},
+		budget:             newMemoryBudget(int64(config.BufferLimit)),
+		uploadPermits:      semaphore.NewWeighted(int64(config.UploadConcurrency)),
+		compactionConfig:   config.buildCompactionConfig(runtime.MemoryLimit),
+		dropCleanupNeeded:  make(chan struct{}, 1),
+		storageProbeNeeded: make(chan struct{}, 1),
+		failureLog:         rate.NewLimiter(1, 10),
+		workers:            map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
 	n.log.ConfigureSubscriptions(logclient.SubscriptionConfig{DeliveryInterval: deliveryInterval})
@@ -91,7 +93,7 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	defer n.goroutines.Wait()
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
-	for _, run := range []func(context.Context){n.followPlacement, n.relieveMemoryPressure, n.removeDroppedCollections} {
+	for _, run := range []func(context.Context){n.followPlacement, n.relieveMemoryPressure, n.removeDroppedCollections, n.monitorStorage} {
 		n.goroutines.Go(func() { run(workContext) })
 	}
 	<-ctx.Done()
@@ -141,6 +143,7 @@ func (n *flushNode) reportFailure(ctx context.Context, operation, subject string
 		return
 	}
 	n.metrics.failures.WithLabelValues(operation).Inc()
+	notifyChannel(n.storageProbeNeeded)
 	if n.failureLog.Allow() {
 		n.runtime.Logger.Warn("operation failed", "operation", operation, "subject", subject, "error", err)
 	}

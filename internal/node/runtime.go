@@ -54,6 +54,8 @@ type Runtime struct {
 	// Meta and Catalog are set by ConnectMeta.
 	Meta    *metastore.Store
 	Catalog *metastore.Catalog
+	// Registration is set by Serve.
+	Registration *metastore.Registration
 
 	dialOptions []grpc.DialOption
 	ready       atomic.Bool
@@ -172,7 +174,7 @@ func (r *Runtime) ServeUnready() error {
 
 	registration, cancel := context.WithCancel(context.Background())
 	r.addCleanup(cancel)
-	r.Meta.RegisterNode(registration, &metapb.Node{
+	r.Registration = r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 	})
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)
