@@ -3,6 +3,8 @@ package faults
 import (
 	"context"
 	"net"
+
+	"github.com/gunnarsen-visual/veclog/internal/tcp"
 )
 
 // The fault points of dialed connections. Their subject is the peer's address.
@@ -13,7 +15,7 @@ const (
 
 // Dial opens a TCP connection whose reads and writes pass through the injector.
 func (i *Injector) Dial(ctx context.Context, address string) (net.Conn, error) {
-	inner, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	inner, err := tcp.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

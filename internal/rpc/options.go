@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/tcp"
 )
 
 // MaxMessageSize leaves room for framing around the largest record, which a 64 MiB request produces.
@@ -20,7 +21,8 @@ const (
 	connectionWindowSize = 32 << 20
 	socketBufferSize     = 256 << 10
 	keepaliveInterval    = 10 * time.Second
-	keepaliveTimeout     = 10 * time.Second
+	// gRPC also sets keepaliveTimeout as the TCP user timeout of a connection without TLS.
+	keepaliveTimeout = tcp.UserTimeout
 )
 
 // ReconnectParameters make a connection notice a restarted peer within about 250 ms.

@@ -16,6 +16,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/tcp"
 )
 
 // NodeName is the DNS name in every node certificate. Nodes verify it instead of each other's host names.
@@ -118,7 +120,7 @@ func (p Policy) ResolveListenAddress(address string) (*net.TCPAddr, error) {
 
 // ListenInternal returns a listener that accepts only other nodes.
 func (p Policy) ListenInternal(address string) (net.Listener, error) {
-	return p.listen(address, func(c *credentials) *tls.Config {
+	return p.listen(address, tcp.Listen, func(c *credentials) *tls.Config {
 		return &tls.Config{
 			MinVersion: tls.VersionTLS13, Certificates: c.node, ClientCAs: c.authorities, ClientAuth: tls.RequireAndVerifyClientCert,
 			VerifyConnection: func(state tls.ConnectionState) error { return state.PeerCertificates[0].VerifyHostname(NodeName) },
@@ -130,7 +132,7 @@ func (p Policy) ListenInternal(address string) (net.Listener, error) {
 
 // ListenAdmin returns an HTTP listener that presents the node certificate. Its handlers must check API keys.
 func (p Policy) ListenAdmin(address string) (net.Listener, error) {
-	return p.listen(address, func(c *credentials) *tls.Config { return &tls.Config{Certificates: c.node} })
+	return p.listen(address, listenForClients, func(c *credentials) *tls.Config { return &tls.Config{Certificates: c.node} })
 }
 
 // ListenPublic returns a listener that presents the gateway certificate and negotiates the given ALPN protocol.
@@ -139,17 +141,20 @@ func (p Policy) ListenPublic(address, protocol string) (net.Listener, error) {
 	if p.IsEnabled() && p.credentials.Load().gateway == nil {
 		return nil, fmt.Errorf("%s does not exist", filepath.Join(p.config.Directory, gatewayFile))
 	}
-	return p.listen(address, func(c *credentials) *tls.Config {
+	return p.listen(address, listenForClients, func(c *credentials) *tls.Config {
 		return &tls.Config{Certificates: c.gateway, NextProtos: []string{protocol}}
 	})
 }
 
-func (p Policy) listen(address string, buildConfig func(*credentials) *tls.Config) (net.Listener, error) {
+// listenForClients keeps the default TCP timeouts, because a client may be on a slow network.
+func listenForClients(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+
+func (p Policy) listen(address string, openListener func(string) (net.Listener, error), buildConfig func(*credentials) *tls.Config) (net.Listener, error) {
 	resolved, err := p.ResolveListenAddress(address)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", resolved.String())
+	listener, err := openListener(resolved.String())
 	if err != nil || !p.IsEnabled() {
 		return listener, err
 	}
@@ -163,9 +168,7 @@ type Dialer = func(ctx context.Context, address string) (net.Conn, error)
 
 // DialNode opens a connection to the internal or admin address of a node.
 func (p Policy) DialNode(ctx context.Context, address string) (net.Conn, error) {
-	return p.WrapDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	})(ctx, address)
+	return p.WrapDialer(tcp.Dial)(ctx, address)
 }
 
 // GetDialOptions makes a gRPC client use DialNode.
