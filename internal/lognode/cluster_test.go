@@ -146,27 +146,36 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	}
 }
 
-// createCollection places group i on up to three of the first three nodes, starting with node i%3.
 func (c *testCluster) createCollection(shardCount, groupCount uint32) *metapb.Collection {
+	collection := c.createUnplacedCollection(shardCount, groupCount)
+	c.placeCollection(collection)
+	return collection
+}
+
+func (c *testCluster) createUnplacedCollection(shardCount, groupCount uint32) *metapb.Collection {
 	collection, err := c.meta.Store.CreateCollection(c.newContext(), &metapb.Collection{
 		Name: "images", Dimension: testDimension, Metric: metapb.Metric_METRIC_L2,
 		ShardCount: shardCount, LogGroupCount: groupCount, SealIntervalNs: int64(time.Second),
 	})
 	require.NoError(c.t, err)
+	return collection
+}
+
+// placeCollection places group i on up to three of the first three nodes, starting with node i%3.
+func (c *testCluster) placeCollection(collection *metapb.Collection) {
 	placement := &metapb.Placement{}
 	replicaCount := min(len(c.nodes), 3)
-	for groupIndex := range int(groupCount) {
+	for groupIndex := range int(collection.LogGroupCount) {
 		var names []string
 		for offset := range replicaCount {
 			names = append(names, c.nodes[(groupIndex+offset)%replicaCount].name)
 		}
 		placement.Groups = append(placement.Groups, &metapb.GroupPlacement{InitialNodes: names, Nodes: names})
 	}
-	for range shardCount {
+	for range collection.ShardCount {
 		placement.Shards = append(placement.Shards, &metapb.ShardPlacement{})
 	}
 	c.meta.PutPlacement(c.t, collection.Id, placement)
-	return collection
 }
 
 func (c *testCluster) advanceCheckpoint(collection *metapb.Collection, shardIndex uint32, checkpoint uint64) {

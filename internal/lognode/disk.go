@@ -38,6 +38,8 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The registration can itself cause a placement, which no earlier disk has seen.
+	placedIDs := slices.Sorted(maps.Keys(n.runtime.Catalog.Snapshot().Placements))
 	if err := n.runtime.ServeUnready(); err != nil {
 		return err
 	}
@@ -51,7 +53,7 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return n.registerDisk(ctx, registered)
+	return n.registerDisk(ctx, registered, placedIDs)
 }
 
 func (n *logNode) openStore() error {
@@ -164,16 +166,12 @@ func (n *logNode) checkDiskWithPeer(ctx context.Context, peerName string, identi
 }
 
 // registerDisk makes the store the node's registered disk, before it holds any replica.
-func (n *logNode) registerDisk(ctx context.Context, registered *metapb.LogDisk) error {
+func (n *logNode) registerDisk(ctx context.Context, registered *metapb.LogDisk, placedIDs []uint64) error {
 	n.disk = registered
 	if storeID := n.store.GetIdentity().StoreID; storeID != registered.GetStoreId() {
 		n.disk = &metapb.LogDisk{StoreId: storeID, Generation: registered.GetGeneration() + 1}
-		snapshot, err := n.runtime.Catalog.Sync(ctx)
-		if err != nil {
-			return err
-		}
 		if registered != nil {
-			n.disk.EarlierCollectionIds = slices.Sorted(maps.Keys(snapshot.Collections))
+			n.disk.EarlierCollectionIds = placedIDs
 		}
 		if err := n.runtime.Meta.RegisterLogDisk(ctx, n.name, registered, n.disk); err != nil {
 			return err

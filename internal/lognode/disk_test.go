@@ -68,3 +68,17 @@ func TestQuarantineKeepsNewestDirectories(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, paths[2:], remaining)
 }
+
+// A collection that is created or recovered while log nodes are down is placed only after they return.
+func TestNewDisksFoundACollectionThatWasNotYetPlaced(t *testing.T) {
+	c := startTestCluster(t, 3, nil)
+	collection := c.createUnplacedCollection(1, 1)
+	for _, n := range c.nodes[1:] {
+		c.killNode(n)
+		n.directory = filepath.Join(n.directory, "empty")
+		c.startNode(n)
+		c.waitUntilReady(n)
+	}
+	c.placeCollection(collection)
+	require.EqualValues(t, 1, c.appendWrite(collection, newWrite(0, "a")))
+}

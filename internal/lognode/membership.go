@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/logstore"
 )
 
 // memberStatus is what a leader knows about one replica of its group.
@@ -151,6 +152,8 @@ func (g *group) applyMembershipChange(data []byte) error {
 	}
 	g.raft.ApplyConfChange(change)
 	g.setMembership(next)
+	// With a lower commit index, a restarted replica would count the votes of the previous membership.
+	g.worker.updates = append(g.worker.updates, logstore.Update{Group: g.storage, SyncsCommit: true})
 	if g.isServing() {
 		g.publishLeadership()
 	}

@@ -159,3 +159,36 @@ func TestStoppingNodeTransfersLeadership(t *testing.T) {
 	c.waitUntil("the node leads no group", func() bool { return c.getMetric(leader, "veclog_log_led_groups") == 0 })
 	load.verifyHistory()
 }
+
+// With the configuration from before the removal, the two survivors would be only half of four voters.
+func TestMovedGroupElectsAfterRestartWithoutItsLeader(t *testing.T) {
+	c := startTestCluster(t, 4, func(config *Config) { config.RetentionTime = time.Hour })
+	collection := c.createCollection(1, 1)
+	c.appendWrite(collection, newWrite(0, "a"))
+	leader, removed, survivors := c.nodes[0], c.nodes[2], []*testNode{c.nodes[1], c.nodes[3]}
+	c.placeGroup(collection, leader, survivors[0], survivors[1])
+	c.waitUntil("the removed replica is deleted", func() bool { return c.getMetric(removed, "veclog_log_replicas") == 0 })
+	for _, n := range append(slices.Clone(survivors), leader) {
+		c.killNode(n)
+	}
+	for _, n := range survivors {
+		c.startNode(n)
+	}
+	require.EqualValues(t, 2, c.appendWrite(collection, newWrite(0, "b")))
+}
+
+func TestRemovedReplicaStaysUntilEveryVoterHasAppliedItsRemoval(t *testing.T) {
+	describeReplica := func(replicaID uint64, memberIDs ...uint64) *peerpb.ReplicaDescription {
+		membership := &peerpb.Membership{}
+		for _, id := range memberIDs {
+			membership.Members = append(membership.Members, &peerpb.Member{ReplicaId: id})
+		}
+		return &peerpb.ReplicaDescription{ReplicaId: replicaID, AppliedIndex: 9, Membership: membership}
+	}
+	remotes := []*peerpb.ReplicaDescription{describeReplica(2, 2, 3, 4), describeReplica(3, 2, 3, 4), describeReplica(4, 1, 2, 3, 4)}
+	require.False(t, isRemovalComplete(1, remotes[:1]))
+	require.False(t, isRemovalComplete(1, remotes))
+	remotes[2] = describeReplica(4, 2, 3, 4)
+	require.True(t, isRemovalComplete(1, remotes))
+	require.False(t, isRemovalComplete(buildReplicaID(10, &metapb.LogDisk{}), remotes), "the voters have not applied its addition")
+}

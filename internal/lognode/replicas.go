@@ -1,11 +1,8 @@
 package lognode
 
 import (
-	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -13,8 +10,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 )
-
-const removalCheckInterval = time.Second
 
 // startGroup opens a stored replica or, if storage is nil and this disk is a founder, creates one.
 func (w *worker) startGroup(c *collection, id logstore.GroupID, storage *logstore.Group) error {
@@ -107,47 +102,4 @@ func (w *worker) dropCollection(collectionID uint64) {
 			w.node.store.DeleteGroup(tombstone)
 		}
 	}
-}
-
-// deleteRemovedReplicas deletes the replicas that their groups have removed. A replica may have been down
-// at that time, so it asks the nodes that the placement names in its stead. The placement alone proves nothing.
-func (n *logNode) deleteRemovedReplicas() {
-	type source struct {
-		node         string
-		collectionID uint64
-	}
-	sources := map[source]bool{}
-	for g := range n.listGroups() {
-		if nodes := g.getPlacement().Nodes; !slices.Contains(nodes, n.name) {
-			for _, node := range nodes {
-				sources[source{node, g.id.Collection}] = true
-			}
-		}
-	}
-	ctx, cancel := context.WithTimeout(n.ctx, 2*removalCheckInterval)
-	defer cancel()
-	var calls sync.WaitGroup
-	for s := range sources {
-		calls.Go(func() {
-			if err := n.checkRemovalsWithPeer(ctx, s.node, s.collectionID); err != nil {
-				n.logger.Debug("could not read a peer's memberships", "peer", s.node, "error", err)
-			}
-		})
-	}
-	calls.Wait()
-}
-
-func (n *logNode) checkRemovalsWithPeer(ctx context.Context, peerName string, collectionID uint64) error {
-	client, err := n.connectPeer(peerName)
-	if err != nil {
-		return err
-	}
-	response, err := client.DescribeReplicas(ctx, &peerpb.DescribeReplicasRequest{CollectionId: collectionID})
-	for _, remote := range response.GetReplicas() {
-		g := n.getCollection(collectionID).getGroup(remote.Group)
-		if g != nil && remote.AppliedIndex > getJoinIndex(g.replicaID) && findMember(remote.Membership, g.replicaID) == nil {
-			g.worker.post(g.replaceWithTombstone)
-		}
-	}
-	return err
 }

@@ -17,6 +17,8 @@ type Update struct {
 	Entries []*pb.Entry
 	// HardState is zero if it has not changed.
 	HardState HardState
+	// SyncsCommit writes the group's latest commit index even if nothing else has changed.
+	SyncsCommit bool
 }
 
 // NewUpdate converts a MsgStorageAppend.
@@ -77,7 +79,7 @@ func (u *Update) appendRecords(buffer, snapshotBody []byte) []byte {
 	for _, entry := range u.Entries {
 		buffer = appendEntryRecord(buffer, g.key, entry)
 	}
-	mustSync := len(u.Entries) > 0 || g.latestState.Term != g.queuedState.Term || g.latestState.Vote != g.queuedState.Vote
+	mustSync := u.SyncsCommit || len(u.Entries) > 0 || g.latestState.Term != g.queuedState.Term || g.latestState.Vote != g.queuedState.Vote
 	if mustSync && g.latestState != g.queuedState {
 		g.queuedState = g.latestState
 		buffer = appendHardStateRecord(buffer, g.key, g.queuedState)

@@ -7,11 +7,12 @@
 package metapb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -28,7 +29,7 @@ type LogDisk struct {
 	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// Counts the node's disks, from 1. Each replica ID that is not a founder's contains it.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The collections that existed when this disk replaced another. Their founding replicas may have voted
+	// The collections with a placement when this disk replaced another. Their founding replicas may have voted
 	// on the earlier disk, so this one must not create them.
 	EarlierCollectionIds []uint64 `protobuf:"fixed64,3,rep,packed,name=earlier_collection_ids,json=earlierCollectionIds,proto3" json:"earlier_collection_ids,omitempty"`
 	unknownFields        protoimpl.UnknownFields
