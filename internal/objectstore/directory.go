@@ -2,15 +2,19 @@ package objectstore
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -30,6 +34,8 @@ type directoryStore struct {
 	root       string
 	fileSystem fileSystem
 	cleanup    rate.Sometimes
+	// markerKey is nil, or the key of an object that this store has confirmed directly under root.
+	markerKey atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// durableDirectories caches the directories whose own entry, and that of each ancestor, is synced.
@@ -53,6 +59,9 @@ func newDirectoryStore(root string, fileSystem fileSystem) *directoryStore {
 func (s *directoryStore) getPath(key string) string { return filepath.Join(s.root, key) }
 
 func (s *directoryStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	if err := s.checkRoot(); err != nil {
+		return err
+	}
 	s.removeAbandonedFiles()
 	file, err := s.fileSystem.CreateTemporary(s.getPath(temporaryDirectoryName))
 	if err != nil {
@@ -69,7 +78,23 @@ func (s *directoryStore) Create(ctx context.Context, key string, write func(io.W
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	return s.publishFile(file.Name(), s.getPath(key))
+	err = s.publishFile(file.Name(), s.getPath(key))
+	if !strings.Contains(key, "/") && (err == nil || errors.Is(err, ErrExists)) {
+		s.markerKey.CompareAndSwap(nil, &key)
+	}
+	// The first check leaves an empty mount point untouched; this one covers an unmount since then.
+	return cmp.Or(s.checkRoot(), err)
+}
+
+// checkRoot fails if the root is no longer the directory that this store has written to. An object in an
+// empty mount point would be committed to a manifest, and then be hidden by the next mount.
+func (s *directoryStore) checkRoot() error {
+	if key := s.markerKey.Load(); key != nil {
+		if _, err := os.Stat(s.getPath(*key)); err != nil {
+			return fmt.Errorf("directory %s was unmounted, moved or emptied: %w", s.root, err)
+		}
+	}
+	return nil
 }
 
 func (s *directoryStore) publishFile(temporaryPath, path string) error {
@@ -188,6 +213,9 @@ func (s *directoryStore) List(_ context.Context, prefix string) ([]string, error
 
 // Delete does not sync. An object that returns after a power loss is garbage, and is collected again.
 func (s *directoryStore) Delete(_ context.Context, key string) error {
+	if marker := s.markerKey.Load(); marker != nil && *marker == key {
+		s.markerKey.Store(nil)
+	}
 	if err := os.Remove(s.getPath(key)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

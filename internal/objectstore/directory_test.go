@@ -131,3 +131,18 @@ func TestOpenRejectsAmbiguousURLs(t *testing.T) {
 		require.ErrorContains(t, err, "object store URL", storeURL)
 	}
 }
+
+// An object that went to an empty mount point would be committed, and be hidden by the next mount.
+func TestCreateFailsWhileTheRootIsUnmounted(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "objects")
+	store := openTestDirectory(t, root, nil)
+	require.NoError(t, CreateFromBytes(t.Context(), store, "identity", nil))
+	require.NoError(t, os.Rename(root, root+".unmounted"))
+	require.ErrorContains(t, CreateFromBytes(t.Context(), store, "a/1", nil), "unmounted")
+	require.NoError(t, os.Mkdir(root, 0o700))
+	require.ErrorContains(t, CreateFromBytes(t.Context(), store, "a/1", nil), "unmounted")
+
+	require.NoError(t, os.Remove(root))
+	require.NoError(t, os.Rename(root+".unmounted", root))
+	require.NoError(t, CreateFromBytes(t.Context(), store, "a/1", nil))
+}
