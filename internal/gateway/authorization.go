@@ -73,7 +73,7 @@ func authorizeStreamMessages(policy security.Policy) grpc.ServerOption {
 	if !policy.IsEnabled() {
 		return grpc.EmptyServerOption{}
 	}
-	return grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	return grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		header := strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")
 		return handler(server, authorizedStream{stream, func() error { return policy.Authorize(header, requiredPermissions[call.FullMethod]) }})
 	})

@@ -50,7 +50,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.HTTPAllowedHosts, "http-allowed-hosts", c.HTTPAllowedHosts,
 		"public DNS names to accept in the Host header without TLS; others are refused to prevent DNS rebinding")
 	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
-		"limit on the bytes in flight for each of inserts, deletes, reads, other calls and HTTP bodies (default: 1/16 of --memory-limit, at most 512MiB)")
+		"limit on the bytes in flight for each of inserts, deletes, reads, other calls and undecoded request bodies (default: 1/16 of --memory-limit, at most 512MiB)")
 }
 
 // Run serves until ctx ends, then finishes the requests in flight.
@@ -98,13 +98,13 @@ type publicServers struct {
 }
 
 func newPublicServers(api *service, allowedHosts []string, policy security.Policy) (*publicServers, error) {
-	handler, err := newAPIHandler(api, api.limiters.httpBody, authorizeHTTPRoutes(policy))
+	handler, err := newAPIHandler(api, api.limiters.body, authorizeHTTPRoutes(policy))
 	if err != nil {
 		return nil, err
 	}
 	healthServer := health.NewServer()
 	httpServer := newHTTPServer(protectOrigin(addStaticRoutes(requireAPIKey(policy, handler)), allowedHosts))
-	return &publicServers{newGRPCServer(api, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
+	return &publicServers{newGRPCServer(api, api.limiters.body, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
 }
 
 // serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.

@@ -26,9 +26,6 @@ const (
 	// httpTransferTimeout bounds reading a body, and writing a response.
 	httpTransferTimeout = 2 * time.Minute
 	httpIdleTimeout     = 5 * time.Minute
-
-	initialBodyCapacity = 32 << 10
-	bodyGrowthFactor    = 4
 )
 
 func newHTTPServer(handler http.Handler) *http.Server {
@@ -65,9 +62,8 @@ func newAPIHandler(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, authoriz
 func (h *apiHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	controller := http.NewResponseController(writer)
 	setReadDeadline(writer)
-	body, err := h.readBody(request)
+	body, err := readBody(request.Body, request.ContentLength, minBodyCapacity, h.bodyLimiter)
 	if err != nil {
-		h.bodyLimiter.release(cap(body))
 		refuseBody(writer, request, err)
 		return
 	}
@@ -80,39 +76,6 @@ func (h *apiHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	buffered := *request
 	buffered.Body = bufferedBody{bytes.NewBuffer(body)}
 	h.routes.ServeHTTP(writer, &buffered)
-}
-
-// readBody reads the whole body. The buffer grows with the bytes received, not with the announced length.
-// Even after an error, the caller must release cap(body) bytes.
-func (h *apiHandler) readBody(request *http.Request) (body []byte, err error) {
-	if request.ContentLength > maxMessageSize {
-		return nil, newRequestSizeError(request.ContentLength)
-	}
-	maxCapacity := maxMessageSize + 1
-	if request.ContentLength >= 0 {
-		maxCapacity = int(request.ContentLength)
-	}
-	for len(body) < maxCapacity {
-		if len(body) == cap(body) {
-			capacity := min(max(bodyGrowthFactor*cap(body), initialBodyCapacity), maxCapacity)
-			if err := h.bodyLimiter.acquire(capacity-cap(body), cap(body)); err != nil {
-				return body, err
-			}
-			body = append(make([]byte, 0, capacity), body...)
-		}
-		byteCount, err := request.Body.Read(body[len(body):cap(body)])
-		body = body[:len(body)+byteCount]
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return body, newInvalidError("read request body after %d bytes: %v", len(body), err)
-		}
-	}
-	if len(body) > maxMessageSize {
-		return body, newRequestSizeError(int64(len(body)))
-	}
-	return body, nil
 }
 
 // refuseBody sends err at once and then discards the rest of the body. Many clients read no response until

@@ -31,16 +31,16 @@ func (l *byteLimiter) release(byteCount int) {
 
 // limiters keeps the classes apart, so that stalled inserts cause no refusal of a delete, a read or a status call.
 type limiters struct {
-	insert, delete, read, export, control, httpBody *byteLimiter
+	insert, delete, read, export, control, body *byteLimiter
 }
 
 func newLimiters(limit int64) limiters {
 	return limiters{
-		insert:   &byteLimiter{class: "insert", limit: limit},
-		delete:   &byteLimiter{class: "delete", limit: limit},
-		read:     &byteLimiter{class: "read", limit: limit},
-		export:   &byteLimiter{class: "export", limit: limit},
-		control:  &byteLimiter{class: "control", limit: limit},
-		httpBody: &byteLimiter{class: "http_body", limit: limit},
+		insert:  &byteLimiter{class: "insert", limit: limit},
+		delete:  &byteLimiter{class: "delete", limit: limit},
+		read:    &byteLimiter{class: "read", limit: limit},
+		export:  &byteLimiter{class: "export", limit: limit},
+		control: &byteLimiter{class: "control", limit: limit},
+		body:    &byteLimiter{class: "body", limit: limit},
 	}
 }

@@ -18,7 +18,7 @@ type metrics struct {
 }
 
 func newMetrics(factory promauto.Factory, limiters limiters) metrics {
-	for _, limiter := range []*byteLimiter{limiters.insert, limiters.delete, limiters.read, limiters.control, limiters.httpBody} {
+	for _, limiter := range []*byteLimiter{limiters.insert, limiters.delete, limiters.read, limiters.export, limiters.control, limiters.body} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "veclog_gateway_in_flight_bytes", Help: "Bytes reserved by requests in flight.",
 			ConstLabels: prometheus.Labels{"class": limiter.class},
