@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -39,15 +42,11 @@ func (m versionModel) requireContents(t *testing.T, c *client.Client) {
 func TestRecoverKeepsFlushedAndSurvivingRows(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
-	runRecover := func(flags ...string) (string, error) {
-		endpoints := strings.Join(cluster.GetMetaEndpoints(), ",")
-		return harness.RunCommand(t, append([]string{"recover", "test", "--meta-endpoints", endpoints, "--object-store", cluster.GetObjectStoreURL()}, flags...)...)
-	}
 	collection := cluster.CreateCollection(client.Collection{Dimension: 2, LogGroupCount: 3, SealInterval: manualSealInterval})
 	model := versionModel{}
 	model.insertRange(t, cluster.Client, 0, 300, 1)
 	collection.Flush()
-	output, err := runRecover("--accept-data-loss")
+	output, err := runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
 	require.Contains(t, output, "Nothing was changed")
 
@@ -60,12 +59,12 @@ func TestRecoverKeepsFlushedAndSurvivingRows(t *testing.T) {
 	cluster.KillNodes("log-2")
 	cluster.DeleteNodeData("log-1")
 	require.NoError(t, cluster.LaunchNode("log-1"))
-	output, err = runRecover()
+	output, err = runRecover(t, cluster)
 	require.ErrorContains(t, err, "--accept-data-loss")
 	require.Contains(t, output, "8 of 8 shards lost their quorum")
 	require.Contains(t, output, "Log node log-2 did not answer")
 
-	output, err = runRecover("--accept-data-loss")
+	output, err = runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
 	require.Contains(t, output, "Recovered collection")
 	session := cluster.NewClient(client.Config{})
@@ -79,4 +78,57 @@ func TestRecoverKeepsFlushedAndSurvivingRows(t *testing.T) {
 	cluster.RestartNodes("query", "flush")
 	model.requireContents(t, session)
 	model.requireContents(t, cluster.Client)
+}
+
+// The flush nodes delete the replaced collection's objects at once, whether or not the replacement has an owner.
+func TestRecoverWhileTheLostNodesAreDown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, buildEagerCompactionConfig())
+	collection := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1, SealInterval: manualSealInterval})
+	model, version := versionModel{}, float32(0)
+	harness.WaitUntil(t, "a compaction has dropped rows", func() bool {
+		version++
+		model.insertRange(t, cluster.Client, 0, 100, version)
+		collection.Flush()
+		return cluster.SumMetric("flush", "veclog_flush_compactions_total") > 0
+	})
+	_, catalog := cluster.OpenMetadata()
+	cluster.StopNodes("flush", "log-1", "log-2")
+	_, err := runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+
+	snapshot, err := catalog.Sync(harness.NewContext(t))
+	require.NoError(t, err)
+	store, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
+	require.NoError(t, err)
+	objects := bucket.Shard{Store: store, ID: shard.ID{Collection: snapshot.CollectionsByName["test"].Id}, Dimension: 2}
+	segments, err := objects.RecoverSegments(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 100*version, segments[len(segments)-1].End)
+
+	cluster.DeleteNodeData("log-1", "log-2")
+	cluster.StartNodes("flush", "log-1", "log-2")
+	model.insertRange(t, cluster.Client, 50, 150, version+1)
+	model.requireContents(t, cluster.Client)
+}
+
+func runRecover(t *testing.T, cluster *harness.Cluster, flags ...string) (string, error) {
+	endpoints := strings.Join(cluster.GetMetaEndpoints(), ",")
+	return harness.RunCommand(t, append([]string{"recover", "test", "--meta-endpoints", endpoints, "--object-store", cluster.GetObjectStoreURL()}, flags...)...)
+}
+
+func TestDropFreesTheNameAfterItsLogNodesAreRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 5})
+	cluster.CreateCollection(client.Collection{ShardCount: 1})
+	_, catalog := cluster.OpenMetadata()
+	snapshot := catalog.Snapshot()
+	lostNodes := snapshot.Placements[snapshot.CollectionsByName["test"].Id].Groups[0].Nodes[1:]
+	cluster.StopNodes(lostNodes...)
+	require.NoError(t, cluster.Client.DropCollection(t.Context(), "test"))
+	for _, name := range lostNodes {
+		_, err := cluster.Client.DrainNode(t.Context(), name)
+		require.NoError(t, err)
+	}
+	cluster.CreateCollection(client.Collection{ShardCount: 1})
 }

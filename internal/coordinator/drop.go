@@ -22,6 +22,7 @@ func (c *coordinator) completeDrops(ctx context.Context, snapshot *metastore.Sna
 			func(ctx context.Context, connection *grpc.ClientConn) (bool, error) {
 				return confirmDrop(ctx, connection, id)
 			})
+		confirmRemovedNodes(snapshot, confirmed)
 		if !hasConfirmedMajorities(drop.Placement, confirmed) {
 			continue
 		}
@@ -30,6 +31,15 @@ func (c *coordinator) completeDrops(ctx context.Context, snapshot *metastore.Sna
 		}
 	}
 	return nil
+}
+
+// confirmRemovedNodes adds the nodes that were drained and have stopped, because they never answer again.
+func confirmRemovedNodes(snapshot *metastore.Snapshot, confirmed map[string]bool) {
+	for name := range snapshot.Draining {
+		if snapshot.Nodes[name] == nil {
+			confirmed[name] = true
+		}
+	}
 }
 
 // confirmDrop reports whether a log node refuses a subscription because of the collection's tombstone.

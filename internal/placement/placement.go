@@ -77,7 +77,7 @@ func Plan(state State, policy Policy) map[uint64]*metapb.Placement {
 	for _, id := range slices.Sorted(maps.Keys(state.Collections)) {
 		if current := state.Placements[id]; current != nil {
 			drafts = append(drafts, draft{id, current.CloneVT()})
-		} else if len(state.LogNodes) >= policy.LogReplicaCount {
+		} else if canFoundLogs(state.LogNodes, policy.LogReplicaCount) {
 			drafts = append(drafts, draft{id, newEmptyPlacement(state.Collections[id])})
 		}
 	}
@@ -149,4 +149,16 @@ func applyMove(names []string, move *metapb.Move) []string {
 	return slices.DeleteFunc(append(slices.Clone(names), move.GetTarget()), func(name string) bool {
 		return name == "" || name == move.GetSource()
 	})
+}
+
+// canFoundLogs reports whether a new collection's groups would start with a live majority. A node that
+// returns with an empty disk cannot found a group, so the groups might otherwise never have a quorum.
+func canFoundLogs(logNodes []Node, replicaCount int) bool {
+	liveCount := 0
+	for _, node := range logNodes {
+		if node.Liveness == Live {
+			liveCount++
+		}
+	}
+	return len(logNodes) >= replicaCount && 2*liveCount > replicaCount
 }

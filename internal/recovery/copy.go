@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
@@ -104,4 +105,28 @@ func (c Cluster) copyLog(ctx context.Context, collectionID uint64, shardPlan Sha
 		}
 	}
 	return nil
+}
+
+// describeInBucket lets a restore read the copy. That cannot be left to the flush nodes, which delete the
+// replaced collection's objects whether or not the replacement's shards have an owner.
+func (c Cluster) describeInBucket(ctx context.Context, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
+	for index, copied := range manifests {
+		if copied.Checkpoint == 0 {
+			continue
+		}
+		// ReplaceCollection commits this version in this epoch.
+		copied.Version, copied.Epoch = 1, 1
+		objects := bucket.Shard{Store: c.Objects, ID: shard.ID{Collection: replacement.Id, Index: index}}
+		if err := objects.WriteManifestCopy(ctx, copied); err != nil {
+			return err
+		}
+	}
+	return bucket.WriteSchema(ctx, c.Objects, replacement, c.Catalog.Snapshot().Revision+1)
+}
+
+// deleteCopy runs even if ctx has ended.
+func (c Cluster) deleteCopy(ctx context.Context, collectionID uint64) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	return bucket.DeleteCollection(ctx, c.Objects, collectionID)
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc"
@@ -158,12 +157,15 @@ func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	replacement := damaged.CloneVT()
 	replacement.Id = metastore.NewCollectionID()
 	manifests, err := c.copyShards(ctx, plan, replacement.Id)
-	if err != nil {
-		cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		return nil, errors.Join(err, c.Objects.DeleteAll(cleanupContext, manifest.GetCollectionPrefix(replacement.Id)))
+	if err == nil {
+		err = c.describeInBucket(ctx, replacement, manifests)
 	}
-	if err := c.Meta.ReplaceCollection(ctx, damaged, replacement, manifests); err != nil {
+	if err != nil {
+		return nil, errors.Join(err, c.deleteCopy(ctx, replacement.Id))
+	}
+	if err := c.Meta.ReplaceCollection(ctx, damaged, replacement, manifests); errors.Is(err, metastore.ErrConflict) {
+		return nil, errors.Join(err, c.deleteCopy(ctx, replacement.Id))
+	} else if err != nil {
 		return nil, err
 	}
 	plan.Collection, plan.AbsentNodes, plan.Interrupted = replacement, accepted.AbsentNodes, false
