@@ -132,8 +132,9 @@ func verifyEntries(group *Group) error {
 	return err
 }
 
+// The real file system makes buffered reads race with direct writes into recycled files.
 func TestIdleGroupsPinNoFileAndStayReadable(t *testing.T) {
-	store := openStore(t, Config{FileSystem: crashfs.New(), CacheBytes: 1})
+	store := openStore(t, Config{Directory: t.TempDir(), CacheBytes: 1})
 	busy := createGroup(t, store, 0)
 	for index := range 100 {
 		appendAndWait(t, createGroup(t, store, 1+index), newEntry(1, 1, formatData(1)))
