@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // monitorInterval is how long an attempt is in progress, at least, before its gateway is probed.
@@ -119,7 +120,7 @@ func (b *balancer) pickEndpoint(failedAddress string) *endpoint {
 func (b *balancer) monitorEndpoint(ctx context.Context, e *endpoint) {
 	for {
 		earlierAttemptCount := &e.activeCounts[(e.tickCount.Add(1)-1)%2]
-		if !sleep(ctx, monitorInterval) {
+		if wait.Sleep(ctx, monitorInterval) != nil {
 			return
 		}
 		if e.isResponsive() && earlierAttemptCount.Load() == 0 {

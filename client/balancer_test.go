@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // pausableListener accepts connections that send nothing while pause is locked, like those of a stopped process.
@@ -64,7 +65,7 @@ func TestCallsLeaveGatewayThatIsNotServing(t *testing.T) {
 	notServing.Shutdown()
 	startGateway := func(healthServer *health.Server, responseDelay time.Duration) string {
 		return serveGatewayWithHealth(t, listenOnLoopback(t), healthServer, func(ctx context.Context, _ any) (any, error) {
-			sleep(ctx, responseDelay)
+			wait.Sleep(ctx, responseDelay)
 			return &veclogv1.CountResponse{}, ctx.Err()
 		})
 	}
@@ -83,7 +84,7 @@ func TestCallsLeaveGatewayThatIsNotServing(t *testing.T) {
 func TestSlowCallStaysOnResponsiveGateway(t *testing.T) {
 	const probeTimeout = 2 * time.Second
 	handle := func(ctx context.Context, _ any) (any, error) {
-		sleep(ctx, probeTimeout+10*monitorInterval)
+		wait.Sleep(ctx, probeTimeout+10*monitorInterval)
 		return &veclogv1.CountResponse{}, nil
 	}
 	addresses := []string{serveGateway(t, listenOnLoopback(t), handle), serveGateway(t, listenOnLoopback(t), handle)}

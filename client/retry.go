@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 		if !failure.Retryable || call.retriesDisabled || time.Until(deadline) < delay+minAttemptDuration {
 			return failure
 		}
-		if !sleep(ctx, delay) {
+		if wait.Sleep(ctx, delay) != nil {
 			if contextFailure := convertError(status.FromContextError(ctx.Err()).Err()); contextFailure.Code == codes.Canceled {
 				return contextFailure
 			}
@@ -70,16 +71,6 @@ func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.Can
 		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, c.timeout)
-}
-
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // unaryMethod is a method expression of veclogv1.VeclogClient.

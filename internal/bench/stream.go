@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // stream is an open-loop schedule of one kind of request. Request i is due at a random time within
@@ -83,11 +85,5 @@ func (p *workerPool) runWorker(ctx context.Context, request scheduledRequest) {
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
+	return wait.Sleep(ctx, time.Until(deadline))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -222,10 +223,5 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 }
 
 func waitForRetry(ctx context.Context, failure *client.Error) error {
-	select {
-	case <-time.After(max(failure.RetryDelay, minRetryDelay)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return wait.Sleep(ctx, max(failure.RetryDelay, minRetryDelay))
 }

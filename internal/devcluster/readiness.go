@@ -12,6 +12,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/metamember"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -121,9 +122,7 @@ func (c *Cluster) pollReadiness(ctx context.Context, names []string) error {
 			return err
 		}
 		for !c.isReady(ctx, node) {
-			select {
-			case <-time.After(pollInterval):
-			case <-ctx.Done():
+			if wait.Sleep(ctx, pollInterval) != nil {
 				return fmt.Errorf("node %s is not ready: %w; %s ends with:\n%s", name, ctx.Err(), node.LogFile, readLogTail(node.LogFile))
 			}
 		}

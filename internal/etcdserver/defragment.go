@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -19,9 +21,7 @@ const (
 func (m *Member) DefragmentPeriodically(ctx context.Context, logger *slog.Logger) {
 	for {
 		// A member serves no reads while it defragments. The jitter keeps members from doing so together.
-		select {
-		case <-time.After(defragmentCheckInterval + rand.N(defragmentCheckInterval)):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, defragmentCheckInterval+rand.N(defragmentCheckInterval)) != nil {
 			return
 		}
 		if err := m.reclaimSpace(ctx); err != nil {

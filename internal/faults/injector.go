@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // Action is the effect of a Rule.
@@ -93,12 +95,7 @@ func (i *Injector) Inject(ctx context.Context, point, subject string) error {
 func (i *Injector) applyRule(ctx context.Context, rule Rule) error {
 	switch rule.Action {
 	case Delay:
-		select {
-		case <-time.After(rule.Delay):
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		return wait.Sleep(ctx, rule.Delay)
 	case Hang:
 		return i.waitForRemoval(ctx, rule)
 	case NoSpace:

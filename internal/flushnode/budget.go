@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const pressureCheckInterval = 10 * time.Millisecond
@@ -24,15 +25,15 @@ type memoryBudget struct {
 	usage      atomic.Int64
 	shardShare atomic.Int64
 	// pressure is signaled when usage grows above the pressure threshold.
-	pressure chan struct{}
+	pressure wait.Signal
 
 	mutex sync.Mutex
 	// waiters maps the wakeup channel of each paused shard to the bytes that the shard holds.
-	waiters map[chan<- struct{}]int64
+	waiters map[wait.Signal]int64
 }
 
 func newMemoryBudget(limit int64) *memoryBudget {
-	return &memoryBudget{limit: limit, pressure: make(chan struct{}, 1), waiters: map[chan<- struct{}]int64{}}
+	return &memoryBudget{limit: limit, pressure: wait.NewSignal(), waiters: map[wait.Signal]int64{}}
 }
 
 func (b *memoryBudget) setShardCount(shardCount int) {
@@ -52,7 +53,7 @@ func (b *memoryBudget) admitRecord(shardUsage int64) bool {
 }
 
 // admitResume reports whether a paused shard may read again. If not, wakeup is signaled when it may.
-func (b *memoryBudget) admitResume(shardUsage int64, wakeup chan<- struct{}) bool {
+func (b *memoryBudget) admitResume(shardUsage int64, wakeup wait.Signal) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.hasCapacity(shardUsage, b.getPressureThreshold()) {
@@ -63,7 +64,7 @@ func (b *memoryBudget) admitResume(shardUsage int64, wakeup chan<- struct{}) boo
 	return false
 }
 
-func (b *memoryBudget) removeWaiter(wakeup chan<- struct{}) {
+func (b *memoryBudget) removeWaiter(wakeup wait.Signal) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	delete(b.waiters, wakeup)
@@ -72,7 +73,7 @@ func (b *memoryBudget) removeWaiter(wakeup chan<- struct{}) {
 func (b *memoryBudget) addUsage(delta int64) {
 	if usage := b.usage.Add(delta); delta >= 0 {
 		if usage >= b.getPressureThreshold() {
-			notifyChannel(b.pressure)
+			b.pressure.Notify()
 		}
 		return
 	}
@@ -80,19 +81,14 @@ func (b *memoryBudget) addUsage(delta int64) {
 	defer b.mutex.Unlock()
 	for wakeup, shardUsage := range b.waiters {
 		if b.hasCapacity(shardUsage, b.getPressureThreshold()) {
-			notifyChannel(wakeup)
+			wakeup.Notify()
 		}
 	}
 }
 
 // relieveMemoryPressure seals the largest buffers whenever the budget is under pressure, until ctx ends.
 func (n *flushNode) relieveMemoryPressure(ctx context.Context) {
-	for waitForDelay(ctx, pressureCheckInterval) == nil {
-		select {
-		case <-n.budget.pressure:
-		case <-ctx.Done():
-			return
-		}
+	for wait.Sleep(ctx, pressureCheckInterval) == nil && n.budget.pressure.Wait(ctx) == nil {
 		var buffers []unsealedBuffer
 		for _, worker := range n.listWorkers() {
 			worker.inspectMachine(func(machine *shardowner.Machine) {

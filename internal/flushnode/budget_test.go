@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 func TestBudgetReservesAShareForEachShard(t *testing.T) {
@@ -26,7 +28,7 @@ func TestBudgetWakesPausedShardsWhenTheyMayRead(t *testing.T) {
 	budget := newMemoryBudget(8000)
 	budget.setShardCount(10)
 	budget.addUsage(8000)
-	small, large := make(chan struct{}, 1), make(chan struct{}, 1)
+	small, large := wait.NewSignal(), wait.NewSignal()
 	require.False(t, budget.admitResume(0, small))
 	require.False(t, budget.admitResume(500, large))
 

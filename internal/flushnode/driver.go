@@ -79,7 +79,7 @@ func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) 
 	defer w.mutex.Unlock()
 	d.machine.Complete(time.Now(), action, err)
 	d.updateBudgetLocked()
-	notifyChannel(w.pollNeeded)
+	w.pollNeeded.Notify()
 }
 
 func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action) error {
@@ -122,11 +122,11 @@ func (d *epochDriver) Consume(firstPosition uint64, r record.Record) bool {
 		d.paused = true
 		d.machine.SealBuffer()
 		w.node.metrics.readPauses.Inc()
-		notifyChannel(w.pollNeeded)
+		w.pollNeeded.Notify()
 		return false
 	}
 	if d.machine.Append(time.Now(), firstPosition, r) {
-		notifyChannel(w.pollNeeded)
+		w.pollNeeded.Notify()
 	}
 	d.updateBudgetLocked()
 	return true

@@ -20,6 +20,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -39,8 +40,8 @@ type flushNode struct {
 	uploadPermits      *semaphore.Weighted
 	metrics            metrics
 	compactionConfig   shardowner.CompactionConfig
-	dropCleanupNeeded  chan struct{}
-	storageProbeNeeded chan struct{}
+	dropCleanupNeeded  wait.Signal
+	storageProbeNeeded wait.Signal
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	goroutines sync.WaitGroup
@@ -69,8 +70,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		budget:             newMemoryBudget(int64(config.BufferLimit)),
 		uploadPermits:      semaphore.NewWeighted(int64(config.UploadConcurrency)),
 		compactionConfig:   config.buildCompactionConfig(runtime.MemoryLimit),
-		dropCleanupNeeded:  make(chan struct{}, 1),
-		storageProbeNeeded: make(chan struct{}, 1),
+		dropCleanupNeeded:  wait.NewSignal(),
+		storageProbeNeeded: wait.NewSignal(),
 		failureLog:         rate.NewLimiter(1, 10),
 		workers:            map[shard.ID]*shardWorker{},
 	}
@@ -123,7 +124,7 @@ func (n *flushNode) retryOperation(ctx context.Context, name, subject string, op
 			return err
 		}
 		n.reportFailure(ctx, name, subject, err)
-		if err := waitForDelay(ctx, shardowner.GetRetryDelay(failureCount+1)); err != nil {
+		if err := wait.Sleep(ctx, shardowner.GetRetryDelay(failureCount+1)); err != nil {
 			return err
 		}
 	}
@@ -143,25 +144,8 @@ func (n *flushNode) reportFailure(ctx context.Context, operation, subject string
 		return
 	}
 	n.metrics.failures.WithLabelValues(operation).Inc()
-	notifyChannel(n.storageProbeNeeded)
+	n.storageProbeNeeded.Notify()
 	if n.failureLog.Allow() {
 		n.runtime.Logger.Warn("operation failed", "operation", operation, "subject", subject, "error", err)
-	}
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// notifyChannel leaves one signal in a channel of capacity 1.
-func notifyChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

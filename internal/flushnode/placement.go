@@ -20,7 +20,7 @@ func (n *flushNode) followPlacement(ctx context.Context) {
 		snapshot := n.runtime.Catalog.Snapshot()
 		if len(snapshot.Dropped) != droppedCount {
 			droppedCount = len(snapshot.Dropped)
-			notifyChannel(n.dropCleanupNeeded)
+			n.dropCleanupNeeded.Notify()
 		}
 		n.reconcileCollections(ctx, snapshot, collections)
 		n.reconcileWorkers(ctx, snapshot, collections)
@@ -57,7 +57,7 @@ func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastor
 			delete(collections, id)
 			n.goroutines.Go(func() {
 				collection.writers.Wait()
-				notifyChannel(n.dropCleanupNeeded)
+				n.dropCleanupNeeded.Notify()
 			})
 		}
 	}

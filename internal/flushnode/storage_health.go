@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 // monitorStorage probes the object store from any failed operation until a probe succeeds. It publishes each
 // result in the node's record, so that the coordinator can move the shards to nodes that reach the store.
 func (n *flushNode) monitorStorage(ctx context.Context) {
-	for waitForDelay(ctx, storageProbeInterval) == nil {
+	for wait.Sleep(ctx, storageProbeInterval) == nil {
 		select {
 		case <-n.storageProbeNeeded:
 		case <-ctx.Done():

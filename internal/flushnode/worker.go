@@ -8,6 +8,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // refenceDelay separates the epochs of one worker.
@@ -22,7 +23,7 @@ type shardWorker struct {
 	cancel     context.CancelFunc
 	canceled   <-chan struct{}
 	// pollNeeded wakes the current epoch's loop.
-	pollNeeded chan struct{}
+	pollNeeded wait.Signal
 
 	// mutex guards the fields below and every call of machine.
 	mutex sync.Mutex
@@ -38,7 +39,7 @@ func (n *flushNode) startWorker(ctx context.Context, collection *ownedCollection
 	ctx, cancel := context.WithCancel(ctx)
 	w := &shardWorker{
 		node: n, collection: collection, id: id, cancel: cancel, canceled: ctx.Done(),
-		pollNeeded: make(chan struct{}, 1), flushAdvanced: make(chan struct{}),
+		pollNeeded: wait.NewSignal(), flushAdvanced: make(chan struct{}),
 	}
 	collection.writers.Go(func() { w.runEpochs(ctx) })
 	return w
@@ -52,7 +53,7 @@ func (w *shardWorker) runEpochs(ctx context.Context) {
 	}
 	for {
 		err := w.runEpoch(ctx)
-		if waitForDelay(ctx, refenceDelay) != nil {
+		if wait.Sleep(ctx, refenceDelay) != nil {
 			return
 		}
 		w.node.reportFailure(ctx, "own_shard", w.id.String(), err)
@@ -102,7 +103,7 @@ func (w *shardWorker) requestSeal(position uint64) {
 	w.requestedPosition = max(w.requestedPosition, position)
 	if w.machine != nil {
 		w.machine.RequestSeal(position)
-		notifyChannel(w.pollNeeded)
+		w.pollNeeded.Notify()
 	}
 }
 

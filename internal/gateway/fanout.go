@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/token"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -143,7 +144,7 @@ func (f *fanOut[Response]) runCall(ctx context.Context, call *replicaCall) {
 
 func (f *fanOut[Response]) sendCall(ctx context.Context, call *replicaCall) (none Response, _ error) {
 	if call.isRepeat {
-		if err := sleepContext(ctx, retryInterval); err != nil {
+		if err := wait.Sleep(ctx, retryInterval); err != nil {
 			return none, err
 		}
 	}
@@ -226,13 +227,4 @@ func selectPositions(positions []uint64, shards []uint32) []uint64 {
 		selected[index] = positions[shardIndex]
 	}
 	return selected
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // hedgeFixture is a service without sockets, on the fake clock of synctest.
@@ -47,7 +48,7 @@ func (f hedgeFixture) measureCount() time.Duration {
 
 func delayCalls(getDelay func(nodeName string, isProbe bool) time.Duration) fakeFaults {
 	return fakeFaults{interceptCall: func(ctx context.Context, nodeName string, request any) error {
-		return sleepContext(ctx, getDelay(nodeName, len(request.(*querypb.CountRequest).Selection.Shards) == 0))
+		return wait.Sleep(ctx, getDelay(nodeName, len(request.(*querypb.CountRequest).Selection.Shards) == 0))
 	}}
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // Together these detect an isolation within 500 ms.
@@ -23,7 +24,7 @@ const (
 // Requests are still served. It pings one log node for as long as that one answers.
 func (s *service) monitorIsolation(ctx context.Context, healthServer *health.Server) {
 	responder, isServing := "", true
-	for sleepContext(ctx, isolationCheckInterval) == nil {
+	for wait.Sleep(ctx, isolationCheckInterval) == nil {
 		if responder != "" && s.findResponder(ctx, singlePingTimeout, responder) != "" {
 			continue
 		}

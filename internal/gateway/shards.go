@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/token"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // sealAttemptTimeout bounds the wait on a flush node that may have lost its shards. Repeating a seal call is harmless.
@@ -75,7 +76,7 @@ func (s *service) flushCollection(ctx context.Context, request *veclogv1.FlushRe
 		if err := s.collections.checkNotDropped(target); err != nil {
 			return nil, err
 		}
-		if err := sleepContext(ctx, retryInterval); err != nil {
+		if err := wait.Sleep(ctx, retryInterval); err != nil {
 			return nil, newError(convertError(err).code, "%d shards, including shard %d, are not yet in object storage: %v", len(pending), pending[0], sealErr)
 		}
 	}

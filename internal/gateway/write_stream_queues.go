@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 // resultQueue passes the results of one stream to its sender.
 type resultQueue struct {
 	// changed holds a value whenever takeResults has something to return.
-	changed chan struct{}
+	changed wait.Signal
 
 	mutex       sync.Mutex
 	hasCapacity sync.Cond
@@ -30,7 +31,7 @@ type resultQueue struct {
 }
 
 func newResultQueue() *resultQueue {
-	q := &resultQueue{changed: make(chan struct{}, 1)}
+	q := &resultQueue{changed: wait.NewSignal()}
 	q.hasCapacity.L = &q.mutex
 	return q
 }
@@ -89,10 +90,7 @@ func (q *resultQueue) close(cause error) {
 
 func (q *resultQueue) notifyLocked() {
 	if len(q.results) > 0 || q.expectedCount == 0 && q.closeCause != nil {
-		select {
-		case q.changed <- struct{}{}:
-		default:
-		}
+		q.changed.Notify()
 	}
 }
 

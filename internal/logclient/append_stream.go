@@ -14,6 +14,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ var frameEpoch = time.Now()
 type appendStream struct {
 	peer      *peer
 	startOnce sync.Once
-	queued    signal
+	queued    wait.Signal
 
 	mutex       sync.Mutex
 	queue       []*pendingWrite
@@ -49,7 +50,7 @@ func (s *appendStream) enqueueWrites(writes []*pendingWrite) bool {
 	}
 	s.startOnce.Do(func() { s.peer.maintainStream(s.run) })
 	s.queue = append(s.queue, writes...)
-	s.queued.notify()
+	s.queued.Notify()
 	return true
 }
 
@@ -85,7 +86,7 @@ func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
 	defer s.mutex.Unlock()
 	s.queue = slices.AppendSeq(s.queue, maps.Values(s.inFlight))
 	clear(s.inFlight)
-	s.queued.notify()
+	s.queued.Notify()
 	return err
 }
 
@@ -94,7 +95,7 @@ func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendCl
 	var batch []*pendingWrite
 	var nextFrameTime time.Time
 	for {
-		if err := s.queued.wait(ctx); err != nil {
+		if err := s.queued.Wait(ctx); err != nil {
 			return err
 		}
 		// A lone writer, whose previous write is already answered, never waits.

@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // retryInterval is the delay before a reconnection, and before a retry that no announcement triggers.
@@ -120,8 +121,8 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapsh
 		}
 		p := &peer{client: c, name: name}
 		p.lifetime, p.cancel = context.WithCancel(ctx)
-		p.appends = appendStream{peer: p, inFlight: map[uint64]*pendingWrite{}, queued: make(signal, 1)}
-		p.subscriptions = subscriptionStream{peer: p, request: new(logpb.SubscribeRequest), queued: make(signal, 1)}
+		p.appends = appendStream{peer: p, inFlight: map[uint64]*pendingWrite{}, queued: wait.NewSignal()}
+		p.subscriptions = subscriptionStream{peer: p, request: new(logpb.SubscribeRequest), queued: wait.NewSignal()}
 		peers[name] = p
 		p.maintainStream(p.watchLeaders)
 	}
@@ -130,34 +131,11 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapsh
 // maintainStream calls runStream in the background, again after each failure, for the peer's lifetime.
 func (p *peer) maintainStream(runStream func(context.Context, logpb.LogClient) error) {
 	p.client.goroutines.Go(func() {
-		for p.lifetime.Err() == nil {
+		for ; p.lifetime.Err() == nil; wait.Sleep(p.lifetime, retryInterval) {
 			if connection, err := p.client.connect(p.name); err == nil {
 				// Every stream error is transient: the node restarts, or another leader announces itself.
 				_ = runStream(p.lifetime, logpb.NewLogClient(connection))
 			}
-			select {
-			case <-time.After(retryInterval):
-			case <-p.lifetime.Done():
-			}
 		}
 	})
-}
-
-// signal is a channel of capacity 1 that wakes a goroutine.
-type signal chan struct{}
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) wait(ctx context.Context) error {
-	select {
-	case <-s:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

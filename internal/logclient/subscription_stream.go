@@ -10,13 +10,14 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // subscriptionStream carries all subscriptions that one log node serves.
 type subscriptionStream struct {
 	peer      *peer
 	startOnce sync.Once
-	queued    signal
+	queued    wait.Signal
 	// request holds the unsent changes. subscriptionTable.mutex guards it.
 	request *logpb.SubscribeRequest
 }
@@ -24,7 +25,7 @@ type subscriptionStream struct {
 func (s *subscriptionStream) queueStartLocked(start *logpb.SubscriptionStart) {
 	s.startOnce.Do(func() { s.peer.maintainStream(s.run) })
 	s.request.Starts = append(s.request.Starts, start)
-	s.queued.notify()
+	s.queued.Notify()
 }
 
 // queueCancellationLocked removes an unsent start instead, so that the request stays bounded while the node is down.
@@ -35,7 +36,7 @@ func (s *subscriptionStream) queueCancellationLocked(id uint64) {
 		return
 	}
 	s.request.CanceledSubscriptionIds = append(s.request.CanceledSubscriptionIds, id)
-	s.queued.notify()
+	s.queued.Notify()
 }
 
 func (s *subscriptionStream) run(ctx context.Context, log logpb.LogClient) error {
@@ -65,7 +66,7 @@ func (s *subscriptionStream) run(ctx context.Context, log logpb.LogClient) error
 func (s *subscriptionStream) sendRequests(ctx context.Context, stream logpb.Log_SubscribeClient) error {
 	table := &s.peer.client.subscriptions
 	for {
-		if err := s.queued.wait(ctx); err != nil {
+		if err := s.queued.Wait(ctx); err != nil {
 			return err
 		}
 		table.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // maxUnansweredWrites ends the stream of a client that sends writes without reading their results.
@@ -37,7 +38,7 @@ var (
 
 // appendStream collects the results of one Append call. Workers add results; the call's goroutine sends them.
 type appendStream struct {
-	wakeup signal
+	wakeup wait.Signal
 
 	mutex    sync.Mutex
 	response *logpb.AppendResponse
@@ -47,7 +48,7 @@ type appendStream struct {
 
 // Append implements logpb.LogServer.
 func (s *logServer) Append(call logpb.Log_AppendServer) error {
-	stream := &appendStream{wakeup: newSignal(), response: &logpb.AppendResponse{}}
+	stream := &appendStream{wakeup: wait.NewSignal(), response: &logpb.AppendResponse{}}
 	tasks := newDispatcher(s.node.workers, func(task *appendTask) { task.group.appendRecord(task) })
 	handle := func(request *logpb.AppendRequest) error {
 		return s.dispatchAppend(call.Context(), request, stream, tasks)
@@ -128,7 +129,7 @@ func (s *appendStream) failWrites(firstWriteID uint64, count int, reason *failur
 		last.WriteIds = append(last.WriteIds, firstWriteID+offset)
 	}
 	s.mutex.Unlock()
-	s.wakeup.notify()
+	s.wakeup.Notify()
 }
 
 func failWaiters(waiters []waiter, reason *failure) {
@@ -147,6 +148,6 @@ func acknowledgeWaiters(waiters []waiter) {
 			stream.response.Positions = append(stream.response.Positions, waiters[0].position)
 		}
 		stream.mutex.Unlock()
-		stream.wakeup.notify()
+		stream.wakeup.Notify()
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // leadership is an immutable description of a serving leader's term and configuration.
@@ -54,7 +55,7 @@ func (g *group) endLeadership() {
 // leaderWatchers holds the unsent announcements of every WatchLeaders call, at most one per group and call.
 type leaderWatchers struct {
 	mutex sync.Mutex
-	terms map[signal]map[logstore.GroupID]uint64
+	terms map[wait.Signal]map[logstore.GroupID]uint64
 }
 
 func (w *leaderWatchers) announce(id logstore.GroupID, term uint64) {
@@ -62,25 +63,25 @@ func (w *leaderWatchers) announce(id logstore.GroupID, term uint64) {
 	defer w.mutex.Unlock()
 	for wakeup, terms := range w.terms {
 		terms[id] = term
-		wakeup.notify()
+		wakeup.Notify()
 	}
 }
 
-func (w *leaderWatchers) register() signal {
+func (w *leaderWatchers) register() wait.Signal {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	wakeup := newSignal()
+	wakeup := wait.NewSignal()
 	w.terms[wakeup] = map[logstore.GroupID]uint64{}
 	return wakeup
 }
 
-func (w *leaderWatchers) unregister(wakeup signal) {
+func (w *leaderWatchers) unregister(wakeup wait.Signal) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.terms, wakeup)
 }
 
-func (w *leaderWatchers) takeAnnouncements(wakeup signal) []*logpb.Leadership {
+func (w *leaderWatchers) takeAnnouncements(wakeup wait.Signal) []*logpb.Leadership {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	var announcements []*logpb.Leadership

@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // logNode is the state that the workers, peers and RPC handlers of one process share.
@@ -89,7 +90,7 @@ func newLogNode(runtime *node.Runtime, config *Config) *logNode {
 		started:        make(chan struct{}),
 		unopened:       map[logstore.GroupID]*logstore.Group{},
 		checkpoints:    checkpointTable{checkpoints: map[shard.ID]uint64{}},
-		leaderWatchers: leaderWatchers{terms: map[signal]map[logstore.GroupID]uint64{}},
+		leaderWatchers: leaderWatchers{terms: map[wait.Signal]map[logstore.GroupID]uint64{}},
 		peers:          map[string]*peer{},
 	}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())

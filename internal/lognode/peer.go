@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -36,7 +37,7 @@ type peer struct {
 	// fitSince is this node's uptime when the peer began to accept leadership, or 0 while it does not.
 	fitSince atomic.Int64
 
-	messagesQueued, probeDue signal
+	messagesQueued, probeDue wait.Signal
 
 	mutex       sync.Mutex
 	messages    []groupMessage
@@ -53,7 +54,7 @@ func (n *logNode) getPeer(name string) *peer {
 	if existing := n.peers[name]; existing != nil {
 		return existing
 	}
-	p := &peer{node: n, name: strings.Clone(name), messagesQueued: newSignal(), probeDue: newSignal(), cancelReplication: func() {}}
+	p := &peer{node: n, name: strings.Clone(name), messagesQueued: wait.NewSignal(), probeDue: wait.NewSignal(), cancelReplication: func() {}}
 	p.reachable.Store(true)
 	p.available.Store(true)
 	n.peers[p.name] = p

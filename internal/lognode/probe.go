@@ -61,7 +61,7 @@ func (s *probeStream) scheduleProbes(ctx context.Context) error {
 	ticker := time.NewTicker(timeout / probesPerTimeout)
 	defer ticker.Stop()
 	for s.silentIntervals.Add(1) <= probesPerTimeout {
-		s.peer.probeDue.notify()
+		s.peer.probeDue.Notify()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -131,7 +131,7 @@ func (p *peer) enqueueQuery(query *termQuery) {
 	p.mutex.Lock()
 	p.queries = append(p.queries, query)
 	p.mutex.Unlock()
-	p.probeDue.notify()
+	p.probeDue.Notify()
 }
 
 func (p *peer) takeQueries() []*termQuery {

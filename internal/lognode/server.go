@@ -11,6 +11,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 var errStopped = status.Error(codes.Unavailable, "the log node has stopped")
@@ -33,7 +34,7 @@ func findFieldNumber(message proto.Message, name protoreflect.Name) protoreflect
 
 // serveStream passes each request of a call to handle on a separate goroutine, and calls send after each
 // wakeup. It returns when either fails, the client closes its side or the node stops. A nil wakeup never fires.
-func serveStream[Request any](node *logNode, receive func() (Request, error), handle func(Request) error, wakeup signal, send func() error) error {
+func serveStream[Request any](node *logNode, receive func() (Request, error), handle func(Request) error, wakeup wait.Signal, send func() error) error {
 	receiveResult := make(chan error, 1)
 	go func() {
 		for {

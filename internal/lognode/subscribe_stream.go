@@ -14,6 +14,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -27,7 +28,7 @@ var recordsField = findFieldNumber(&logpb.SubscribeResponse{}, "records")
 
 // subscribeStream is the state of one Subscribe call.
 type subscribeStream struct {
-	wakeup signal
+	wakeup wait.Signal
 	// deliveryInterval is the time.Duration that the last request asked for.
 	deliveryInterval atomic.Int64
 
@@ -43,7 +44,7 @@ type subscribeStream struct {
 
 // Subscribe implements logpb.LogServer.
 func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
-	stream := &subscribeStream{wakeup: newSignal(), subscriptions: map[uint64]*subscription{}, response: &logpb.SubscribeResponse{}}
+	stream := &subscribeStream{wakeup: wait.NewSignal(), subscriptions: map[uint64]*subscription{}, response: &logpb.SubscribeResponse{}}
 	defer stream.close()
 	starts := newDispatcher(s.node.workers, func(sub **subscription) { (*sub).group.attachSubscription(*sub) })
 	handle := func(request *logpb.SubscribeRequest) error {
@@ -123,7 +124,7 @@ func (s *subscribeStream) endSubscription(id uint64, code logpb.Code) {
 	defer s.mutex.Unlock()
 	delete(s.subscriptions, id)
 	s.response.Ends = append(s.response.Ends, &logpb.SubscriptionEnd{SubscriptionId: id, Code: code})
-	s.wakeup.notify()
+	s.wakeup.Notify()
 }
 
 func (s *subscribeStream) hasCapacity() bool {
@@ -152,7 +153,7 @@ func (s *subscribeStream) addRecord(sub *subscription, r *positionedRecord) {
 
 func (s *subscribeStream) addRecordLocked(sub *subscription, r *positionedRecord) {
 	if s.unsentBytes == 0 {
-		s.wakeup.notify()
+		s.wakeup.Notify()
 	}
 	s.response.SubscriptionIds = append(s.response.SubscriptionIds, sub.id)
 	s.response.FirstPositions = append(s.response.FirstPositions, r.firstPosition)
@@ -192,7 +193,7 @@ func (s *subscribeStream) addLagging(sub *subscription) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lagging = append(s.lagging, sub)
-	s.wakeup.notify()
+	s.wakeup.Notify()
 }
 
 // takeLagging removes the first lagging subscription and all others of its group.
@@ -209,7 +210,7 @@ func (s *subscribeStream) takeLagging() (taken []*subscription) {
 		return true
 	})
 	if len(s.lagging) > 0 {
-		s.wakeup.notify()
+		s.wakeup.Notify()
 	}
 	return taken
 }

@@ -58,7 +58,7 @@ func (p *peer) enqueueMessages(messages []groupMessage) {
 		p.queuedBytes += size
 	}
 	p.mutex.Unlock()
-	p.messagesQueued.notify()
+	p.messagesQueued.Notify()
 }
 
 func (p *peer) takeMessages() []groupMessage {

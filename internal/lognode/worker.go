@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -24,18 +25,6 @@ const (
 	catchUpTimePerRound = 2 * time.Millisecond
 )
 
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // worker is the event loop of a set of groups. Each round runs the queued tasks, then collects the output
 // of every affected group into one storage append and one send per peer.
 type worker struct {
@@ -44,7 +33,7 @@ type worker struct {
 
 	mutex          sync.Mutex
 	tasks          []func()
-	wakeup         signal
+	wakeup         wait.Signal
 	submittedBytes *semaphore.Weighted
 
 	// The remaining fields belong to the worker's goroutine.
@@ -85,7 +74,7 @@ func newWorker(node *logNode, index int) *worker {
 	return &worker{
 		node:            node,
 		index:           index,
-		wakeup:          newSignal(),
+		wakeup:          wait.NewSignal(),
 		submittedBytes:  semaphore.NewWeighted(maxSubmittedBytes),
 		groups:          map[logstore.GroupID]*group{},
 		tombstones:      map[logstore.GroupID]*logstore.Group{},
@@ -100,7 +89,7 @@ func (w *worker) post(task func()) {
 	w.mutex.Lock()
 	w.tasks = append(w.tasks, task)
 	w.mutex.Unlock()
-	w.wakeup.notify()
+	w.wakeup.Notify()
 }
 
 // submit queues a task that holds size bytes of network input. It blocks while the queue is full.
@@ -163,7 +152,7 @@ func (w *worker) runCatchUpSteps() {
 		}
 	}
 	if w.catchUpSteps = slices.Delete(w.catchUpSteps, 0, count); len(w.catchUpSteps) > 0 {
-		w.wakeup.notify()
+		w.wakeup.Notify()
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -250,9 +251,7 @@ func pollUntilSuccess(ctx context.Context, attempt func() error) error {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // CreateCollection stores schema under a new ID and returns the stored collection. A LogGroupCount of
@@ -35,7 +36,7 @@ func (s *Store) CreateCollection(ctx context.Context, schema *metapb.Collection)
 			}
 			return stored, nil
 		}
-		if !sleepContext(ctx, retryDelay) {
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return nil, fmt.Errorf("collection %q is still being dropped: %w", collection.Name, ctx.Err())
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registrati
 		defer cancel()
 		for {
 			err := s.holdLease(ctx, registration)
-			if !sleepContext(ctx, retryDelay) {
+			if wait.Sleep(ctx, retryDelay) != nil {
 				return
 			}
 			s.logger.Warn("lost the liveness lease; registering again", "error", err)
@@ -69,7 +70,7 @@ func (s *Store) holdLease(ctx context.Context, registration *Registration) error
 	stored := registration.record.Load()
 	err = s.putNode(ctx, stored, lease.ID)
 	keyCheck := rate.Sometimes{Interval: keyCheckInterval}
-	for err == nil && sleepContext(ctx, leaseRenewInterval) {
+	for err == nil && wait.Sleep(ctx, leaseRenewInterval) == nil {
 		if err := s.renewLease(ctx, lease.ID); err != nil {
 			return err
 		}

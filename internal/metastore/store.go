@@ -16,6 +16,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -96,7 +98,7 @@ func (s *Store) callWithRetry(ctx context.Context, call func(context.Context, *c
 		if s.lifetime.Err() != nil {
 			return ErrClosed
 		}
-		if !sleepContext(ctx, retryDelay) {
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return fmt.Errorf("meta nodes did not answer (last error: %s): %w", err.Error(), ctx.Err())
 		}
 	}
@@ -177,16 +179,6 @@ func requireAbsent(key string) clientv3.Cmp {
 // requireNoWriteAfter holds if key is absent or was last written at or before revision.
 func requireNoWriteAfter(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
-}
-
-// sleepContext reports whether duration elapsed before ctx ended.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // joinContexts returns a child of parent that also ends with other.

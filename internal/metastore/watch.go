@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // prefixObserver receives the state of a key prefix. Calls are serial and revisions never decrease.
@@ -26,7 +28,7 @@ func (s *Store) followPrefix(ctx context.Context, prefix string, observer prefix
 			observer.applyListing(listing.Kvs, listing.Header.Revision)
 			s.watchPrefix(ctx, prefix, listing.Header, observer)
 		}
-		if !sleepContext(ctx, retryDelay) {
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // logConsumer applies the records of one subscription. It implements logclient.Consumer.
@@ -14,19 +15,16 @@ type logConsumer struct {
 	// fail makes the loader close the subscription and rebuild the replica.
 	fail context.CancelCauseFunc
 	// paused signals that a memory limit has paused the subscription.
-	paused chan struct{}
+	paused wait.Signal
 }
 
 func newLogConsumer(served *servedShard, fail context.CancelCauseFunc) *logConsumer {
-	return &logConsumer{shard: served, fail: fail, paused: make(chan struct{}, 1)}
+	return &logConsumer{shard: served, fail: fail, paused: wait.NewSignal()}
 }
 
 func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) bool {
 	if !c.shard.memory.canApplyRecord() {
-		select {
-		case c.paused <- struct{}{}:
-		default:
-		}
+		c.paused.Notify()
 		return false
 	}
 	err := c.shard.applyRecord(firstPosition, committed)
@@ -41,15 +39,10 @@ func (c *logConsumer) Fail(err error) { c.fail(err) }
 // resumeAfterPauses resumes subscription whenever memory is available again, until ctx ends.
 // Meanwhile the backlog waits in the log.
 func (c *logConsumer) resumeAfterPauses(ctx context.Context, subscription logSubscription, pauses prometheus.Counter) {
-	for {
-		select {
-		case <-c.paused:
-		case <-ctx.Done():
-			return
-		}
+	for c.paused.Wait(ctx) == nil {
 		pauses.Inc()
 		for ctx.Err() == nil && !c.shard.memory.canApplyRecord() {
-			waitForDelay(ctx, memoryPollInterval)
+			wait.Sleep(ctx, memoryPollInterval)
 		}
 		subscription.Resume()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -23,7 +24,7 @@ func (n *queryNode) readClock() time.Duration { return time.Since(n.startTime) }
 func (n *queryNode) pollHeads(ctx context.Context) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
-	for ; ctx.Err() == nil; waitForDelay(ctx, headPollInterval) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, headPollInterval) {
 		for _, collection := range n.getAssignment() {
 			rounds.Go(func() { n.readHeads(ctx, collection) })
 		}

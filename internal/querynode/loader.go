@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -91,7 +92,7 @@ func (l *shardLoader) run(ctx context.Context) {
 			return
 		}
 		l.logger.Info("log subscription ended", "applied", l.shard.applied.Load(), "cause", err)
-		waitForDelay(ctx, minRetryDelay)
+		wait.Sleep(ctx, minRetryDelay)
 	}
 }
 
@@ -107,17 +108,10 @@ func (l *shardLoader) retryOperation(ctx context.Context, name string, operation
 			l.shard.loadError.Store(&err)
 			l.metrics.loadFailures.Inc()
 			l.logger.Warn("shard operation failed", "operation", name, "retry_delay", delay, "error", err)
-			waitForDelay(ctx, delay)
+			wait.Sleep(ctx, delay)
 		}
 	}
 	return false
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) {
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
 }
 
 // rebuildReplica leaves a replica attached whose applied position is at least the latest known checkpoint.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 
 // spillExcessChunks keeps growing memory at the spill threshold until ctx ends.
 func (n *queryNode) spillExcessChunks(ctx context.Context) {
-	for ; ctx.Err() == nil; waitForDelay(ctx, memoryPollInterval) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, memoryPollInterval) {
 		excessBytes := n.memory.getGrowingBytes() - n.memory.spillThreshold
 		if excessBytes <= 0 {
 			n.memory.isSpillFailing.Store(false)
@@ -29,7 +30,7 @@ func (n *queryNode) spillExcessChunks(ctx context.Context) {
 			if !wasFailing {
 				n.logger.Error("cannot spill growing rows; subscriptions pause at the memory limit", "error", err)
 			}
-			waitForDelay(ctx, spillRetryDelay)
+			wait.Sleep(ctx, spillRetryDelay)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -34,7 +35,7 @@ func (n *queryNode) waitForShards(ctx context.Context, condition func(*servedSha
 	for loader := range n.getAssignment().iterateLoaders() {
 		served := loader.shard
 		for ctx.Err() == nil && !condition(served) && served.loadError.Load() == nil && n.getAssignment().getLoader(served.id) == loader {
-			waitForDelay(ctx, readinessPollInterval)
+			wait.Sleep(ctx, readinessPollInterval)
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const fileSuffix = ".wal"
@@ -41,9 +43,9 @@ func removeIfPresent(fileSystem FileSystem, path string) error {
 // them one at a time, with a directory sync after each, so that a crash leaves no gap in the numbers.
 type fileSet struct {
 	config *Config
-	wakeup notifier
+	wakeup wait.Signal
 	// created is notified after each new file.
-	created notifier
+	created wait.Signal
 
 	mutex sync.RWMutex
 	// files[i] has the number oldest+i, and oldest <= firstNeeded <= active < oldest+len(files).
@@ -85,7 +87,7 @@ func (s *fileSet) addFile(file File, isBuffered bool) error {
 	s.files = append(s.files, newLogFile(file, size, isBuffered || s.config.BufferedWrites))
 	s.diskBytes += size
 	s.isWriterWaiting = false
-	s.created.notify()
+	s.created.Notify()
 	return nil
 }
 
@@ -100,7 +102,7 @@ func (s *fileSet) activateNextFile(ctx context.Context) error {
 		}
 		s.isWriterWaiting = !hasSpare
 		s.mutex.Unlock()
-		s.wakeup.notify()
+		s.wakeup.Notify()
 		if hasSpare {
 			return nil
 		}
@@ -126,7 +128,7 @@ func (s *fileSet) releaseFiles(firstNeeded uint32) {
 	s.mutex.Lock()
 	s.firstNeeded = firstNeeded
 	s.mutex.Unlock()
-	s.wakeup.notify()
+	s.wakeup.Notify()
 }
 
 func (s *fileSet) closeFiles() error {
@@ -138,16 +140,4 @@ func (s *fileSet) closeFiles() error {
 	}
 	s.files = nil
 	return err
-}
-
-// notifier wakes one goroutine. Notifications that it has not received yet are merged.
-type notifier chan struct{}
-
-func newNotifier() notifier { return make(notifier, 1) }
-
-func (n notifier) notify() {
-	select {
-	case n <- struct{}{}:
-	default:
-	}
 }

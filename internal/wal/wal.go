@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 // Defaults of Config.
@@ -111,7 +112,7 @@ type Log struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
-	queued     notifier
+	queued     wait.Signal
 	// tasks run on the writer goroutine between two group commits.
 	tasks chan func(*writer)
 
@@ -129,8 +130,8 @@ func Open(config Config, apply ApplyFunc) (*Log, error) {
 	if config.FileSystem == nil {
 		config.FileSystem = OSFileSystem{}
 	}
-	l := &Log{config: config, apply: apply, queued: newNotifier(), tasks: make(chan func(*writer))}
-	l.files = fileSet{config: &l.config, wakeup: newNotifier(), created: newNotifier()}
+	l := &Log{config: config, apply: apply, queued: wait.NewSignal(), tasks: make(chan func(*writer))}
+	l.files = fileSet{config: &l.config, wakeup: wait.NewSignal(), created: wait.NewSignal()}
 	l.queue.drained.L = &l.queue.mutex
 	l.cache.limit = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	l.queue.limit = int(max(l.cache.limit, minQueueLimit))
@@ -159,7 +160,7 @@ func (l *Log) Append(maxSize int, encode func(buffer []byte) []byte, done func(e
 	if err := l.queue.push(maxSize, encode, done); err != nil && done != nil {
 		done(err)
 	}
-	l.queued.notify()
+	l.queued.Notify()
 }
 
 // Sync waits until every earlier append is durable and applied.

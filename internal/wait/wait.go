@@ -1,0 +1,44 @@
+// Package wait holds the ways in which a goroutine waits that the standard library lacks.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep returns nil after duration, or the error of ctx if that ends first.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return ctx.Err()
+	}
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Signal wakes one goroutine. Notifications that it has not yet received coalesce.
+type Signal chan struct{}
+
+// NewSignal returns a Signal without a pending notification.
+func NewSignal() Signal { return make(Signal, 1) }
+
+// Notify never blocks.
+func (s Signal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Wait returns nil after it has received a notification, or the error of ctx if that ends first.
+func (s Signal) Wait(ctx context.Context) error {
+	select {
+	case <-s:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
