@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/rowfile"
 )
 
@@ -76,14 +76,11 @@ type rowsHandler = func([]client.Row) error
 // copyShard passes the rows of the first complete call of readShard to writeRows. It keeps them in a temporary
 // file until then, because a shard can exceed memory and an output file cannot take back the rows of a lost view.
 func copyShard(ctx context.Context, directory string, options ExportOptions, readShard func(rowsHandler) error, writeRows rowsHandler) error {
-	spool, err := os.CreateTemp(directory, ".veclog-shard-")
+	spool, err := disk.CreateUnlinkedFile(directory)
 	if err != nil {
 		return err
 	}
 	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
-		return err
-	}
 	for attemptCount := 1; ; attemptCount++ {
 		encoder, batchCount := gob.NewEncoder(io.NewOffsetWriter(spool, 0)), 0
 		err := readShard(func(rows []client.Row) error {

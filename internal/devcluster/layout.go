@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
 const (
@@ -77,5 +77,5 @@ func writeJSONFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(content, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return disk.ReplaceFile(path, append(content, '\n'))
 }

@@ -9,7 +9,7 @@ import (
 	"reflect"
 	"sync"
 
-	"github.com/google/renameio/v2"
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
 const (
@@ -97,13 +97,5 @@ func writeState(directory string, state memberState) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(directory, stateFileName), content, 0o600, renameio.WithTempDir(directory)); err != nil {
-		return err
-	}
-	handle, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	defer handle.Close()
-	return handle.Sync()
+	return disk.ReplaceFile(filepath.Join(directory, stateFileName), content)
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc"
@@ -98,7 +99,7 @@ func (r *Runtime) lockDataDirectory() error {
 	if r.DataDirectory == "" {
 		return errors.New("--data-dir is required")
 	}
-	if err := os.MkdirAll(r.DataDirectory, 0o700); err != nil {
+	if err := disk.CreateDirectory(r.DataDirectory); err != nil {
 		return err
 	}
 	lock := flock.New(filepath.Join(r.DataDirectory, "LOCK"))

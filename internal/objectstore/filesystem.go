@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
 // fileSystem holds the calls that the durability of a directory store depends on, so that a test
@@ -105,14 +107,7 @@ func (osFileSystem) ReadDirectory(directory string) ([]fs.DirEntry, error) {
 	return os.ReadDir(directory)
 }
 
-func (osFileSystem) SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
-}
+func (osFileSystem) SyncDirectory(directory string) error { return disk.SyncDirectory(directory) }
 
 // isSyncUnsupported reports whether err means that a directory is unreadable or on a read-only file system.
 func isSyncUnsupported(err error) bool {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"os"
+
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
 // spoolMemoryLimit is small because every concurrent upload has a spool.
@@ -32,10 +34,7 @@ func (s *spool) Write(data []byte) (int, error) {
 }
 
 func (s *spool) moveToFile() (err error) {
-	if s.file, err = os.CreateTemp(s.directory, "upload-"); err != nil {
-		return err
-	}
-	if err := os.Remove(s.file.Name()); err != nil {
+	if s.file, err = disk.CreateUnlinkedFile(s.directory); err != nil {
 		return err
 	}
 	_, err = s.file.Write(s.data)

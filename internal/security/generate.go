@@ -20,7 +20,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
 const (
@@ -78,8 +78,8 @@ func (b Bundle) Generate(hosts []string, validity time.Duration) error {
 	}
 	node := &x509.Certificate{Subject: pkix.Name{CommonName: NodeName}, DNSNames: []string{NodeName}, ExtKeyUsage: nodeUsages}
 	return errors.Join(
-		writeSecretFile(b.GetAuthorityPath(), encodeCertificate(authority.Leaf.Raw)),
-		writeSecretFile(filepath.Join(b.GetNodeDirectory(), authorityFile), encodeCertificate(authority.Leaf.Raw)),
+		disk.ReplaceFile(b.GetAuthorityPath(), encodeCertificate(authority.Leaf.Raw)),
+		disk.ReplaceFile(filepath.Join(b.GetNodeDirectory(), authorityFile), encodeCertificate(authority.Leaf.Raw)),
 		writeKeyPair(filepath.Join(b.GetNodeDirectory(), nodeFile), node, validity, &authority),
 		writeKeyPair(filepath.Join(b.GetNodeDirectory(), gatewayFile), gateway, validity, &authority),
 		b.createMissingAPIKey(Read), b.createMissingAPIKey(Write), b.createMissingAPIKey(Admin),
@@ -137,7 +137,7 @@ func writeKeyPair(path string, template *x509.Certificate, validity time.Duratio
 	if err != nil {
 		return err
 	}
-	return writeSecretFile(path, append(encodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...))
+	return disk.ReplaceFile(path, append(encodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...))
 }
 
 // createMissingAPIKey appends the hash before it writes the key, so that every key file holds a valid key.
@@ -154,16 +154,12 @@ func (b Bundle) createMissingAPIKey(permission Permission) error {
 	}
 	key := "veclog_" + rand.Text()
 	hashes = fmt.Appendf(bytes.TrimSpace(hashes), "\n%s %x # created %s\n", permission, sha256.Sum256([]byte(key)), time.Now().UTC().Format(time.RFC3339))
-	if err := writeSecretFile(path, hashes); err != nil {
+	if err := disk.ReplaceFile(path, hashes); err != nil {
 		return err
 	}
-	return writeSecretFile(b.GetAPIKeyPath(permission), []byte(key+"\n"))
+	return disk.ReplaceFile(b.GetAPIKeyPath(permission), []byte(key+"\n"))
 }
 
 func encodeCertificate(certificate []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
-}
-
-func writeSecretFile(path string, content []byte) error {
-	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }

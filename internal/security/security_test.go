@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
 func newBundle(t *testing.T) (Bundle, Policy) {
@@ -111,10 +113,10 @@ func TestReloadAppliesRenewalAndRevocation(t *testing.T) {
 		require.NoError(t, policy.Authorize(readAuthorization(t, bundle, Write), Write))
 
 		path := filepath.Join(bundle.GetNodeDirectory(), apiKeysFile)
-		require.NoError(t, writeSecretFile(path, []byte("malformed")))
+		require.NoError(t, disk.ReplaceFile(path, []byte("malformed")))
 		waitForReload()
 		require.NoError(t, policy.Authorize(oldKey, Write))
-		require.NoError(t, writeSecretFile(path, nil))
+		require.NoError(t, disk.ReplaceFile(path, nil))
 		waitForReload()
 		require.Equal(t, codes.Unauthenticated, status.Code(policy.Authorize(oldKey, Write)))
 	})
@@ -148,7 +150,7 @@ func TestOpenRejectsInvalidCredentials(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bundle, _ := newBundle(t)
 		config := Config{Directory: bundle.GetNodeDirectory()}
-		require.NoError(t, writeSecretFile(filepath.Join(config.Directory, apiKeysFile), []byte("\nadmin veclog_SECRET")))
+		require.NoError(t, disk.ReplaceFile(filepath.Join(config.Directory, apiKeysFile), []byte("\nadmin veclog_SECRET")))
 		_, err := Open(config)
 		require.ErrorContains(t, err, "api-keys:2")
 		require.NotContains(t, err.Error(), "SECRET")

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
@@ -52,7 +53,7 @@ type fileSet struct {
 	files                       []logFile
 	oldest, firstNeeded, active uint32
 	diskBytes                   int64
-	space                       Space
+	space                       disk.Space
 	// isWriterWaiting is true while a roll waits for a spare file.
 	isWriterWaiting bool
 	// lastRoll is when the active file became active, and fillDuration is how long its predecessor was.

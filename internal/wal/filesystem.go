@@ -3,11 +3,11 @@ package wal
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
 // FileSystem is all the disk access of a Log. Tests substitute one that loses unsynced writes.
@@ -22,7 +22,7 @@ type FileSystem interface {
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 	// GetSpace describes the volume that holds path.
-	GetSpace(path string) (Space, error)
+	GetSpace(path string) (disk.Space, error)
 }
 
 // File is an open file. Its methods may be called concurrently.
@@ -43,28 +43,11 @@ type File interface {
 	GetSize() (int64, error)
 }
 
-// Space is the size of a volume and the part of it that is available.
-type Space struct {
-	FreeBytes, CapacityBytes int64
-}
-
 // OSFileSystem is the operating system's file system.
 type OSFileSystem struct{}
 
 // CreateDirectory implements FileSystem.
-func (o OSFileSystem) CreateDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if err := o.CreateDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return o.SyncDirectory(parent)
-}
+func (OSFileSystem) CreateDirectory(path string) error { return disk.CreateDirectory(path) }
 
 // ListDirectory implements FileSystem.
 func (OSFileSystem) ListDirectory(path string) ([]string, error) {
@@ -77,13 +60,7 @@ func (OSFileSystem) ListDirectory(path string) ([]string, error) {
 }
 
 // SyncDirectory implements FileSystem.
-func (OSFileSystem) SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (OSFileSystem) SyncDirectory(path string) error { return disk.SyncDirectory(path) }
 
 // OpenFile implements FileSystem.
 func (OSFileSystem) OpenFile(path string) (File, error) {
@@ -105,14 +82,7 @@ func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(old
 func (OSFileSystem) Remove(path string) error { return os.Remove(path) }
 
 // GetSpace implements FileSystem.
-func (OSFileSystem) GetSpace(path string) (Space, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(path, &status); err != nil {
-		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
-	}
-	unit := uint64(status.Bsize)
-	return Space{FreeBytes: int64(status.Bavail * unit), CapacityBytes: int64(status.Blocks * unit)}, nil
-}
+func (OSFileSystem) GetSpace(path string) (disk.Space, error) { return disk.GetSpace(path) }
 
 type osFile struct {
 	*os.File

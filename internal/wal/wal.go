@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
@@ -82,7 +83,7 @@ type ApplyFunc func(payload []byte, start Location) error
 
 // Usage describes the resources of a Log.
 type Usage struct {
-	Space
+	disk.Space
 	// DiskBytes is the size of all files, spare ones included.
 	DiskBytes int64
 	// QueuedBytes is the size of the appends that wait for the next group commit.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
-	"github.com/gunnarsen-visual/veclog/internal/wal"
 )
 
 // reservedDiskBytes is the free space that spill files leave for the downloads that make them obsolete.
@@ -54,20 +54,12 @@ func (c *Cache) createSpillFile(size int64) (*os.File, error) {
 	if err := os.MkdirAll(c.directory, 0o700); err != nil {
 		return nil, err
 	}
-	space, err := wal.OSFileSystem{}.GetSpace(c.directory)
+	space, err := disk.GetSpace(c.directory)
 	if err != nil {
 		return nil, err
 	}
 	if space.FreeBytes < size+reservedDiskBytes {
 		return nil, fmt.Errorf("%w: %s has %d free bytes, of which %d are reserved", syscall.ENOSPC, c.directory, space.FreeBytes, reservedDiskBytes)
 	}
-	file, err := os.CreateTemp(c.directory, "spill-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		file.Close()
-		return nil, err
-	}
-	return file, nil
+	return disk.CreateUnlinkedFile(c.directory)
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/wal"
 )
 
@@ -172,10 +173,10 @@ func (s *FileSystem) Rename(oldPath, newPath string) error {
 func (s *FileSystem) Remove(path string) error { return s.Rename(path, "") }
 
 // GetSpace implements wal.FileSystem.
-func (s *FileSystem) GetSpace(string) (wal.Space, error) {
+func (s *FileSystem) GetSpace(string) (disk.Space, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return wal.Space{FreeBytes: s.getFreeBytes(), CapacityBytes: s.capacity}, nil
+	return disk.Space{FreeBytes: s.getFreeBytes(), CapacityBytes: s.capacity}, nil
 }
 
 func (s *FileSystem) getFreeBytes() int64 {
