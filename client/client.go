@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/internal/limits"
+	"github.com/gunnarsen-visual/veclog/internal/producer"
 )
 
 const (
@@ -19,9 +22,9 @@ const (
 	// DefaultProbeTimeout is the default of Config.ProbeTimeout.
 	DefaultProbeTimeout = 250 * time.Millisecond
 	// MaxRowCount is the largest number of rows or keys in one call.
-	MaxRowCount = 10_000
+	MaxRowCount = limits.MaxRowCount
 	// MaxMessageSize is the largest request or response in bytes.
-	MaxMessageSize = 64 << 20
+	MaxMessageSize = limits.MaxMessageSize
 )
 
 // Config configures a Client. Only Addresses is required.
@@ -48,7 +51,7 @@ type Config struct {
 type Client struct {
 	timeout  time.Duration
 	balancer *balancer
-	producer *producer
+	producer *producer.Producer
 	session  session
 }
 
@@ -67,7 +70,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: newProducer()}, nil
+	return &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: producer.New()}, nil
 }
 
 // Ping returns nil as soon as one gateway responds. It does not retry, so it reports a wrong address

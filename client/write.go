@@ -8,10 +8,8 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
-
-// maxWriteDuration keeps every attempt of a write inside the log's deduplication window of 5 minutes.
-const maxWriteDuration = 4 * time.Minute
 
 // WriteResult describes a write whose rows are all durable.
 type WriteResult struct {
@@ -70,14 +68,14 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	startTime := time.Now()
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
-	if deadline, _ := ctx.Deadline(); deadline.Sub(startTime) > maxWriteDuration {
-		ctx, cancel = context.WithTimeout(ctx, maxWriteDuration)
+	if deadline, _ := ctx.Deadline(); deadline.Sub(startTime) > limits.MaxRetryAge {
+		ctx, cancel = context.WithTimeout(ctx, limits.MaxRetryAge)
 		defer cancel()
 	}
 	var producer *veclogv1.Producer
 	if options.requestID == "" {
-		producer = &veclogv1.Producer{Id: c.producer.id[:], Sequence: c.producer.beginWrite()}
-		defer c.producer.finishWrite(producer.Sequence)
+		producer = &veclogv1.Producer{Id: c.producer.ID[:], Sequence: c.producer.BeginWrite()}
+		defer c.producer.FinishWrite(producer.Sequence)
 	}
 
 	var response *veclogv1.WriteResponse
@@ -88,7 +86,7 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 		retriesDisabled: options.retriesDisabled,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
 			if producer != nil {
-				producer.LowestPendingSequence = c.producer.lowestPending.Load()
+				producer.LowestPendingSequence = c.producer.GetLowestPendingSequence()
 				producer.RetryAgeMs = uint32(time.Since(startTime).Milliseconds())
 			}
 			gateway = peer.Peer{}

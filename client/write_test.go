@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
@@ -109,30 +107,6 @@ func TestRefusalIsReturnedWhenRetryIsImpossible(t *testing.T) {
 		require.Equal(t, expected, requireClientError(t, err))
 		require.EqualValues(t, 1, attemptCount.Load())
 	}
-}
-
-func TestLowestPendingSequence(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		p, nextSequence := newProducer(), uint64(1)
-		var pending []uint64
-		t.Repeat(map[string]func(*rapid.T){
-			"begin": func(t *rapid.T) {
-				require.Equal(t, nextSequence, p.beginWrite())
-				pending, nextSequence = append(pending, nextSequence), nextSequence+1
-			},
-			"finish": func(t *rapid.T) {
-				if len(pending) == 0 {
-					t.Skip()
-				}
-				index := rapid.IntRange(0, len(pending)-1).Draw(t, "index")
-				p.finishWrite(pending[index])
-				pending = slices.Delete(pending, index, index+1)
-			},
-			"": func(t *rapid.T) {
-				require.Equal(t, append(slices.Clip(pending), nextSequence)[0], p.lowestPending.Load())
-			},
-		})
-	})
 }
 
 func TestVectorsOfUnequalLengthAreNotPacked(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/token"
@@ -95,7 +96,7 @@ func TestInvalidRequestsWriteNothing(t *testing.T) {
 
 func TestOversizedRequests(t *testing.T) {
 	gateway := startGateway(t, defaultMaxInFlightBytes)
-	body := make([]byte, maxMessageSize+1)
+	body := make([]byte, limits.MaxMessageSize+1)
 	chunkedBody := io.MultiReader(bytes.NewReader(body))
 	for _, reader := range []io.Reader{bytes.NewReader(body), chunkedBody} {
 		result := gateway.sendHTTP(http.MethodPost, "/items/insert", reader)

@@ -3,6 +3,8 @@ package gateway
 import (
 	"errors"
 	"io"
+
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 const (
@@ -14,12 +16,12 @@ const (
 // readBody reads a request of size bytes, or of unknownSize. Beyond trustedSize, the buffer grows with the bytes
 // received, not with the announced size. After a nil error, the caller must release cap(body) bytes of limiter.
 func readBody(source io.Reader, size int64, trustedSize int, limiter *byteLimiter) (_ []byte, err error) {
-	if size > maxMessageSize {
+	if size > limits.MaxMessageSize {
 		return nil, newRequestSizeError(size)
 	}
 	initialCapacity, maxCapacity := trustedSize, int(size)
 	if size == unknownSize {
-		initialCapacity, maxCapacity = minBodyCapacity, maxMessageSize+1
+		initialCapacity, maxCapacity = minBodyCapacity, limits.MaxMessageSize+1
 	}
 	var body []byte
 	defer func() {
@@ -43,7 +45,7 @@ func readBody(source io.Reader, size int64, trustedSize int, limiter *byteLimite
 			return nil, convertBodyError(err, len(body))
 		}
 	}
-	if len(body) > maxMessageSize {
+	if len(body) > limits.MaxMessageSize {
 		return nil, newRequestSizeError(int64(len(body)))
 	}
 	return body, nil

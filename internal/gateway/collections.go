@@ -15,12 +15,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
-	"github.com/gunnarsen-visual/veclog/internal/token"
 )
 
 const (
@@ -29,7 +28,7 @@ const (
 	minSealInterval     = 10 * time.Millisecond
 	maxSealInterval     = 7 * 24 * time.Hour
 	// defaultLogGroupLimit caps the default log_group_count, which is otherwise shard_count.
-	defaultLogGroupLimit = token.MaxShardCount
+	defaultLogGroupLimit = limits.MaxShardCount
 )
 
 var (
@@ -59,12 +58,12 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	switch {
 	case !collectionNamePattern.MatchString(request.Name):
 		return nil, newInvalidError("name: value is %.80q, expected a match of %s", request.Name, collectionNamePattern)
-	case request.Dimension < 1 || request.Dimension > decode.MaxDimension:
-		return nil, newInvalidError("dimension: value is %d, expected 1 to %d", request.Dimension, decode.MaxDimension)
+	case request.Dimension < 1 || request.Dimension > limits.MaxDimension:
+		return nil, newInvalidError("dimension: value is %d, expected 1 to %d", request.Dimension, limits.MaxDimension)
 	case !isMetric:
 		return nil, newInvalidError(`metric: value is %.64q, expected "l2", "cosine" or "dot"`, request.Metric)
-	case shardCount < 1 || shardCount > token.MaxShardCount:
-		return nil, newInvalidError("shard_count: value is %d, expected 1 to %d", shardCount, token.MaxShardCount)
+	case shardCount < 1 || shardCount > limits.MaxShardCount:
+		return nil, newInvalidError("shard_count: value is %d, expected 1 to %d", shardCount, limits.MaxShardCount)
 	case logGroupCount < 1 || logGroupCount > shardCount:
 		return nil, newInvalidError("log_group_count: value is %d, expected 1 to shard_count (%d)", logGroupCount, shardCount)
 	case sealInterval < minSealInterval || sealInterval > maxSealInterval:

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 // defaultRetryDelay is suggested to clients for an overload that carries no delay of its own.
@@ -49,7 +50,7 @@ func newHTTPError(httpStatus int, format string, arguments ...any) *apiError {
 }
 
 func newRequestSizeError(size int64) *apiError {
-	return newHTTPError(http.StatusRequestEntityTooLarge, "request of at least %d bytes exceeds the limit of %d (64 MiB)", size, maxMessageSize)
+	return newHTTPError(http.StatusRequestEntityTooLarge, "request of at least %d bytes exceeds the limit of %d (64 MiB)", size, limits.MaxMessageSize)
 }
 
 func newCollectionNotFoundError(name string) *apiError {

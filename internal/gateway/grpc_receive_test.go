@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 func TestGRPCRequestsCountAgainstTheBodyLimitWhileTheyArrive(t *testing.T) {
@@ -30,7 +31,7 @@ func TestGRPCRequestsCountAgainstTheBodyLimitWhileTheyArrive(t *testing.T) {
 		bodyLimiter.release(limit / 2)
 
 		require.Contains(t, sendKey(limit).Message(), "keys[0]", "a lone request is decoded whatever the limit")
-		oversized := sendKey(2*maxMessageSize + 1)
+		oversized := sendKey(2*limits.MaxMessageSize + 1)
 		require.Equal(t, codes.InvalidArgument, oversized.Code())
 		require.Contains(t, oversized.Message(), "64 MiB")
 		require.Zero(t, bodyLimiter.usedBytes.Load())

@@ -14,13 +14,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/filter"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
 const (
 	defaultTopK = 10
-	maxTopK     = 16_384
 	// estimatedRowBytes is reserved for the key and attributes of each row that a read may return.
 	estimatedRowBytes = 512
 )
@@ -52,7 +52,7 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*v
 	if err := validateKeys(request.Keys); err != nil {
 		return nil, err
 	}
-	responseBytes := min(len(request.Keys)*(estimatedRowBytes+4*plan.space.Dimension), maxMessageSize)
+	responseBytes := min(len(request.Keys)*(estimatedRowBytes+4*plan.space.Dimension), limits.MaxMessageSize)
 	if err := s.limiters.read.acquire(responseBytes, getRequestBytes(request)); err != nil {
 		return nil, err
 	}
@@ -144,8 +144,8 @@ func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchReques
 func validateSearchOptions(request *veclogv1.SearchRequest) error {
 	maxDistance := float64(request.GetMaxDistance())
 	switch {
-	case request.TopK != nil && (*request.TopK < 1 || *request.TopK > maxTopK):
-		return newInvalidError("top_k: value is %d, expected 1 to %d", *request.TopK, maxTopK)
+	case request.TopK != nil && (*request.TopK < 1 || *request.TopK > limits.MaxTopK):
+		return newInvalidError("top_k: value is %d, expected 1 to %d", *request.TopK, limits.MaxTopK)
 	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
 		return newInvalidError("max_distance: value is %v, expected a finite number", maxDistance)
 	case request.Key == "" && len(request.Vector) == 0:

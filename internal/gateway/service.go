@@ -10,15 +10,15 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/producer"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
 const (
-	// maxMessageSize is the limit on a request and on a response.
-	maxMessageSize = 64 << 20
 	// requestOverheadBytes approximates the goroutine stack and stream state of one request.
 	requestOverheadBytes = 8 << 10
 
@@ -65,7 +65,7 @@ type service struct {
 	veclogv1.UnimplementedVeclogServer
 	dependencies
 	collections *collectionCache
-	producer    *producer
+	producer    *producer.Producer
 	requestIDs  *requestIDCache
 	health      *replicaHealth
 	limiters    limiters
@@ -87,7 +87,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 	s := &service{
 		dependencies: dependencies,
 		collections:  &collectionCache{catalog: dependencies.catalog},
-		producer:     newProducer(),
+		producer:     producer.New(),
 		requestIDs:   newRequestIDCache(),
 		health:       newReplicaHealth(dependencies.connect),
 		limiters:     limiters,
@@ -178,8 +178,8 @@ func (s *service) recordFailure(method string, err error) *apiError {
 }
 
 func checkResponseSize(size int) error {
-	if size > maxMessageSize {
-		return newInvalidError("response of at least %d bytes exceeds the limit of %d (64 MiB); request fewer keys or a lower top_k", size, maxMessageSize)
+	if size > limits.MaxMessageSize {
+		return newInvalidError("response of at least %d bytes exceeds the limit of %d (64 MiB); request fewer keys or a lower top_k", size, limits.MaxMessageSize)
 	}
 	return nil
 }

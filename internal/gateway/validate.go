@@ -6,6 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -18,7 +19,7 @@ const (
 // validateKeys checks the keys of a delete or a get. The decoder has enforced the upper limit on their count.
 func validateKeys(keys []string) error {
 	if len(keys) == 0 {
-		return newInvalidError("keys: list is empty, expected 1 to %d keys", decode.MaxRowCount)
+		return newInvalidError("keys: list is empty, expected 1 to %d keys", limits.MaxRowCount)
 	}
 	for index, key := range keys {
 		if err := shard.ValidateKey(key); err != nil {
@@ -52,7 +53,7 @@ func validateWriteID(requestID string, producer *veclogv1.Producer) error {
 // buildInsertRows validates every row of request and returns the log rows, which alias request.
 func buildInsertRows(request *veclogv1.InsertRequest, space vector.Space) ([]record.Row, error) {
 	if len(request.Rows) == 0 {
-		return nil, newInvalidError("rows: list is empty, expected 1 to %d rows", decode.MaxRowCount)
+		return nil, newInvalidError("rows: list is empty, expected 1 to %d rows", limits.MaxRowCount)
 	}
 	packedVectors, vectorSize := request.PackedVectors, 4*space.Dimension
 	if len(packedVectors) > 0 && len(packedVectors) != len(request.Rows)*vectorSize {

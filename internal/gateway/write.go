@@ -99,8 +99,8 @@ func (s *service) buildWriteHeader(prepared *preparedWrite, requestID string, cl
 			return header, newInvalidError("request_id: value %.64q was already used for a request with other rows", requestID)
 		}
 	default:
-		header = s.producer.beginWrite()
-		prepared.ownSequence = header.Sequence
+		prepared.ownSequence = s.producer.BeginWrite()
+		header = record.WriteHeader{Producer: s.producer.ID, Sequence: prepared.ownSequence, LowestPendingSequence: s.producer.GetLowestPendingSequence()}
 	}
 	header.PayloadHash = payloadHash
 	return header, nil
@@ -111,7 +111,7 @@ func (s *service) releaseWrite(prepared *preparedWrite, succeeded bool) {
 		prepared.target.insertLimiter.Release(prepared.startTime, time.Now(), prepared.insertBytes, succeeded)
 	}
 	if prepared.ownSequence > 0 {
-		s.producer.finishWrite(prepared.ownSequence)
+		s.producer.FinishWrite(prepared.ownSequence)
 	}
 }
 

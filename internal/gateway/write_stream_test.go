@@ -80,8 +80,8 @@ func TestStreamedWritesAreIndependent(t *testing.T) {
 	}, actual)
 	require.Zero(t, gateway.service.limiters.insert.usedBytes.Load())
 	require.Zero(t, gateway.service.limiters.delete.usedBytes.Load())
-	header := gateway.service.producer.beginWrite()
-	require.Equal(t, header.Sequence, header.LowestPendingSequence)
+	sequence := gateway.service.producer.BeginWrite()
+	require.Equal(t, sequence, gateway.service.producer.GetLowestPendingSequence())
 	gateway.requireAllRows(20)
 }
 

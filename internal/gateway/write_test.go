@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
@@ -113,24 +113,8 @@ func TestRequestIDIsIndependentOfTransport(t *testing.T) {
 func TestRequestIDIsReusableAfterWindow(t *testing.T) {
 	cache, start := newRequestIDCache(), time.Now()
 	require.True(t, cache.recordUse(requestIDKey{}, 1, start))
-	require.False(t, cache.recordUse(requestIDKey{}, 2, start.Add(requestIDWindow-1)))
-	require.True(t, cache.recordUse(requestIDKey{}, 2, start.Add(requestIDWindow)))
-}
-
-func TestProducerTracksLowestPendingSequence(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		subject := newProducer()
-		var pending []uint64
-		for sequence := uint64(1); sequence < 50; sequence++ {
-			pending = append(pending, sequence)
-			require.Equal(t, record.WriteHeader{Producer: subject.id, Sequence: sequence, LowestPendingSequence: pending[0]}, subject.beginWrite())
-			for len(pending) > 0 && rapid.Bool().Draw(t, "finish") {
-				index := rapid.IntRange(0, len(pending)-1).Draw(t, "index")
-				subject.finishWrite(pending[index])
-				pending = slices.Delete(pending, index, index+1)
-			}
-		}
-	})
+	require.False(t, cache.recordUse(requestIDKey{}, 2, start.Add(limits.RetryWindow-1)))
+	require.True(t, cache.recordUse(requestIDKey{}, 2, start.Add(limits.RetryWindow)))
 }
 
 func TestPartitionKeepsRequestOrderWithinShard(t *testing.T) {

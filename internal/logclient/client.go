@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
@@ -116,7 +117,7 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapsh
 		}
 	}
 	for name, registration := range snapshot.Nodes {
-		if registration.Role != "log" || peers[name] != nil {
+		if registration.Role != metapb.RoleLog || peers[name] != nil {
 			continue
 		}
 		p := &peer{client: c, name: name}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
@@ -32,7 +32,7 @@ var (
 	failureMismatch       = &failure{code: logpb.Code_CODE_PAYLOAD_MISMATCH, message: "the request ID was already used with different rows"}
 	failureExpired        = &failure{
 		code:    logpb.Code_CODE_EXPIRED,
-		message: fmt.Sprintf("the sequence is below the producer's lowest_pending_sequence, or the first attempt is older than %s", retrytable.MaxRetryAge),
+		message: fmt.Sprintf("the sequence is below the producer's lowest_pending_sequence, or the first attempt is older than %s", limits.MaxRetryAge),
 	}
 )
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore/metatest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
@@ -210,7 +211,7 @@ func (f *fixture) requireCurrentRows() {
 		}
 	}
 	selection := f.selectHeads(testTimeout)
-	response, err := f.node.Search(f.t.Context(), &querypb.SearchRequest{Selection: selection, Vector: makeVector(0), TopK: maxTopK})
+	response, err := f.node.Search(f.t.Context(), &querypb.SearchRequest{Selection: selection, Vector: makeVector(0), TopK: limits.MaxTopK})
 	require.NoError(f.t, err)
 	require.Equal(f.t, selection.MinimumPositions, response.Coverage.AppliedPositions)
 	require.Equal(f.t, len(expected), len(response.Hits))

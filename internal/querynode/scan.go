@@ -9,12 +9,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
-
-const maxTopK = 16384
 
 // searchQuery is a validated search.
 type searchQuery struct {
@@ -27,8 +26,8 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 	if err := space.Validate(request.Vector); err != nil {
 		return searchQuery{}, fmt.Errorf("vector: %w", err)
 	}
-	if request.TopK < 1 || request.TopK > maxTopK {
-		return searchQuery{}, fmt.Errorf("top_k is %d, expected 1 to %d", request.TopK, maxTopK)
+	if request.TopK < 1 || request.TopK > limits.MaxTopK {
+		return searchQuery{}, fmt.Errorf("top_k is %d, expected 1 to %d", request.TopK, limits.MaxTopK)
 	}
 	query := vector.Query{Vector: request.Vector, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
 	filter, err := compileRowFilter(request.Filter)
@@ -98,9 +97,9 @@ func (s *scanInput) buildResponse(coverage *querypb.Coverage, hits []vector.Hit)
 		rows := &s.sources.Rows[hit.Source]
 		size += len(rows.GetKey(hit.Row)) + len(rows.GetAttributes(hit.Row))
 	}
-	if size > maxResponseSize {
+	if size > limits.MaxMessageSize {
 		return nil, status.Errorf(codes.InvalidArgument, "the %d hits take %d bytes, over the response limit of %d bytes; lower top_k",
-			len(hits), size, maxResponseSize)
+			len(hits), size, limits.MaxMessageSize)
 	}
 	response := &querypb.SearchResponse{Coverage: coverage, Hits: make([]*querypb.Hit, len(hits))}
 	messages := make([]querypb.Hit, len(hits))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -46,9 +47,9 @@ func TestQueuedSearchesShareScans(t *testing.T) {
 		enqueueSearch(queue, 1, first)
 	}
 	for range 5 {
-		enqueueSearch(queue, maxTopK, first, second)
+		enqueueSearch(queue, limits.MaxTopK, first, second)
 	}
-	for _, expectedCount := range []int{maxBatchQueryCount, 2, maxBatchHitCount / maxTopK, 1} {
+	for _, expectedCount := range []int{maxBatchQueryCount, 2, maxBatchHitCount / limits.MaxTopK, 1} {
 		close(running.finish)
 		running = <-scans
 		require.Equal(t, expectedCount, running.queryCount)

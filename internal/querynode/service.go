@@ -8,12 +8,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
-
-const maxResponseSize = 64 << 20
 
 // admitRead counts a read against the queue limit. After a nil error the caller must call finishRead.
 func (n *queryNode) admitRead() error {
@@ -70,11 +69,11 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	for _, served := range shards {
 		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
 			addCoverage(response.Coverage, served, view.Applied())
-			responseSize += copyRows(response, view, positions, maxResponseSize-responseSize)
+			responseSize += copyRows(response, view, positions, limits.MaxMessageSize-responseSize)
 			view.Release()
 		}
-		if responseSize > maxResponseSize {
-			return nil, status.Errorf(codes.InvalidArgument, "the rows of %d keys exceed the response limit of %d bytes", len(request.Keys), maxResponseSize)
+		if responseSize > limits.MaxMessageSize {
+			return nil, status.Errorf(codes.InvalidArgument, "the rows of %d keys exceed the response limit of %d bytes", len(request.Keys), limits.MaxMessageSize)
 		}
 	}
 	return response, nil

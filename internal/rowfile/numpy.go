@@ -15,14 +15,15 @@ import (
 	"strconv"
 
 	"github.com/x448/float16"
+
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 const (
 	numPyMagic         = "\x93NUMPY"
 	maxNumPyHeaderSize = 4096
 	// A block of rows is read at once, so that a column-major file needs few reads.
-	numPyBlockSize    = 8 << 20
-	maxNumPyDimension = 4096
+	numPyBlockSize = 8 << 20
 )
 
 // numPyHeaderPattern matches the Python dictionary that numpy.save writes for a matrix.
@@ -80,8 +81,8 @@ func openNumPyMatrix(source inputFile) (*numPyMatrix, error) {
 	// The pattern admits only valid integers.
 	m.rowCount, _ = strconv.ParseInt(match[4], 10, 64)
 	m.dimension, _ = strconv.ParseInt(match[5], 10, 64)
-	if m.dimension < 1 || m.dimension > maxNumPyDimension {
-		return nil, fmt.Errorf("the array has shape (%d, %d), expected 1 to %d columns", m.rowCount, m.dimension, maxNumPyDimension)
+	if m.dimension < 1 || m.dimension > limits.MaxDimension {
+		return nil, fmt.Errorf("the array has shape (%d, %d), expected 1 to %d columns", m.rowCount, m.dimension, limits.MaxDimension)
 	}
 	dataSize := m.rowCount * m.dimension * m.elementType.size
 	if source.size != dataOffset+dataSize {

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 const (
@@ -15,10 +17,8 @@ const (
 	headerSize    = 9
 	checksumSize  = 4
 
-	// MaxShardCount is the largest number of shards in a collection.
-	MaxShardCount = 4096
 	// maxTextLength exceeds the length of the longest valid token.
-	maxTextLength = 16 * MaxShardCount
+	maxTextLength = 16 * limits.MaxShardCount
 )
 
 // ErrMalformed is wrapped by every error of Decode.
@@ -38,7 +38,7 @@ type Entry struct {
 // Token holds log positions of one collection.
 type Token struct {
 	CollectionID uint64
-	// Entries strictly ascend by Shard, which is below MaxShardCount. An absent shard has position 0.
+	// Entries strictly ascend by Shard, which is below limits.MaxShardCount. An absent shard has position 0.
 	Entries []Entry
 }
 
@@ -125,16 +125,16 @@ func Decode(text string) (Token, error) {
 }
 
 func decodeRuns(data []byte) ([]Entry, error) {
-	entries := make([]Entry, 0, min(len(data)/2, MaxShardCount))
+	entries := make([]Entry, 0, min(len(data)/2, limits.MaxShardCount))
 	var nextShard, position uint64
 	for len(data) > 0 {
 		gap, gapSize := binary.Uvarint(data)
-		if gapSize <= 0 || gap > MaxShardCount-nextShard {
+		if gapSize <= 0 || gap > limits.MaxShardCount-nextShard {
 			return nil, fmt.Errorf("invalid shard gap at shard %d", nextShard)
 		}
 		nextShard += gap
 		runLength, lengthSize := binary.Uvarint(data[gapSize:])
-		if lengthSize <= 0 || runLength == 0 || runLength > MaxShardCount-nextShard {
+		if lengthSize <= 0 || runLength == 0 || runLength > limits.MaxShardCount-nextShard {
 			return nil, fmt.Errorf("invalid run length at shard %d", nextShard)
 		}
 		data = data[gapSize+lengthSize:]

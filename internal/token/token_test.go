@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 func drawPositions(t *rapid.T, shardCount int) []uint64 {
@@ -39,13 +41,13 @@ func TestMergeKeepsHigherPositions(t *testing.T) {
 }
 
 func TestLongestTokenDecodes(t *testing.T) {
-	positions := make([]uint64, MaxShardCount)
+	positions := make([]uint64, limits.MaxShardCount)
 	for index := range positions {
 		positions[index] = 1 + uint64(index%2)<<63
 	}
 	decoded, err := Decode(FromPositions(1, positions).Encode())
 	require.NoError(t, err)
-	require.Len(t, decoded.Entries, MaxShardCount)
+	require.Len(t, decoded.Entries, limits.MaxShardCount)
 }
 
 func TestTruncatedTokenIsRejected(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 func drawInsertRequest(t *rapid.T) *veclogv1.InsertRequest {
@@ -67,9 +68,9 @@ func TestJSONErrorsNameRowFieldAndValue(t *testing.T) {
 		`{"attributes":{"id":1152921504606846976}}`: `read back as 1152921504606847000`,
 		`{"attributes":{"id":1152921504606847000}}`: `read back as 1152921504606846976`,
 
-		`{"vector":[` + strings.Repeat("0,", MaxDimension) + `0]}`:       `^rows\[1\].vector: 4097 elements`,
-		`{"attributes":{"a":[` + strings.Repeat(`"",`, 20_000) + `""]}}`: `^rows\[1\].attributes.*16384`,
-		strings.Repeat("{},", MaxRowCount-1) + "{}":                      `^rows: 10001 elements`,
+		`{"vector":[` + strings.Repeat("0,", limits.MaxDimension) + `0]}`: `^rows\[1\].vector: 4097 elements`,
+		`{"attributes":{"a":[` + strings.Repeat(`"",`, 20_000) + `""]}}`:  `^rows\[1\].attributes.*16384`,
+		strings.Repeat("{},", limits.MaxRowCount-1) + "{}":                `^rows: 10001 elements`,
 	} {
 		err := JSON([]byte(`{"rows":[{},`+row+`]}`), &veclogv1.InsertRequest{})
 		require.Error(t, err, expected)
@@ -95,8 +96,8 @@ func TestWireErrors(t *testing.T) {
 	for expected, data := range map[string][]byte{
 		"unknown field number 99 in InsertRequest": encodeField(99, nil),
 		"rows[1]: unknown field number 9 in Row":   append(emptyRow, encodeField(2, encodeField(9, nil))...),
-		"rows: 10001 elements":                     bytes.Repeat(emptyRow, MaxRowCount+1),
-		"rows[0].vector: 4097 elements":            encodeField(2, encodeField(2, make([]byte, 4*(MaxDimension+1)))),
+		"rows: 10001 elements":                     bytes.Repeat(emptyRow, limits.MaxRowCount+1),
+		"rows[0].vector: 4097 elements":            encodeField(2, encodeField(2, make([]byte, 4*(limits.MaxDimension+1)))),
 		"rows[0].vector: malformed protobuf":       encodeField(2, encodeField(2, make([]byte, 5))),
 		"rows[0].attributes: 131073 bytes":         encodeField(2, encodeField(3, make([]byte, maxStructWireSize+1))),
 		"malformed protobuf: unexpected EOF":       {0x12, 0x05},

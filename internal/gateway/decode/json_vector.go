@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"strconv"
+
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 const (
@@ -27,7 +29,7 @@ func (d *jsonDecoder) readVector() ([]float32, error) {
 		}
 	}
 	var components []float32
-	err := d.readArray(MaxDimension, func() error {
+	err := d.readArray(limits.MaxDimension, func() error {
 		component, err := d.readFloat32()
 		components = append(components, component)
 		return err
@@ -44,7 +46,7 @@ func parseNumberArray(data []byte) (components []float32, isParsed bool) {
 	}
 	data = data[1:end]
 	componentCount := bytes.Count(data, []byte(",")) + 1
-	if componentCount > MaxDimension {
+	if componentCount > limits.MaxDimension {
 		return nil, false
 	}
 	components = make([]float32, 0, componentCount)

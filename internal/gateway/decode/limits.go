@@ -9,13 +9,11 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 const (
-	// MaxRowCount is the limit on the rows or keys of one request.
-	MaxRowCount = 10_000
-	// MaxDimension is the limit on the components of one vector.
-	MaxDimension = 4096
 	// maxTokenCount is the limit on the position tokens of one read.
 	maxTokenCount = 100_000
 
@@ -30,11 +28,11 @@ func getElementLimit(field protoreflect.FieldDescriptor) int {
 		// Occurrences would merge into one object beyond maxStructWireSize.
 		return 1
 	case "vector":
-		return MaxDimension
+		return limits.MaxDimension
 	case "positions":
 		return maxTokenCount
 	default:
-		return MaxRowCount
+		return limits.MaxRowCount
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
 // maxStructWireSize exceeds the wire size of every valid attribute object. It also bounds the recursion
@@ -76,8 +77,8 @@ func checkPayload(payload []byte, field protoreflect.FieldDescriptor) error {
 		if len(payload)%4 != 0 {
 			return fmt.Errorf("malformed protobuf: %d bytes is not a whole number of float32 values", len(payload))
 		}
-		if len(payload)/4 > MaxDimension {
-			return newElementCountError(len(payload)/4, MaxDimension)
+		if len(payload)/4 > limits.MaxDimension {
+			return newElementCountError(len(payload)/4, limits.MaxDimension)
 		}
 	case protoreflect.MessageKind:
 		if field.Message().FullName() != structName {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 )
 
@@ -73,7 +74,7 @@ func (t *producerTable) insert(header *record.WriteHeader, stored result, now ti
 	state.lowestPending = max(state.lowestPending, header.LowestPendingSequence)
 	state.lastWrite = max(state.lastWrite, now)
 	for ; state.start < state.end; state.start++ {
-		if first := &t.arena[state.start]; first.sequence >= state.lowestPending && first.inserted >= now-Window {
+		if first := &t.arena[state.start]; first.sequence >= state.lowestPending && first.inserted >= now-limits.RetryWindow {
 			break
 		}
 		t.entryCount--

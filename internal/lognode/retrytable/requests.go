@@ -7,7 +7,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/record"
 )
 
-// generationSpan trades map lookups per write against the time by which an entry outlives Window.
+// generationSpan trades map lookups per write against the time by which an entry outlives limits.RetryWindow.
 const generationSpan = time.Minute
 
 // requestTable holds the writes of one-request producers. It expires whole generations, so entries need

@@ -6,15 +6,8 @@ package retrytable
 import (
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/record"
-)
-
-const (
-	// Window is the minimum time for which an entry is kept, unless its producer releases it.
-	Window = 5 * time.Minute
-	// MaxRetryAge is the retry age from which an unknown write is refused, because its entry may have
-	// expired. The difference from Window allows for the time in transit.
-	MaxRetryAge = 4 * time.Minute
 )
 
 // Outcome classifies an attempt.
@@ -59,7 +52,7 @@ func (t *Table) Lookup(header *record.WriteHeader) (Outcome, uint64) {
 	switch {
 	case outcome == Duplicate && stored.payloadHash != header.PayloadHash:
 		return Mismatch, 0
-	case outcome == Absent && int64(header.RetryAgeMillis) >= MaxRetryAge.Milliseconds():
+	case outcome == Absent && int64(header.RetryAgeMillis) >= limits.MaxRetryAge.Milliseconds():
 		return Expired, 0
 	}
 	return outcome, stored.position
@@ -104,10 +97,10 @@ func (t *Table) UnblocksProducer(header *record.WriteHeader) bool {
 	return header.Sequence != 0 && header.Sequence == header.LowestPendingSequence && t.producers.contains(header.Producer)
 }
 
-// Expire removes entries that are older than Window.
+// Expire removes entries that are older than limits.RetryWindow.
 func (t *Table) Expire(now time.Duration) {
-	t.requests.expire(now - Window)
-	t.producers.expire(now - Window)
+	t.requests.expire(now - limits.RetryWindow)
+	t.producers.expire(now - limits.RetryWindow)
 }
 
 // Len returns the number of stored writes and producers.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 )
 
@@ -49,7 +50,7 @@ func (m *tableModel) attemptWrite(t *rapid.T) {
 		require.Less(t, header.Sequence, m.lowestPending[header.Producer])
 	case Absent:
 		if original >= 0 {
-			require.GreaterOrEqual(t, m.now-m.log[original].logTime, Window, "a write within the window was forgotten")
+			require.GreaterOrEqual(t, m.now-m.log[original].logTime, limits.RetryWindow, "a write within the window was forgotten")
 		}
 		m.log = append(m.log, loggedWrite{header, m.now})
 		m.lowestPending[header.Producer] = max(m.lowestPending[header.Producer], header.LowestPendingSequence)
@@ -108,11 +109,11 @@ func TestEntriesExpire(t *testing.T) {
 	var table Table
 	table.Insert(&record.WriteHeader{}, 1, 0)
 	table.Insert(&record.WriteHeader{Sequence: 1}, 2, 0)
-	table.Expire(Window)
+	table.Expire(limits.RetryWindow)
 	require.Equal(t, 3, table.Len())
-	table.Expire(Window + generationSpan)
+	table.Expire(limits.RetryWindow + generationSpan)
 	require.Zero(t, table.Len())
-	outcome, _ := table.Lookup(&record.WriteHeader{Sequence: 1, RetryAgeMillis: uint32(MaxRetryAge.Milliseconds())})
+	outcome, _ := table.Lookup(&record.WriteHeader{Sequence: 1, RetryAgeMillis: uint32(limits.MaxRetryAge.Milliseconds())})
 	require.Equal(t, Expired, outcome)
 }
 

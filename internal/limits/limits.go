@@ -1,0 +1,23 @@
+// Package limits holds the limits of the public API that more than one package enforces. docs/api.md lists them.
+package limits
+
+import "time"
+
+const (
+	// MaxDimension is the limit on the components of one vector.
+	MaxDimension = 4096
+	// MaxShardCount is the limit on the shards of one collection.
+	MaxShardCount = 4096
+	// MaxRowCount is the limit on the rows or keys of one request.
+	MaxRowCount = 10_000
+	// MaxTopK is the limit on the hits of one search.
+	MaxTopK = 16_384
+	// MaxMessageSize is the limit on the bytes of a request and of a response.
+	MaxMessageSize = 64 << 20
+
+	// RetryWindow is the minimum time for which the log recognizes a write, unless its producer releases it.
+	RetryWindow = 5 * time.Minute
+	// MaxRetryAge is the time after a write's first attempt from which the log refuses it as a new write,
+	// because its entry may have expired. The difference from RetryWindow allows for the time in transit.
+	MaxRetryAge = 4 * time.Minute
+)
