@@ -12,13 +12,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/security"
 )
@@ -186,12 +186,12 @@ func (c *cluster) checkHealth() error {
 			return fmt.Errorf("node %s exited unexpectedly", node.Name)
 		}
 	}
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(c.directory, &disk); err != nil {
-		return fmt.Errorf("statfs %s: %w", c.directory, err)
+	space, err := disk.GetSpace(c.directory)
+	if err != nil {
+		return err
 	}
-	if freeBytes := disk.Bavail * uint64(disk.Bsize); freeBytes < minFreeDiskBytes {
-		return fmt.Errorf("only %d bytes are free in %s; use a shorter --duration or another --temp-dir", freeBytes, c.directory)
+	if space.FreeBytes < minFreeDiskBytes {
+		return fmt.Errorf("only %d bytes are free in %s; use a shorter --duration or another --temp-dir", space.FreeBytes, c.directory)
 	}
 	return nil
 }

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 // The framed transport replaces the Replicate call with a plain connection on a second port. A frame is a

@@ -9,10 +9,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 

@@ -5,8 +5,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 // markBytesPerShard bounds the bytes that a subscription scans before its first record.

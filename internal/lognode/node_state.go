@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 const nodeStateFormatVersion = 1

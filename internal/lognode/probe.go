@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 

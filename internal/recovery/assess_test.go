@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 func buildMembership(voterIDs ...uint64) *peerpb.Membership {

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 const (

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12-devel
 // 	protoc        (unknown)
-// source: internal/lognode/peerpb/state.proto
+// source: internal/rpc/peerpb/state.proto
 
 package peerpb
 
@@ -37,7 +37,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[0]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +49,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[0]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +62,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_state_proto_rawDescGZIP(), []int{0}
+	return file_internal_rpc_peerpb_state_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *GroupState) GetFormatVersion() uint32 {
@@ -111,7 +111,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[1]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +123,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[1]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +136,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_rpc_peerpb_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ShardState) GetPosition() uint64 {
@@ -163,7 +163,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[2]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +175,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[2]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +188,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_rpc_peerpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Membership) GetMembers() []*Member {
@@ -209,7 +209,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[3]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +221,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[3]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +234,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_peerpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -269,7 +269,7 @@ type SyncCounter struct {
 
 func (x *SyncCounter) Reset() {
 	*x = SyncCounter{}
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[4]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +281,7 @@ func (x *SyncCounter) String() string {
 func (*SyncCounter) ProtoMessage() {}
 
 func (x *SyncCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[4]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +294,7 @@ func (x *SyncCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCounter.ProtoReflect.Descriptor instead.
 func (*SyncCounter) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_peerpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SyncCounter) GetStoreId() uint64 {
@@ -325,7 +325,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[5]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +337,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_state_proto_msgTypes[5]
+	mi := &file_internal_rpc_peerpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +350,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_peerpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeState) GetFormatVersion() uint32 {
@@ -381,11 +381,11 @@ func (x *NodeState) GetFrozenCollectionIds() []uint64 {
 	return nil
 }
 
-var File_internal_lognode_peerpb_state_proto protoreflect.FileDescriptor
+var File_internal_rpc_peerpb_state_proto protoreflect.FileDescriptor
 
-const file_internal_lognode_peerpb_state_proto_rawDesc = "" +
+const file_internal_rpc_peerpb_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/lognode/peerpb/state.proto\x12\x0eveclog.logpeer\"\xdd\x01\n" +
+	"\x1finternal/rpc/peerpb/state.proto\x12\x0eveclog.logpeer\"\xdd\x01\n" +
 	"\n" +
 	"GroupState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12:\n" +
@@ -418,22 +418,22 @@ const file_internal_lognode_peerpb_state_proto_rawDesc = "" +
 	"\x15frozen_collection_ids\x18\x04 \x03(\x06R\x13frozenCollectionIds\x1a\\\n" +
 	"\x11SyncCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01B<Z:github.com/gunnarsen-visual/veclog/internal/lognode/peerpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01B8Z6github.com/gunnarsen-visual/veclog/internal/rpc/peerpbb\x06proto3"
 
 var (
-	file_internal_lognode_peerpb_state_proto_rawDescOnce sync.Once
-	file_internal_lognode_peerpb_state_proto_rawDescData []byte
+	file_internal_rpc_peerpb_state_proto_rawDescOnce sync.Once
+	file_internal_rpc_peerpb_state_proto_rawDescData []byte
 )
 
-func file_internal_lognode_peerpb_state_proto_rawDescGZIP() []byte {
-	file_internal_lognode_peerpb_state_proto_rawDescOnce.Do(func() {
-		file_internal_lognode_peerpb_state_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_lognode_peerpb_state_proto_rawDesc), len(file_internal_lognode_peerpb_state_proto_rawDesc)))
+func file_internal_rpc_peerpb_state_proto_rawDescGZIP() []byte {
+	file_internal_rpc_peerpb_state_proto_rawDescOnce.Do(func() {
+		file_internal_rpc_peerpb_state_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_rpc_peerpb_state_proto_rawDesc), len(file_internal_rpc_peerpb_state_proto_rawDesc)))
 	})
-	return file_internal_lognode_peerpb_state_proto_rawDescData
+	return file_internal_rpc_peerpb_state_proto_rawDescData
 }
 
-var file_internal_lognode_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
-var file_internal_lognode_peerpb_state_proto_goTypes = []any{
+var file_internal_rpc_peerpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_rpc_peerpb_state_proto_goTypes = []any{
 	(*GroupState)(nil),  // 0: veclog.logpeer.GroupState
 	(*ShardState)(nil),  // 1: veclog.logpeer.ShardState
 	(*Membership)(nil),  // 2: veclog.logpeer.Membership
@@ -442,7 +442,7 @@ var file_internal_lognode_peerpb_state_proto_goTypes = []any{
 	(*NodeState)(nil),   // 5: veclog.logpeer.NodeState
 	nil,                 // 6: veclog.logpeer.NodeState.SyncCountersEntry
 }
-var file_internal_lognode_peerpb_state_proto_depIdxs = []int32{
+var file_internal_rpc_peerpb_state_proto_depIdxs = []int32{
 	2, // 0: veclog.logpeer.GroupState.membership:type_name -> veclog.logpeer.Membership
 	1, // 1: veclog.logpeer.GroupState.shards:type_name -> veclog.logpeer.ShardState
 	3, // 2: veclog.logpeer.Membership.members:type_name -> veclog.logpeer.Member
@@ -455,26 +455,26 @@ var file_internal_lognode_peerpb_state_proto_depIdxs = []int32{
 	0, // [0:5] is the sub-list for field type_name
 }
 
-func init() { file_internal_lognode_peerpb_state_proto_init() }
-func file_internal_lognode_peerpb_state_proto_init() {
-	if File_internal_lognode_peerpb_state_proto != nil {
+func init() { file_internal_rpc_peerpb_state_proto_init() }
+func file_internal_rpc_peerpb_state_proto_init() {
+	if File_internal_rpc_peerpb_state_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_lognode_peerpb_state_proto_rawDesc), len(file_internal_lognode_peerpb_state_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_peerpb_state_proto_rawDesc), len(file_internal_rpc_peerpb_state_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_internal_lognode_peerpb_state_proto_goTypes,
-		DependencyIndexes: file_internal_lognode_peerpb_state_proto_depIdxs,
-		MessageInfos:      file_internal_lognode_peerpb_state_proto_msgTypes,
+		GoTypes:           file_internal_rpc_peerpb_state_proto_goTypes,
+		DependencyIndexes: file_internal_rpc_peerpb_state_proto_depIdxs,
+		MessageInfos:      file_internal_rpc_peerpb_state_proto_msgTypes,
 	}.Build()
-	File_internal_lognode_peerpb_state_proto = out.File
-	file_internal_lognode_peerpb_state_proto_goTypes = nil
-	file_internal_lognode_peerpb_state_proto_depIdxs = nil
+	File_internal_rpc_peerpb_state_proto = out.File
+	file_internal_rpc_peerpb_state_proto_goTypes = nil
+	file_internal_rpc_peerpb_state_proto_depIdxs = nil
 }

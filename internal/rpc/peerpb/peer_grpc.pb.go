@@ -2,7 +2,7 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: internal/lognode/peerpb/peer.proto
+// source: internal/rpc/peerpb/peer.proto
 
 package peerpb
 
@@ -354,5 +354,5 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "internal/lognode/peerpb/peer.proto",
+	Metadata: "internal/rpc/peerpb/peer.proto",
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12-devel
 // 	protoc        (unknown)
-// source: internal/lognode/peerpb/peer.proto
+// source: internal/rpc/peerpb/peer.proto
 
 package peerpb
 
@@ -38,7 +38,7 @@ type MessageBatch struct {
 
 func (x *MessageBatch) Reset() {
 	*x = MessageBatch{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[0]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +50,7 @@ func (x *MessageBatch) String() string {
 func (*MessageBatch) ProtoMessage() {}
 
 func (x *MessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[0]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +63,7 @@ func (x *MessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageBatch.ProtoReflect.Descriptor instead.
 func (*MessageBatch) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{0}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *MessageBatch) GetSender() string {
@@ -109,7 +109,7 @@ type ReplicateResponse struct {
 
 func (x *ReplicateResponse) Reset() {
 	*x = ReplicateResponse{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -121,7 +121,7 @@ func (x *ReplicateResponse) String() string {
 func (*ReplicateResponse) ProtoMessage() {}
 
 func (x *ReplicateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -134,7 +134,7 @@ func (x *ReplicateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{1}
 }
 
 type GetFramePortRequest struct {
@@ -145,7 +145,7 @@ type GetFramePortRequest struct {
 
 func (x *GetFramePortRequest) Reset() {
 	*x = GetFramePortRequest{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +157,7 @@ func (x *GetFramePortRequest) String() string {
 func (*GetFramePortRequest) ProtoMessage() {}
 
 func (x *GetFramePortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +170,7 @@ func (x *GetFramePortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFramePortRequest.ProtoReflect.Descriptor instead.
 func (*GetFramePortRequest) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 type GetFramePortResponse struct {
@@ -182,7 +182,7 @@ type GetFramePortResponse struct {
 
 func (x *GetFramePortResponse) Reset() {
 	*x = GetFramePortResponse{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +194,7 @@ func (x *GetFramePortResponse) String() string {
 func (*GetFramePortResponse) ProtoMessage() {}
 
 func (x *GetFramePortResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +207,7 @@ func (x *GetFramePortResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFramePortResponse.ProtoReflect.Descriptor instead.
 func (*GetFramePortResponse) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetFramePortResponse) GetPort() uint32 {
@@ -239,7 +239,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +251,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +264,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Message) GetCollectionId() uint64 {
@@ -369,7 +369,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +381,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +394,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -431,7 +431,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +443,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +456,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProbeRequest) GetSender() string {
@@ -505,7 +505,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +517,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +530,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProbeResponse) GetTerms() []uint64 {
@@ -577,7 +577,7 @@ type GetSyncCounterRequest struct {
 
 func (x *GetSyncCounterRequest) Reset() {
 	*x = GetSyncCounterRequest{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +589,7 @@ func (x *GetSyncCounterRequest) String() string {
 func (*GetSyncCounterRequest) ProtoMessage() {}
 
 func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +602,7 @@ func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSyncCounterRequest.ProtoReflect.Descriptor instead.
 func (*GetSyncCounterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetSyncCounterRequest) GetNode() string {
@@ -621,7 +621,7 @@ type DescribeReplicasRequest struct {
 
 func (x *DescribeReplicasRequest) Reset() {
 	*x = DescribeReplicasRequest{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +633,7 @@ func (x *DescribeReplicasRequest) String() string {
 func (*DescribeReplicasRequest) ProtoMessage() {}
 
 func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +646,7 @@ func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
@@ -665,7 +665,7 @@ type DescribeReplicasResponse struct {
 
 func (x *DescribeReplicasResponse) Reset() {
 	*x = DescribeReplicasResponse{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +677,7 @@ func (x *DescribeReplicasResponse) String() string {
 func (*DescribeReplicasResponse) ProtoMessage() {}
 
 func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +690,7 @@ func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
@@ -720,7 +720,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +732,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +745,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaDescription) GetGroup() uint32 {
@@ -827,7 +827,7 @@ type FreezeCollectionRequest struct {
 
 func (x *FreezeCollectionRequest) Reset() {
 	*x = FreezeCollectionRequest{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +839,7 @@ func (x *FreezeCollectionRequest) String() string {
 func (*FreezeCollectionRequest) ProtoMessage() {}
 
 func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +852,7 @@ func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
@@ -870,7 +870,7 @@ type FreezeCollectionResponse struct {
 
 func (x *FreezeCollectionResponse) Reset() {
 	*x = FreezeCollectionResponse{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +882,7 @@ func (x *FreezeCollectionResponse) String() string {
 func (*FreezeCollectionResponse) ProtoMessage() {}
 
 func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +895,7 @@ func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 type ReadFrozenLogRequest struct {
@@ -910,7 +910,7 @@ type ReadFrozenLogRequest struct {
 
 func (x *ReadFrozenLogRequest) Reset() {
 	*x = ReadFrozenLogRequest{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +922,7 @@ func (x *ReadFrozenLogRequest) String() string {
 func (*ReadFrozenLogRequest) ProtoMessage() {}
 
 func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +935,7 @@ func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
@@ -969,7 +969,7 @@ type FrozenRecord struct {
 
 func (x *FrozenRecord) Reset() {
 	*x = FrozenRecord{}
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +981,7 @@ func (x *FrozenRecord) String() string {
 func (*FrozenRecord) ProtoMessage() {}
 
 func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_lognode_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +994,7 @@ func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
 func (*FrozenRecord) Descriptor() ([]byte, []int) {
-	return file_internal_lognode_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FrozenRecord) GetFirstPosition() uint64 {
@@ -1011,11 +1011,11 @@ func (x *FrozenRecord) GetRecord() []byte {
 	return nil
 }
 
-var File_internal_lognode_peerpb_peer_proto protoreflect.FileDescriptor
+var File_internal_rpc_peerpb_peer_proto protoreflect.FileDescriptor
 
-const file_internal_lognode_peerpb_peer_proto_rawDesc = "" +
+const file_internal_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/lognode/peerpb/peer.proto\x12\x0eveclog.logpeer\x1a#internal/lognode/peerpb/state.proto\x1a\"internal/rpc/metapb/log_disk.proto\"\xe1\x01\n" +
+	"\x1einternal/rpc/peerpb/peer.proto\x12\x0eveclog.logpeer\x1a\x1finternal/rpc/peerpb/state.proto\x1a\"internal/rpc/metapb/log_disk.proto\"\xe1\x01\n" +
 	"\fMessageBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x123\n" +
 	"\bmessages\x18\x02 \x03(\v2\x17.veclog.logpeer.MessageR\bmessages\x12%\n" +
@@ -1099,22 +1099,22 @@ const file_internal_lognode_peerpb_peer_proto_rawDesc = "" +
 	"\x0eGetSyncCounter\x12%.veclog.logpeer.GetSyncCounterRequest\x1a\x1b.veclog.logpeer.SyncCounter\x12e\n" +
 	"\x10DescribeReplicas\x12'.veclog.logpeer.DescribeReplicasRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12e\n" +
 	"\x10FreezeCollection\x12'.veclog.logpeer.FreezeCollectionRequest\x1a(.veclog.logpeer.FreezeCollectionResponse\x12U\n" +
-	"\rReadFrozenLog\x12$.veclog.logpeer.ReadFrozenLogRequest\x1a\x1c.veclog.logpeer.FrozenRecord0\x01B<Z:github.com/gunnarsen-visual/veclog/internal/lognode/peerpbb\x06proto3"
+	"\rReadFrozenLog\x12$.veclog.logpeer.ReadFrozenLogRequest\x1a\x1c.veclog.logpeer.FrozenRecord0\x01B8Z6github.com/gunnarsen-visual/veclog/internal/rpc/peerpbb\x06proto3"
 
 var (
-	file_internal_lognode_peerpb_peer_proto_rawDescOnce sync.Once
-	file_internal_lognode_peerpb_peer_proto_rawDescData []byte
+	file_internal_rpc_peerpb_peer_proto_rawDescOnce sync.Once
+	file_internal_rpc_peerpb_peer_proto_rawDescData []byte
 )
 
-func file_internal_lognode_peerpb_peer_proto_rawDescGZIP() []byte {
-	file_internal_lognode_peerpb_peer_proto_rawDescOnce.Do(func() {
-		file_internal_lognode_peerpb_peer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_lognode_peerpb_peer_proto_rawDesc), len(file_internal_lognode_peerpb_peer_proto_rawDesc)))
+func file_internal_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
+	file_internal_rpc_peerpb_peer_proto_rawDescOnce.Do(func() {
+		file_internal_rpc_peerpb_peer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_rpc_peerpb_peer_proto_rawDesc), len(file_internal_rpc_peerpb_peer_proto_rawDesc)))
 	})
-	return file_internal_lognode_peerpb_peer_proto_rawDescData
+	return file_internal_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_lognode_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
-var file_internal_lognode_peerpb_peer_proto_goTypes = []any{
+var file_internal_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_rpc_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),             // 0: veclog.logpeer.MessageBatch
 	(*ReplicateResponse)(nil),        // 1: veclog.logpeer.ReplicateResponse
 	(*GetFramePortRequest)(nil),      // 2: veclog.logpeer.GetFramePortRequest
@@ -1135,7 +1135,7 @@ var file_internal_lognode_peerpb_peer_proto_goTypes = []any{
 	(*metapb.LogDisk)(nil),           // 17: veclog.meta.LogDisk
 	(*Membership)(nil),               // 18: veclog.logpeer.Membership
 }
-var file_internal_lognode_peerpb_peer_proto_depIdxs = []int32{
+var file_internal_rpc_peerpb_peer_proto_depIdxs = []int32{
 	4,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
 	16, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
 	5,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
@@ -1164,27 +1164,27 @@ var file_internal_lognode_peerpb_peer_proto_depIdxs = []int32{
 	0,  // [0:7] is the sub-list for field type_name
 }
 
-func init() { file_internal_lognode_peerpb_peer_proto_init() }
-func file_internal_lognode_peerpb_peer_proto_init() {
-	if File_internal_lognode_peerpb_peer_proto != nil {
+func init() { file_internal_rpc_peerpb_peer_proto_init() }
+func file_internal_rpc_peerpb_peer_proto_init() {
+	if File_internal_rpc_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_lognode_peerpb_state_proto_init()
+	file_internal_rpc_peerpb_state_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_lognode_peerpb_peer_proto_rawDesc), len(file_internal_lognode_peerpb_peer_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_peerpb_peer_proto_rawDesc), len(file_internal_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_internal_lognode_peerpb_peer_proto_goTypes,
-		DependencyIndexes: file_internal_lognode_peerpb_peer_proto_depIdxs,
-		MessageInfos:      file_internal_lognode_peerpb_peer_proto_msgTypes,
+		GoTypes:           file_internal_rpc_peerpb_peer_proto_goTypes,
+		DependencyIndexes: file_internal_rpc_peerpb_peer_proto_depIdxs,
+		MessageInfos:      file_internal_rpc_peerpb_peer_proto_msgTypes,
 	}.Build()
-	File_internal_lognode_peerpb_peer_proto = out.File
-	file_internal_lognode_peerpb_peer_proto_goTypes = nil
-	file_internal_lognode_peerpb_peer_proto_depIdxs = nil
+	File_internal_rpc_peerpb_peer_proto = out.File
+	file_internal_rpc_peerpb_peer_proto_goTypes = nil
+	file_internal_rpc_peerpb_peer_proto_depIdxs = nil
 }

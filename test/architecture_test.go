@@ -1,0 +1,55 @@
+package test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const modulePrefix = "github.com/gunnarsen-visual/veclog/"
+
+var roleComponents = []string{"gateway", "lognode", "querynode", "flushnode", "coordinator"}
+
+// getComponent returns the name of the top-level package under internal/ that path belongs to, or "".
+func getComponent(path string) string {
+	if relativePath, isInternal := strings.CutPrefix(path, modulePrefix+"internal/"); isInternal {
+		return strings.Split(relativePath, "/")[0]
+	}
+	return ""
+}
+
+// listDependencies returns the transitive imports of each library package.
+func listDependencies(t *testing.T) map[string][]string {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Deps " "}}`, "../internal/...", "../client/...").Output()
+	require.NoError(t, err)
+	dependencies := map[string][]string{}
+	for line := range strings.Lines(string(output)) {
+		paths := strings.Fields(line)
+		dependencies[paths[0]] = paths[1:]
+	}
+	require.Contains(t, dependencies[modulePrefix+"internal/cli"], modulePrefix+"internal/lognode")
+	return dependencies
+}
+
+func TestOnlyTheCommandLineImportsRoles(t *testing.T) {
+	t.Parallel()
+	for importer, paths := range listDependencies(t) {
+		for _, path := range paths {
+			if role := getComponent(path); slices.Contains(roleComponents, role) {
+				require.Contains(t, []string{role, "cli"}, getComponent(importer), "%s depends on %s", importer, path)
+			}
+		}
+	}
+}
+
+func TestCheckerSharesNoCodeWithTheServer(t *testing.T) {
+	t.Parallel()
+	paths := listDependencies(t)[modulePrefix+"internal/checker"]
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		require.NotContains(t, path, modulePrefix)
+	}
+}
