@@ -13,7 +13,7 @@ only for a few round trips.
 |---|---|
 | One map keyed by (producer, sequence) | Not built. Every write would cost an insert and a delete, and releasing "everything below the lowest pending sequence" needs a second, ordered structure |
 | A slice per producer | Not built. 10,000 clients x 256 shards would be 2.5 million pointers for the garbage collector to follow |
-| **A linked list per producer in one slab, and one map per minute for plain IDs** | Chosen. No pointers; a write in sequence order touches only the ends of a list; expiry of plain IDs drops a whole map instead of scanning 6 million entries on a worker |
+| **A list per producer in one slab, and one map per minute for plain IDs** | Chosen, at first with linked lists. No pointers; a write in sequence order touches only the ends of a list; expiry of plain IDs drops a whole map instead of scanning 6 million entries on a worker |
 
 `go test ./internal/lognode/retrytable -bench . -benchtime 8000000x`, one run on a shared, loaded machine; lookup
 plus insert over 256 tables:
@@ -25,6 +25,17 @@ plus insert over 256 tables:
 
 The plain ID costs twice what I had estimated, probably because it misses the cache in up to six maps. At 20,000/s that is
 2% of a core, so it stays.
+
+## Linked lists were a mistake
+
+I had assumed that a producer's writes arrive almost in order. A profile of an overloaded cluster showed 8% of the log nodes'
+CPU in the list search: with thousands of requests pending they arrive in any order, so the log became slower as it fell behind.
+Each producer now has a sorted array in a power-of-two block of the slab. Two runs each, shared, loaded machine:
+
+| Structure | In order | Reordered, 1,024 pending per shard |
+|---|---|---|
+| Linked list | 99-134 ns | 6,246-8,966 ns |
+| Sorted array | 152-162 ns | 503-547 ns |
 
 ## In-flight writes
 
