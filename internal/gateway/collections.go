@@ -27,8 +27,10 @@ const (
 	defaultSealInterval = 10 * time.Second
 	minSealInterval     = 10 * time.Millisecond
 	maxSealInterval     = 7 * 24 * time.Hour
-	// defaultLogGroupLimit caps the default log_group_count, which is otherwise shard_count.
-	defaultLogGroupLimit = limits.MaxShardCount
+	// Fewer groups put more rows into each Raft entry. The default leaves enough of them to balance the
+	// leaders, also after log nodes are added (journal/write-path-batching.md).
+	minDefaultLogGroupCount = 12
+	defaultLogGroupsPerNode = 4
 )
 
 var (
@@ -47,7 +49,7 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	if request.ShardCount != nil {
 		shardCount = *request.ShardCount
 	}
-	logGroupCount := min(shardCount, defaultLogGroupLimit)
+	logGroupCount := shardCount
 	if request.LogGroupCount != nil {
 		logGroupCount = *request.LogGroupCount
 	}
@@ -87,14 +89,33 @@ func describeSchema(schema *metapb.Collection) *veclogv1.Collection {
 	}
 }
 
+// chooseLogGroupCount prefers the count of an existing collection, so that a repeated create still
+// succeeds after the cluster has grown.
+func chooseLogGroupCount(schema *metapb.Collection, snapshot *metastore.Snapshot) uint32 {
+	if existing := snapshot.CollectionsByName[schema.Name]; existing != nil {
+		return min(schema.ShardCount, existing.LogGroupCount)
+	}
+	var groupCount uint32
+	for _, registration := range snapshot.Nodes {
+		if registration.Role == metapb.RoleLog {
+			groupCount += defaultLogGroupsPerNode
+		}
+	}
+	return min(schema.ShardCount, max(groupCount, minDefaultLogGroupCount))
+}
+
 func (s *service) createCollection(ctx context.Context, request *veclogv1.CreateCollectionRequest) (*veclogv1.Collection, error) {
 	schema, err := buildSchema(request)
 	if err != nil {
 		return nil, err
 	}
 	// The first sync fails fast without meta nodes, where the create would wait for its whole timeout.
-	if _, err := s.collections.syncCatalog(ctx); err != nil {
+	snapshot, err := s.collections.syncCatalog(ctx)
+	if err != nil {
 		return nil, err
+	}
+	if request.LogGroupCount == nil {
+		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
 	}
 	schema, err = s.store.CreateCollection(ctx, schema)
 	if errors.Is(err, metastore.ErrConflict) {
