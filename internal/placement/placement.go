@@ -88,6 +88,9 @@ func Plan(state State, policy Policy) map[uint64]*metapb.Placement {
 
 	changes := map[uint64]*metapb.Placement{}
 	for _, draft := range drafts {
+		if state.Placements[draft.collectionID] == nil {
+			alignShardsWithLogGroups(draft.Placement)
+		}
 		if !draft.EqualVT(state.Placements[draft.collectionID]) {
 			changes[draft.collectionID] = draft.Placement
 		}

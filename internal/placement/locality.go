@@ -1,0 +1,29 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// alignShardsWithLogGroups permutes the query and flush assignments of a new collection so that the shards of
+// a log group share their nodes. No node's load changes. A node then subscribes to, and polls heads from,
+// a few log leaders instead of all of them (journal/scale-one-machine.md).
+func alignShardsWithLogGroups(placement *metapb.Placement) {
+	var flushNodes []string
+	for _, shard := range placement.Shards {
+		flushNodes = append(flushNodes, shard.FlushNode)
+	}
+	slices.Sort(flushNodes)
+	sorted := slices.SortedStableFunc(slices.Values(placement.Shards), func(x, y *metapb.ShardPlacement) int {
+		return slices.Compare(slices.Sorted(slices.Values(x.QueryNodes)), slices.Sorted(slices.Values(y.QueryNodes)))
+	})
+	nextIndex := 0
+	for groupIndex := range placement.Groups {
+		for shardIndex := groupIndex; shardIndex < len(sorted); shardIndex += len(placement.Groups) {
+			placement.Shards[shardIndex] = sorted[nextIndex]
+			placement.Shards[shardIndex].FlushNode = flushNodes[nextIndex]
+			nextIndex++
+		}
+	}
+}
