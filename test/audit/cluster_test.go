@@ -34,11 +34,13 @@ type devCluster struct {
 type devNode struct {
 	Name          string   `json:"name"`
 	Role          string   `json:"role"`
-	PID           int      `json:"pid"` // 0 while the node is stopped
+	PID           int      `json:"pid"`
 	DataDirectory string   `json:"data_dir"`
 	Command       []string `json:"command"`
 	AdminAddress  string   `json:"admin_address"`
-	logPath       string
+
+	logPath string
+	process *os.Process // nil while the node is stopped
 }
 
 func startDevCluster(t *testing.T, flags ...string) *devCluster {
@@ -60,6 +62,7 @@ func startDevCluster(t *testing.T, flags ...string) *devCluster {
 	}))
 	for _, node := range cluster.Nodes {
 		node.logPath = filepath.Join(cluster.directory, "logs", node.Name+".log")
+		node.process, _ = os.FindProcess(node.PID) // It always succeeds on Unix.
 	}
 	return cluster
 }
@@ -106,17 +109,17 @@ func waitUntil(description string, condition func() bool) error {
 
 // sendSignal fails if the node has exited by itself.
 func (n *devNode) sendSignal(signal syscall.Signal) error {
-	if n.PID == 0 {
+	if n.process == nil {
 		return fmt.Errorf("node %s is stopped", n.Name)
 	}
-	if err := syscall.Kill(n.PID, signal); err != nil {
+	if err := n.process.Signal(signal); err != nil {
 		return fmt.Errorf("send signal %d to node %s: %w", signal, n.Name, err)
 	}
 	return nil
 }
 
 func (n *devNode) stopProcess(signal syscall.Signal) error {
-	defer func() { n.PID = 0 }()
+	defer func() { n.process = nil }()
 	if err := n.sendSignal(signal); err != nil {
 		return err
 	}
@@ -128,14 +131,16 @@ func (n *devNode) startProcess() error {
 	if err != nil {
 		return err
 	}
-	defer output.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
 	command.Stdout, command.Stderr = output, output
 	if err := command.Start(); err != nil {
-		return err
+		return errors.Join(err, output.Close())
 	}
-	n.PID = command.Process.Pid
-	go func() { _ = command.Wait() }() // The next signal detects an unexpected exit.
+	n.process = command.Process
+	go func() {
+		defer output.Close()
+		fmt.Fprintln(output, "the process ended:", command.Wait())
+	}()
 	return nil
 }
 
