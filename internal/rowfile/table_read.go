@@ -74,21 +74,23 @@ func readArrow(source inputFile, options ReadOptions, handleRow func(Row) error)
 		return fmt.Errorf("map the file: %w", err)
 	}
 	defer func() { _ = syscall.Munmap(content) }()
-	sizeLimit := ipc.WithBodySizeLimit(source.size)
+	sizeLimit, allocator := ipc.WithBodySizeLimit(source.size), ipc.WithAllocator(newLimitedAllocator(source.size))
 	if !bytes.HasPrefix(content, ipc.Magic) {
 		// The library takes a stream that is cut off between two messages for a complete one.
 		if !bytes.HasSuffix(content, []byte(arrowStreamEnd)) {
 			return errors.New("invalid Arrow file: it is neither an IPC file nor a complete IPC stream")
 		}
+		verifySchemaLengths(content)
 		remaining := bytes.NewReader(content)
-		reader, err := ipc.NewReader(remaining, sizeLimit)
+		reader, err := ipc.NewReader(remaining, sizeLimit, allocator)
 		if err != nil {
 			return fmt.Errorf("invalid Arrow file: %w", err)
 		}
 		defer reader.Release()
 		return readBatches(reader, options, handleRow, func(int, int64) float64 { return 1 - float64(remaining.Len())/float64(source.size) })
 	}
-	reader, err := ipc.NewMappedFileReader(content, sizeLimit)
+	verifySchemaLengths(content)
+	reader, err := ipc.NewMappedFileReader(content, sizeLimit, allocator)
 	if err != nil {
 		return fmt.Errorf("invalid Arrow file: %w", err)
 	}

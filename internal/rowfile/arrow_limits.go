@@ -1,0 +1,78 @@
+package rowfile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+	flatbuffers "github.com/google/flatbuffers/go"
+)
+
+// The Arrow library allocates whatever lengths a file states, and running out of memory is not recoverable.
+// This file turns an implausible length into a panic first, which convertPanics reports.
+
+const (
+	minAllocationLimit  = 1 << 30
+	maxCompressionRatio = 256
+)
+
+// These are vtable offsets of the tables in Arrow's File.fbs, Message.fbs and Schema.fbs.
+const (
+	footerSchemaSlot   = 6
+	messageHeaderSlot  = 8
+	schemaFieldsSlot   = 6
+	schemaMetadataSlot = 8
+	fieldChildrenSlot  = 14
+	fieldMetadataSlot  = 16
+)
+
+// limitedAllocator limits the size of each decompressed buffer.
+type limitedAllocator struct {
+	memory.Allocator
+	limit int64
+}
+
+func newLimitedAllocator(fileSize int64) memory.Allocator {
+	return limitedAllocator{memory.DefaultAllocator, max(minAllocationLimit, maxCompressionRatio*fileSize)}
+}
+
+func (a limitedAllocator) Allocate(size int) []byte {
+	if int64(size) > a.limit {
+		panic(fmt.Errorf("a buffer has %d bytes, expected at most %d", size, a.limit))
+	}
+	return a.Allocator.Allocate(size)
+}
+
+// verifySchemaLengths checks each list in the schema of an IPC file or stream.
+func verifySchemaLengths(content []byte) {
+	const lengthSize, continuationMarker = 4, "\xff\xff\xff\xff"
+	message, schemaSlot := bytes.TrimPrefix(content, []byte(continuationMarker))[lengthSize:], flatbuffers.VOffsetT(messageHeaderSlot)
+	if bytes.HasPrefix(content, ipc.Magic) {
+		footerEnd := len(content) - len(ipc.Magic) - lengthSize
+		message, schemaSlot = content[footerEnd-int(binary.LittleEndian.Uint32(content[footerEnd:])):footerEnd], footerSchemaSlot
+	}
+	table := flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)}
+	table.Pos = table.Indirect(table.Pos + flatbuffers.UOffsetT(table.Offset(schemaSlot)))
+	visitTables(table, schemaMetadataSlot, func(flatbuffers.Table) {})
+	visitTables(table, schemaFieldsSlot, verifyFieldLengths)
+}
+
+func verifyFieldLengths(field flatbuffers.Table) {
+	visitTables(field, fieldMetadataSlot, func(flatbuffers.Table) {})
+	visitTables(field, fieldChildrenSlot, verifyFieldLengths)
+}
+
+// visitTables visits each element of a list. It panics at the first one that is outside the file.
+func visitTables(parent flatbuffers.Table, slot flatbuffers.VOffsetT, visit func(flatbuffers.Table)) {
+	offset := flatbuffers.UOffsetT(parent.Offset(slot))
+	if offset == 0 {
+		return
+	}
+	for index := range flatbuffers.UOffsetT(parent.VectorLen(offset)) {
+		element := flatbuffers.Table{Bytes: parent.Bytes, Pos: parent.Indirect(parent.Vector(offset) + index*flatbuffers.SizeUOffsetT)}
+		element.Offset(0) // Reads the element's vtable.
+		visit(element)
+	}
+}
