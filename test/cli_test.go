@@ -28,6 +28,7 @@ func TestClientCommands(t *testing.T) {
 		{command: "insert photos c --vector 1,x", expectedError: `component 1 is "x"`},
 		{command: "insert photos c --vector 1,2,3", expectedError: "rows[0].vector"},
 		{command: `insert photos c --vector 1,2 --attributes {"id":9007199254740993}`, expectedError: "store it as a string"},
+		{command: "collection create zero --dimension 2 --metric l2 --shard-count 0", expectedError: "--shard-count is 0"},
 		{command: "get photos", expectedError: "usage: veclog get COLLECTION KEY..."},
 		{command: "collection drop photos", expectedOutput: `^Dropped`},
 		{command: "collection describe photos", expectedError: `collection "photos" does not exist`},

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,12 @@ func newCreateCollectionCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("dimension")
 	command.MarkFlagsOneRequired("metric")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+		// The client library would replace an explicit zero with the default.
+		for _, name := range []string{"shard-count", "seal-interval", "log-group-count"} {
+			if flag := flags.Lookup(name); flag.Changed && flag.Value.String() == flag.DefValue {
+				return fmt.Errorf("--%s is %s, expected a positive value", name, flag.Value)
+			}
+		}
 		schema.Name = arguments[0]
 		collection, err := c.CreateCollection(ctx, schema)
 		if err != nil {
