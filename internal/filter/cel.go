@@ -40,7 +40,13 @@ func compileProgram(expression string) (*cel.Ast, cel.Program, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	checked, issues := environment.Compile(expression)
+	checked, issues := environment.Parse(expression)
+	if checked != nil {
+		if err := checkComplexity(checked.NativeRep()); err != nil {
+			return nil, nil, err
+		}
+		checked, issues = environment.Check(checked)
+	}
 	if issues != nil && len(issues.Errors()) > 0 {
 		first := issues.Errors()[0]
 		return nil, nil, fmt.Errorf("line %d, column %d: %.300s", max(first.Location.Line(), 1), first.Location.Column()+1, first.Message)

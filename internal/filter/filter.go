@@ -26,8 +26,9 @@ var cache, _ = lru.New[string, *Filter](cacheSize) // Fails only for a size belo
 type Filter struct {
 	direct predicate
 	// program evaluates the rows for which direct returns outcomeUndecided.
-	program  cel.Program
-	selector *attributeindex.Selector
+	program          cel.Program
+	selector         *attributeindex.Selector
+	needsInterpreter bool
 }
 
 // Compile returns the filter of expression, from a cache if it was compiled recently.
@@ -48,7 +49,7 @@ func Compile(expression string) (*Filter, error) {
 		return nil, fmt.Errorf("expression %.80q: %w", expression, err)
 	}
 	directPlan := compilePlan(checked.NativeRep().Expr())
-	compiled := &Filter{direct: directPlan.evaluate, program: program}
+	compiled := &Filter{direct: directPlan.evaluate, program: program, needsInterpreter: directPlan.needsInterpreter}
 	if directPlan.trueRows.FitsIndex() {
 		compiled.selector = directPlan.trueRows
 	}
@@ -58,6 +59,9 @@ func Compile(expression string) (*Filter, error) {
 
 // GetSelector returns a selector of at least the rows that match, or nil if an index cannot exclude any row.
 func (f *Filter) GetSelector() *attributeindex.Selector { return f.selector }
+
+// NeedsInterpreter reports whether Match may run cel-go, which is far slower than the direct tests.
+func (f *Filter) NeedsInterpreter() bool { return f.needsInterpreter }
 
 // Match reports whether the expression yields true for a row's encoded attributes. An evaluation error, such
 // as a missing attribute, is not a match. Match fails only if it cannot tell, as when the cost limit is exceeded.

@@ -116,6 +116,12 @@ func TestInvalidExpressions(t *testing.T) {
 
 		strings.Repeat(" ", MaxSize) + "true":                          "exceeds the limit",
 		strings.Repeat("[", 5000) + "true" + strings.Repeat("]", 5000): "recursion",
+
+		"[1]" + strings.Repeat(".map(x, {x: x})", 30) + " == []":          "computed key",
+		"[1]" + strings.Repeat(".map(x, [[[[x]]]])", 30) + " == []":       "exceed the limit of 64",
+		`attributes.a.matches("` + strings.Repeat("a{1000}", 2000) + `")`: "regular expressions expand",
+		`attributes.a.matches(attributes.b)`:                              "not a string literal",
+		`attributes.a.matches()`:                                          "no matching overload",
 	} {
 		_, err := Compile(expression)
 		require.ErrorContains(t, err, expected)
