@@ -25,9 +25,11 @@ type collection struct {
 	allShards []uint32
 	// servedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
 	servedPositions []atomic.Uint64
-	routes          atomic.Pointer[routeTable]
-	insertLimiter   shedding.Limiter
-	shardBackoff    shedding.ShardBackoff
+	// rowEstimate is described in responseReservation.
+	rowEstimate   atomic.Int64
+	routes        atomic.Pointer[routeTable]
+	insertLimiter shedding.Limiter
+	shardBackoff  shedding.ShardBackoff
 }
 
 func newCollection(schema *metapb.Collection) *collection {

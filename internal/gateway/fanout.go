@@ -175,6 +175,8 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 		err = f.acceptResponse(call, result.response)
 	case codes.InvalidArgument:
 		return newInvalidError("%s", status.Convert(err).Message())
+	case codes.OutOfRange:
+		return errReservationTooSmall
 	case codes.ResourceExhausted:
 		if f.tracker.recordRefusal(call, f.service.getRoutes(f.plan.collection)) {
 			return newError(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())

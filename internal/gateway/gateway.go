@@ -75,6 +75,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, log: log, logger: runtime.Logger,
 		connect: func(nodeName string) (grpc.ClientConnInterface, error) { return runtime.Connect(nodeName) },
 	}, runtime.Metrics, int64(maxInFlightBytes))
+	api.strongReadDeadline = time.Now().Add(maxStaleness)
 	servers, err := newPublicServers(api, config.HTTPAllowedHosts, runtime.Security)
 	if err != nil {
 		return err

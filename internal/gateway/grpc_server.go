@@ -38,7 +38,7 @@ func newGRPCServer(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, healthSe
 	description := veclogv1.Veclog_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {
-		description.Methods[index].Handler = receiver.wrapUnaryHandler(method.Handler)
+		description.Methods[index].Handler = limitTrailerSize(receiver.wrapUnaryHandler(method.Handler))
 	}
 	server.RegisterService(&description, api)
 	healthServer.SetServingStatus(description.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)

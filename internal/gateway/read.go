@@ -19,11 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
-const (
-	defaultTopK = 10
-	// estimatedRowBytes is reserved for the key and attributes of each row that a read may return.
-	estimatedRowBytes = 512
-)
+const defaultTopK = 10
 
 func (s *service) countRows(ctx context.Context, request *veclogv1.CountRequest) (*veclogv1.CountResponse, error) {
 	plan, err := s.planRead(ctx, request)
@@ -52,13 +48,7 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*v
 	if err := validateKeys(request.Keys); err != nil {
 		return nil, err
 	}
-	responseBytes := min(len(request.Keys)*(estimatedRowBytes+4*plan.space.Dimension), limits.MaxMessageSize)
-	if err := s.limiters.read.acquire(responseBytes, getRequestBytes(request)); err != nil {
-		return nil, err
-	}
-	defer s.limiters.read.release(responseBytes)
-
-	rowsByKey, position, err := s.fetchRows(ctx, plan, request.Keys)
+	rowsByKey, position, err := s.fetchRows(ctx, plan, request, request.Keys)
 	if err != nil {
 		return nil, err
 	}
@@ -80,13 +70,18 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*v
 }
 
 // fetchRows reads the rows that exist among keys, from the shards of those keys only.
-func (s *service) fetchRows(ctx context.Context, plan *readPlan, keys []string) (rowsByKey map[string]*querypb.Row, position string, err error) {
+func (s *service) fetchRows(ctx context.Context, plan *readPlan, request sizedMessage, keys []string) (rowsByKey map[string]*querypb.Row, position string, err error) {
+	reservation, err := s.reserveResponse(plan, request, len(keys), 4*plan.space.Dimension)
+	if err != nil {
+		return nil, "", err
+	}
+	defer reservation.release()
 	keysByShard := map[uint32][]string{}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		shardIndex := shard.RouteKey(key, plan.schema.ShardCount)
 		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
 	}
-	responses, position, err := readShards(ctx, s, plan, slices.Sorted(maps.Keys(keysByShard)),
+	responses, position, err := readReservedShards(ctx, s, plan, slices.Sorted(maps.Keys(keysByShard)), reservation,
 		func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.GetResponse, error) {
 			request := &querypb.GetRequest{Selection: selection}
 			for _, shardIndex := range selection.Shards {
@@ -114,18 +109,17 @@ func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchReques
 	if err := validateSearchOptions(request); err != nil {
 		return nil, err
 	}
-	topK := cmp.Or(request.GetTopK(), defaultTopK)
-	responseBytes := int(topK) * estimatedRowBytes
-	if err := s.limiters.read.acquire(responseBytes, getRequestBytes(request)); err != nil {
-		return nil, err
-	}
-	defer s.limiters.read.release(responseBytes)
-
 	queryVector, err := s.resolveQueryVector(ctx, plan, request)
 	if err != nil {
 		return nil, err
 	}
-	responses, position, err := readShards(ctx, s, plan, plan.allShards,
+	topK := cmp.Or(request.GetTopK(), defaultTopK)
+	reservation, err := s.reserveResponse(plan, request, int(topK), 0)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.release()
+	responses, position, err := readReservedShards(ctx, s, plan, plan.allShards, reservation,
 		func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.SearchResponse, error) {
 			return client.Search(ctx, &querypb.SearchRequest{
 				Selection: selection, Vector: queryVector, TopK: topK, Filter: request.Filter, MaxDistance: request.MaxDistance,
@@ -172,7 +166,7 @@ func (s *service) resolveQueryVector(ctx context.Context, plan *readPlan, reques
 		return nil, newInvalidError("key: %v", err)
 	}
 	// This read advances the served position, so the search sees the row in this version or a later one.
-	rowsByKey, _, err := s.fetchRows(ctx, plan, []string{request.Key})
+	rowsByKey, _, err := s.fetchRows(ctx, plan, request, []string{request.Key})
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -13,6 +14,8 @@ import (
 const (
 	consistencyBounded = "bounded"
 	consistencyStrong  = "strong"
+	// maxStaleness is the age of the newest write that a bounded read must include.
+	maxStaleness = time.Second
 )
 
 // readRequest holds the fields that search, get and count share.
@@ -40,7 +43,7 @@ func (s *service) planRead(ctx context.Context, request readRequest) (*readPlan,
 		return nil, newInvalidError("consistency: value is %.64q, expected %q or %q", consistency, consistencyBounded, consistencyStrong)
 	}
 	schema := target.schema
-	plan := &readPlan{target, make([]uint64, schema.ShardCount), consistency == consistencyStrong}
+	plan := &readPlan{target, make([]uint64, schema.ShardCount), consistency == consistencyStrong || time.Now().Before(s.strongReadDeadline)}
 	for index, text := range request.GetPositions() {
 		decoded, err := token.Decode(text)
 		if err != nil {

@@ -82,6 +82,17 @@ func TestReadsRequireServedPositions(t *testing.T) {
 	require.Equal(t, written.Position, token.FromPositions(1, minimumPositions).Encode())
 }
 
+func TestRestartedGatewayRequiresConfirmedHeads(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	written := gateway.insertRows(100)
+	gateway.service.strongReadDeadline = time.Now().Add(time.Hour)
+	plan, err := gateway.service.planRead(t.Context(), &veclogv1.CountRequest{Collection: "items"})
+	require.NoError(t, err)
+	minimumPositions, err := gateway.service.getMinimumPositions(t.Context(), plan, plan.allShards)
+	require.NoError(t, err)
+	require.Equal(t, written.Position, token.FromPositions(1, minimumPositions).Encode())
+}
+
 func TestDataPathNeedsNoMetaNode(t *testing.T) {
 	gateway := startGateway(t, defaultMaxInFlightBytes)
 	gateway.setFaults(fakeFaults{metaError: errors.New("no leader")})

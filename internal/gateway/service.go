@@ -71,6 +71,9 @@ type service struct {
 	limiters    limiters
 	metrics     metrics
 	methods     map[string]*methodPolicy
+	// Until strongReadDeadline all reads are strong: the positions that this gateway served before a restart are
+	// lost, and a fresh view may not include them yet.
+	strongReadDeadline time.Time
 	// draining is closed when the gateway starts to shut down.
 	draining chan struct{}
 }

@@ -13,7 +13,7 @@ import (
 // rowFilter applies the filter of one search. The scanner's workers call it concurrently.
 type rowFilter struct {
 	compiled *filter.Filter
-	// err is set by the first row that exceeds the filter's cost limit.
+	// err is set by the first row that exceeds the filter's cost limit, or by stopEvaluation.
 	err atomic.Pointer[error]
 }
 
@@ -51,6 +51,16 @@ func (f *rowFilter) matchRow(ctx context.Context, rows *replica.SourceRows, row 
 	}
 	return isMatch
 }
+
+// stopEvaluation spares the rest of a batch the filter of a caller that has left. It may be called on a nil filter.
+func (f *rowFilter) stopEvaluation() {
+	if f != nil {
+		f.err.Store(&context.Canceled)
+	}
+}
+
+// needsInterpreter may be called on a nil filter.
+func (f *rowFilter) needsInterpreter() bool { return f != nil && f.compiled.NeedsInterpreter() }
 
 // getError may be called on a nil filter.
 func (f *rowFilter) getError() error {

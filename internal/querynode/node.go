@@ -113,11 +113,12 @@ func getSpace(schema *metapb.Collection) vector.Space {
 type queryNode struct {
 	querypb.UnimplementedQueryServer
 	*dependencies
-	name      string
-	config    Config
-	startTime time.Time
-	scanner   *vector.Scanner
-	searches  *searchQueue
+	name               string
+	config             Config
+	startTime          time.Time
+	scanner            *vector.Scanner
+	interpreterScanner *vector.Scanner
+	searches           *searchQueue
 	// Only followPlacement replaces assignment.
 	assignment       atomic.Pointer[assignment]
 	pendingReadCount atomic.Int64
@@ -126,7 +127,7 @@ type queryNode struct {
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
 	shared.metrics, shared.rebuildSlots = newMetrics(factory), semaphore.NewWeighted(maxConcurrentRebuilds)
 	shared.reencodesSeals = config.shouldReencodeSeals()
-	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: newScanner()}
+	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: newScanner(), interpreterScanner: newInterpreterScanner()}
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.assignment.Store(&assignment{})
 	n.registerGauges(factory)

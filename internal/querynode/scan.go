@@ -19,7 +19,8 @@ import (
 type searchQuery struct {
 	vector.Query
 	// filter is nil if every row matches.
-	filter *rowFilter
+	filter        *rowFilter
+	responseLimit int
 }
 
 func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
@@ -31,7 +32,7 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 	}
 	query := vector.Query{Vector: request.Vector, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
 	filter, err := compileRowFilter(request.Filter)
-	return searchQuery{Query: query, filter: filter}, err
+	return searchQuery{Query: query, filter: filter, responseLimit: getResponseLimit(request.Selection)}, err
 }
 
 // scanInput is one view of each covered shard, with their rows listed for the scanner.
@@ -75,7 +76,11 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
-	hits, err := n.scanner.Search(ctx, space, scanQueries, input.sources.Sources)
+	scanner := n.scanner
+	if queries[0].filter.needsInterpreter() {
+		scanner = n.interpreterScanner
+	}
+	hits, err := scanner.Search(ctx, space, scanQueries, input.sources.Sources)
 
 	results := make([]searchResult, len(queries))
 	for index := range results {
@@ -84,22 +89,21 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		} else if filterErr := queries[index].filter.getError(); filterErr != nil {
 			results[index].err = status.Error(codes.InvalidArgument, filterErr.Error())
 		} else {
-			results[index].response, results[index].err = input.buildResponse(coverage, hits[index])
+			results[index].response, results[index].err = input.buildResponse(coverage, hits[index], queries[index].responseLimit)
 		}
 	}
 	return results
 }
 
 // buildResponse copies the keys and attributes of the final hits, because the response outlives the views.
-func (s *scanInput) buildResponse(coverage *querypb.Coverage, hits []vector.Hit) (*querypb.SearchResponse, error) {
+func (s *scanInput) buildResponse(coverage *querypb.Coverage, hits []vector.Hit, responseLimit int) (*querypb.SearchResponse, error) {
 	size := 0
 	for _, hit := range hits {
 		rows := &s.sources.Rows[hit.Source]
 		size += len(rows.GetKey(hit.Row)) + len(rows.GetAttributes(hit.Row))
 	}
-	if size > limits.MaxMessageSize {
-		return nil, status.Errorf(codes.InvalidArgument, "the %d hits take %d bytes, over the response limit of %d bytes; lower top_k",
-			len(hits), size, limits.MaxMessageSize)
+	if err := checkResponseSize(size, responseLimit); err != nil {
+		return nil, err
 	}
 	response := &querypb.SearchResponse{Coverage: coverage, Hits: make([]*querypb.Hit, len(hits))}
 	messages := make([]querypb.Hit, len(hits))

@@ -33,8 +33,14 @@ type searchQueue struct {
 	maxConcurrentScans int
 
 	mutex sync.Mutex
-	// collections has an entry for each collection with a running scan.
-	collections map[uint64]*collectionQueue
+	// collections has an entry for each key with a running scan.
+	collections map[queueKey]*collectionQueue
+}
+
+// queueKey keeps searches with an interpreted filter apart, because one can take until its deadline.
+type queueKey struct {
+	collectionID     uint64
+	needsInterpreter bool
 }
 
 type collectionQueue struct {
@@ -44,6 +50,7 @@ type collectionQueue struct {
 }
 
 type searchBatch struct {
+	key    queueKey
 	space  vector.Space
 	shards []*servedShard
 	// ctx ends when every caller has left.
@@ -61,7 +68,7 @@ type searchBatch struct {
 }
 
 func newSearchQueue(scan scanFunc, maxConcurrentScans int) *searchQueue {
-	return &searchQueue{scan: scan, maxConcurrentScans: maxConcurrentScans, collections: make(map[uint64]*collectionQueue)}
+	return &searchQueue{scan: scan, maxConcurrentScans: maxConcurrentScans, collections: make(map[queueKey]*collectionQueue)}
 }
 
 // runSearch answers query from shards, which belong to one collection and must not be empty.
@@ -79,14 +86,14 @@ func (q *searchQueue) runSearch(ctx context.Context, space vector.Space, shards 
 func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query searchQuery) (batch *searchBatch, queryIndex int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	collectionID := shards[0].id.Collection
-	queue := q.collections[collectionID]
+	key := queueKey{shards[0].id.Collection, query.filter.needsInterpreter()}
+	queue := q.collections[key]
 	if queue == nil {
 		queue = &collectionQueue{}
-		q.collections[collectionID] = queue
+		q.collections[key] = queue
 	}
 	if batch = queue.findOpenBatch(shards, query.TopK); batch == nil {
-		batch = &searchBatch{space: space, shards: shards, done: make(chan struct{})}
+		batch = &searchBatch{key: key, space: space, shards: shards, done: make(chan struct{})}
 		batch.ctx, batch.cancel = context.WithCancel(context.Background())
 		queue.batches = append(queue.batches, batch)
 	}
@@ -95,7 +102,7 @@ func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query
 	batch.callerCount++
 	if queue.runningScanCount < q.maxConcurrentScans {
 		queue.runningScanCount++
-		go q.runBatches(collectionID)
+		go q.runBatches(key)
 	}
 	return batch, len(batch.queries) - 1
 }
@@ -116,13 +123,13 @@ func (q *searchQueue) leaveBatch(batch *searchBatch) {
 		return
 	}
 	batch.cancel()
-	if queue := q.collections[batch.shards[0].id.Collection]; queue != nil {
+	if queue := q.collections[batch.key]; queue != nil {
 		queue.batches = slices.DeleteFunc(queue.batches, func(queued *searchBatch) bool { return queued == batch })
 	}
 }
 
-func (q *searchQueue) runBatches(collectionID uint64) {
-	for batch := q.takeBatch(collectionID); batch != nil; batch = q.takeBatch(collectionID) {
+func (q *searchQueue) runBatches(key queueKey) {
+	for batch := q.takeBatch(key); batch != nil; batch = q.takeBatch(key) {
 		batch.results = q.scan(batch.ctx, batch.space, batch.shards, batch.queries)
 		batch.cancel()
 		close(batch.done)
@@ -130,13 +137,13 @@ func (q *searchQueue) runBatches(collectionID uint64) {
 }
 
 // takeBatch returns the oldest queued batch. If there is none, it gives up the caller's scan slot.
-func (q *searchQueue) takeBatch(collectionID uint64) *searchBatch {
+func (q *searchQueue) takeBatch(key queueKey) *searchBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	queue := q.collections[collectionID]
+	queue := q.collections[key]
 	if len(queue.batches) == 0 {
 		if queue.runningScanCount--; queue.runningScanCount == 0 {
-			delete(q.collections, collectionID)
+			delete(q.collections, key)
 		}
 		return nil
 	}
@@ -150,4 +157,9 @@ func (q *searchQueue) takeBatch(collectionID uint64) *searchBatch {
 func newScanner() *vector.Scanner {
 	processorCount := runtime.GOMAXPROCS(0)
 	return vector.NewScanner(processorCount - min(2, processorCount/8))
+}
+
+// newInterpreterScanner has workers of its own, because a tile with an interpreted filter can hold one for seconds.
+func newInterpreterScanner() *vector.Scanner {
+	return vector.NewScanner(max(1, runtime.GOMAXPROCS(0)/2))
 }

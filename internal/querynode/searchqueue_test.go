@@ -75,3 +75,15 @@ func TestBatchIsCanceledWhenLastCallerLeaves(t *testing.T) {
 	require.Error(t, running.ctx.Err())
 	close(running.finish)
 }
+
+func TestInterpretedFilterDelaysNoOtherSearch(t *testing.T) {
+	queue, scans := newBlockingQueue()
+	shards := []*servedShard{newServedShard(shard.ID{}, nil)}
+	// Each search starts although the limit is one scan and none finishes.
+	for _, expression := range []string{`attributes.a == 1 && !attributes.b.matches("x")`, `attributes.a == 1 && !attributes.b.contains("x")`} {
+		filter, err := compileRowFilter(expression)
+		require.NoError(t, err)
+		queue.joinBatch(vector.Space{}, shards, searchQuery{filter: filter})
+		defer close((<-scans).finish)
+	}
+}

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -13,6 +14,22 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
+
+func getResponseLimit(selection *querypb.Selection) int {
+	return min(cmp.Or(int(selection.GetReservedResponseSize()), limits.MaxMessageSize), limits.MaxMessageSize)
+}
+
+// checkResponseSize checks the bytes of a response's rows against the result of getResponseLimit.
+func checkResponseSize(size, limit int) error {
+	switch {
+	case size > limits.MaxMessageSize:
+		return status.Errorf(codes.InvalidArgument, "rows of at least %d bytes exceed the response limit of %d bytes; request fewer keys or a lower top_k", size, limits.MaxMessageSize)
+	case size > limit:
+		return status.Errorf(codes.OutOfRange, "rows of at least %d bytes exceed reserved_response_size %d", size, limit)
+	default:
+		return nil
+	}
+}
 
 // admitRead counts a read against the queue limit. After a nil error the caller must call finishRead.
 func (n *queryNode) admitRead() error {
@@ -43,6 +60,7 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	defer query.filter.stopEvaluation()
 	return n.searches.runSearch(ctx, getSpace(schema), shards, query)
 }
 
@@ -65,15 +83,15 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 		shardIndex := shard.RouteKey(key, schema.ShardCount)
 		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
 	}
-	responseSize := 0
+	responseSize, responseLimit := 0, getResponseLimit(request.Selection)
 	for _, served := range shards {
 		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
 			addCoverage(response.Coverage, served, view.Applied())
-			responseSize += copyRows(response, view, positions, limits.MaxMessageSize-responseSize)
+			responseSize += copyRows(response, view, positions, responseLimit-responseSize)
 			view.Release()
 		}
-		if responseSize > limits.MaxMessageSize {
-			return nil, status.Errorf(codes.InvalidArgument, "the rows of %d keys exceed the response limit of %d bytes", len(request.Keys), limits.MaxMessageSize)
+		if err := checkResponseSize(responseSize, responseLimit); err != nil {
+			return nil, err
 		}
 	}
 	return response, nil

@@ -30,8 +30,10 @@ type Selection struct {
 	MinimumPositions []uint64 `protobuf:"varint,3,rep,packed,name=minimum_positions,json=minimumPositions,proto3" json:"minimum_positions,omitempty"`
 	// How long the node waits for views to qualify before it answers with those that do.
 	WaitTimeoutMs uint32 `protobuf:"varint,4,opt,name=wait_timeout_ms,json=waitTimeoutMs,proto3" json:"wait_timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not zero, a search or get whose rows take more bytes fails with OUT_OF_RANGE.
+	ReservedResponseSize uint32 `protobuf:"varint,5,opt,name=reserved_response_size,json=reservedResponseSize,proto3" json:"reserved_response_size,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
@@ -88,6 +90,13 @@ func (x *Selection) GetMinimumPositions() []uint64 {
 func (x *Selection) GetWaitTimeoutMs() uint32 {
 	if x != nil {
 		return x.WaitTimeoutMs
+	}
+	return 0
+}
+
+func (x *Selection) GetReservedResponseSize() uint32 {
+	if x != nil {
+		return x.ReservedResponseSize
 	}
 	return 0
 }
@@ -1048,12 +1057,13 @@ var File_internal_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	" internal/rpc/querypb/query.proto\x12\fveclog.query\"\x9d\x01\n" +
+	" internal/rpc/querypb/query.proto\x12\fveclog.query\"\xd3\x01\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
 	"\x11minimum_positions\x18\x03 \x03(\x04R\x10minimumPositions\x12&\n" +
-	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\"O\n" +
+	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\x124\n" +
+	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\"O\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\"\xc4\x01\n" +

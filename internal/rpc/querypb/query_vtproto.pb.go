@@ -29,6 +29,7 @@ func (m *Selection) CloneVT() *Selection {
 	r := new(Selection)
 	r.CollectionId = m.CollectionId
 	r.WaitTimeoutMs = m.WaitTimeoutMs
+	r.ReservedResponseSize = m.ReservedResponseSize
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -434,6 +435,9 @@ func (this *Selection) EqualVT(that *Selection) bool {
 		}
 	}
 	if this.WaitTimeoutMs != that.WaitTimeoutMs {
+		return false
+	}
+	if this.ReservedResponseSize != that.ReservedResponseSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -952,6 +956,11 @@ func (m *Selection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedResponseSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedResponseSize))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.WaitTimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitTimeoutMs))
@@ -1931,6 +1940,9 @@ func (m *Selection) SizeVT() (n int) {
 	if m.WaitTimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitTimeoutMs))
 	}
+	if m.ReservedResponseSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedResponseSize))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2476,6 +2488,25 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedResponseSize", wireType)
+			}
+			m.ReservedResponseSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedResponseSize |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4853,6 +4884,25 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedResponseSize", wireType)
+			}
+			m.ReservedResponseSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedResponseSize |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,7 +19,8 @@ Response = TypeVar("Response", bound=Message)
 _CHANNEL_OPTIONS = (
     ("grpc.max_send_message_length", 64 << 20),
     ("grpc.max_receive_message_length", 64 << 20),
-    # The details of a failed write list up to 10,000 row indexes.
+    # The details of a failed write list up to 10,000 row indexes. Gateways send them all to this user agent.
+    ("grpc.primary_user_agent", "veclog-python"),
     ("grpc.max_metadata_size", 1 << 20),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),

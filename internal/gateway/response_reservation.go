@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/limits"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+)
+
+const (
+	// minRowEstimate is the least that is reserved for the key and attributes of each row that a read may return.
+	minRowEstimate = 512
+	// rowEstimateDecayDivisor makes about one read in 700 repeat while the rows stay large.
+	rowEstimateDecayDivisor = 1024
+	// responseSizeTolerance is the factor by which a query node's response may exceed the reservation.
+	responseSizeTolerance = 2
+	// minAllowedResponseSize holds the largest response of a search with the default top_k.
+	minAllowedResponseSize = 192 << 10
+)
+
+var errReservationTooSmall = errors.New("the response exceeds its reservation")
+
+// responseReservation holds memory for the rows of one read. Their size is unknown in advance, so a query
+// node refuses to build a response that exceeds the reservation, and the read repeats with a larger one.
+type responseReservation struct {
+	limiter                             *byteLimiter
+	requestBytes, rowCount, vectorBytes int
+	// sharedRowEstimate starts the collection's next reads at the estimate that this one needed.
+	sharedRowEstimate          *atomic.Int64
+	rowEstimate, reservedBytes int
+}
+
+// reserveResponse returns a reservation that the caller must release.
+func (s *service) reserveResponse(plan *readPlan, request sizedMessage, rowCount, vectorBytes int) (*responseReservation, error) {
+	reservation := &responseReservation{
+		limiter: s.limiters.read, requestBytes: getRequestBytes(request), rowCount: rowCount, vectorBytes: vectorBytes,
+		sharedRowEstimate: &plan.rowEstimate,
+	}
+	estimate := plan.rowEstimate.Load()
+	if estimate >= rowEstimateDecayDivisor {
+		plan.rowEstimate.CompareAndSwap(estimate, estimate-estimate/rowEstimateDecayDivisor)
+	}
+	return reservation, reservation.resize(max(int(estimate), minRowEstimate))
+}
+
+func (r *responseReservation) resize(rowEstimate int) error {
+	size := min(r.rowCount*(rowEstimate+r.vectorBytes), limits.MaxMessageSize)
+	if err := r.limiter.acquire(size-r.reservedBytes, r.requestBytes+r.reservedBytes); err != nil {
+		return err
+	}
+	r.rowEstimate, r.reservedBytes = rowEstimate, size
+	return nil
+}
+
+func (r *responseReservation) release() { r.limiter.release(r.reservedBytes) }
+
+// readReservedShards is readShards for a read that returns rows.
+func readReservedShards[Response queryResponse](
+	ctx context.Context, s *service, plan *readPlan, shards []uint32, reservation *responseReservation, query queryFunc[Response],
+) (responses []Response, position string, err error) {
+	for err == nil {
+		allowedSize := uint32(max(responseSizeTolerance*reservation.reservedBytes, minAllowedResponseSize))
+		responses, position, err = readShards(ctx, s, plan, shards,
+			func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (Response, error) {
+				selection.ReservedResponseSize = allowedSize
+				return query(ctx, client, selection)
+			})
+		if !errors.Is(err, errReservationTooSmall) {
+			break
+		}
+		reservation.sharedRowEstimate.Store(2 * int64(reservation.rowEstimate))
+		err = reservation.resize(2 * reservation.rowEstimate)
+	}
+	return responses, position, err
+}
