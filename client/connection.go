@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
 )
@@ -17,6 +18,9 @@ import (
 // flowControlWindowSize lets large requests and responses proceed without waiting for window updates.
 // Setting it also turns off gRPC's bandwidth probing, which costs a ping per burst of frames.
 const flowControlWindowSize = 16 << 20
+
+// keepaliveParameters replace a connection on which calls get no byte in return. TCP alone takes about 15 minutes.
+var keepaliveParameters = keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}
 
 func dialGateway(address string, config Config) (*grpc.ClientConn, error) {
 	host, _, err := net.SplitHostPort(address)
@@ -33,6 +37,7 @@ func dialGateway(address string, config Config) (*grpc.ClientConn, error) {
 		grpc.WithStaticStreamWindowSize(flowControlWindowSize),
 		grpc.WithStaticConnWindowSize(flowControlWindowSize),
 		grpc.WithDisableServiceConfig(),
+		grpc.WithKeepaliveParams(keepaliveParameters),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
 			MinConnectTimeout: 5 * time.Second,
