@@ -5,17 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 const (
@@ -24,8 +21,6 @@ const (
 	// maxQuarantineCount bounds the disk space of quarantined WALs. The oldest is deleted first.
 	maxQuarantineCount = 2
 )
-
-var errOldDisk = errors.New("the disk is older than one that this node has used")
 
 // openVerifiedStore sets n.store and n.disk. A WAL that is corrupt, or lacks a write that this node has
 // announced, is quarantined: its replicas could otherwise vote twice or elect a leader without
@@ -48,12 +43,16 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 		err = n.checkDisk(ctx, registered, syncCounter)
 	}
 	if errors.Is(err, errOldDisk) {
+		// A peer may be the only witness, so no copy of the registered disk can be trusted later.
+		if n.store.GetIdentity().StoreID == registered.StoreId {
+			syncCounter = math.MaxUint64
+		}
 		err = n.replaceStore(err)
 	}
 	if err != nil {
 		return err
 	}
-	return n.registerDisk(ctx, registered, placedIDs)
+	return n.registerDisk(ctx, registered, syncCounter, placedIDs)
 }
 
 func (n *logNode) openStore() error {
@@ -115,71 +114,4 @@ func quarantineWAL(dataDirectory string, now time.Time) (path string, err error)
 	}
 	path = filepath.Join(dataDirectory, quarantinePrefix+now.UTC().Format("20060102T150405.000000000Z"))
 	return path, os.Rename(filepath.Join(dataDirectory, walDirectoryName), path)
-}
-
-// checkDisk returns errOldDisk if the meta nodes or a peer know of a later state of this node's disk.
-func (n *logNode) checkDisk(ctx context.Context, registered *metapb.LogDisk, syncCounter uint64) error {
-	identity := n.store.GetIdentity()
-	switch {
-	case identity.StoreID != registered.StoreId && identity.ClusterID == "":
-		n.logger.Warn("the disk is empty; this node rebuilds its replicas from its peers")
-		return nil
-	case identity.StoreID != registered.StoreId:
-		return fmt.Errorf("%w: store ID is %016x, expected %016x", errOldDisk, identity.StoreID, registered.StoreId)
-	case identity.SyncCounter < syncCounter:
-		return fmt.Errorf("%w: sync counter is %d, and the meta nodes recorded %d", errOldDisk, identity.SyncCounter, syncCounter)
-	}
-	graceContext, cancel := context.WithTimeout(ctx, n.config.PeerGracePeriod)
-	defer cancel()
-	checks, graceContext := errgroup.WithContext(graceContext)
-	for name, registration := range n.runtime.Catalog.Snapshot().Nodes {
-		if registration.Role == metapb.RoleLog && name != n.name {
-			checks.Go(func() error { return n.checkDiskWithPeer(graceContext, name, identity) })
-		}
-	}
-	if err := checks.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
-}
-
-// checkDiskWithPeer returns nil if the peer has not answered when ctx ends.
-func (n *logNode) checkDiskWithPeer(ctx context.Context, peerName string, identity logstore.Identity) error {
-	for ; ctx.Err() == nil; time.Sleep(reconnectDelay) {
-		client, err := n.connectPeer(peerName)
-		if err != nil {
-			continue
-		}
-		recorded, err := client.GetSyncCounter(ctx, &peerpb.GetSyncCounterRequest{Node: n.name})
-		if err != nil {
-			continue
-		}
-		if recorded.StoreId == identity.StoreID && recorded.Value > identity.SyncCounter {
-			return fmt.Errorf("%w: sync counter is %d, and node %s recorded %d", errOldDisk, identity.SyncCounter, peerName, recorded.Value)
-		}
-		return nil
-	}
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		n.logger.Warn("a log peer did not answer the disk check", "peer", peerName)
-	}
-	return nil
-}
-
-// registerDisk makes the store the node's registered disk, before it holds any replica.
-func (n *logNode) registerDisk(ctx context.Context, registered *metapb.LogDisk, placedIDs []uint64) error {
-	n.disk = registered
-	if storeID := n.store.GetIdentity().StoreID; storeID != registered.GetStoreId() {
-		n.disk = &metapb.LogDisk{StoreId: storeID, Generation: registered.GetGeneration() + 1}
-		if registered != nil {
-			n.disk.EarlierCollectionIds = placedIDs
-		}
-		if err := n.runtime.Meta.RegisterLogDisk(ctx, n.name, registered, n.disk); err != nil {
-			return err
-		}
-	}
-	n.state.attach(n.store)
-	if n.store.GetIdentity().ClusterID != "" {
-		return nil
-	}
-	return n.store.SetClusterID(n.runtime.Catalog.Snapshot().ClusterID)
 }

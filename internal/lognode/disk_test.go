@@ -35,8 +35,7 @@ func TestPeerDetectsOldDisk(t *testing.T) {
 	n := c.nodes[2]
 	c.rollBackDisk(n, func() { c.appendWrite(collection, newWrite(0, "a")) })
 	c.startNode(n)
-	c.waitUntil("the disk check ends", func() bool { return c.getMetric(n, "veclog_log_disk_generation") > 0 })
-	require.EqualValues(t, 2, c.getMetric(n, "veclog_log_disk_generation"))
+	require.EqualValues(t, 2, c.waitForDiskGeneration(n))
 
 	// The peers need the metadata to learn the restarted node's port.
 	for _, other := range c.nodes {
@@ -81,4 +80,49 @@ func TestNewDisksFoundACollectionThatWasNotYetPlaced(t *testing.T) {
 	}
 	c.placeCollection(collection)
 	require.EqualValues(t, 1, c.appendWrite(collection, newWrite(0, "a")))
+}
+
+// After a power loss, every node may start before its volume is mounted.
+func TestDisksAreReinstatedAfterAStartWithoutThem(t *testing.T) {
+	c := startTestCluster(t, 3, func(config *Config) { config.PeerGracePeriod = time.Second })
+	collection := c.createCollection(1, 1)
+	c.appendWrite(collection, newWrite(0, "a"))
+	restartNodes := func(expectedGeneration float64, getDirectory func(current string) string) {
+		for _, n := range c.nodes {
+			c.killNode(n)
+		}
+		for _, n := range c.nodes {
+			n.directory = getDirectory(n.directory)
+			c.startNode(n)
+		}
+		for _, n := range c.nodes {
+			require.Equal(t, expectedGeneration, c.waitForDiskGeneration(n))
+		}
+	}
+	for round, name := range []string{"first", "second"} {
+		restartNodes(float64(2+round), func(current string) string { return filepath.Join(current, name) })
+		restartNodes(1, filepath.Dir)
+		require.EqualValues(t, 2+round, c.appendWrite(collection, newWrite(0, name)))
+	}
+	c.requireKeys(c.subscribe(collection, 0, 0), "a", "first", "second")
+}
+
+func TestOldCopyOfAReplacedDiskIsNotReinstated(t *testing.T) {
+	c := startTestCluster(t, 3, nil)
+	collection := c.createCollection(1, 1)
+	c.readHeads(collection)
+	n := c.nodes[2]
+	c.rollBackDisk(n, func() { c.appendWrite(collection, newWrite(0, "a")) })
+	oldCopy := n.directory
+	for index, directory := range []string{filepath.Join(oldCopy, "empty"), oldCopy} {
+		n.directory = directory
+		c.startNode(n)
+		require.EqualValues(t, 2+index, c.waitForDiskGeneration(n))
+		c.stopNode(n)
+	}
+}
+
+func (c *testCluster) waitForDiskGeneration(n *testNode) float64 {
+	c.waitUntil("the disk check ends", func() bool { return c.getMetric(n, "veclog_log_disk_generation") > 0 })
+	return c.getMetric(n, "veclog_log_disk_generation")
 }

@@ -34,7 +34,7 @@ func registerMetrics(n *logNode) metrics {
 		func() float64 { return float64(n.store.GetIdentity().SyncCounter) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "veclog_log_copied_bytes_total", Help: "Bytes rewritten in order to release old WAL files."},
 		func() float64 { return float64(n.store.GetUsage().CopiedBytes) })
-	registerGauge("veclog_log_disk_generation", "Number of disks that this node has had. It rises when an empty, old or corrupt disk is replaced.",
+	registerGauge("veclog_log_disk_generation", "Ordinal of this node's disk. It rises when an empty, old or corrupt disk is replaced.",
 		func() int64 { return int64(n.disk.Generation) })
 	return metrics{
 		elections:         registerCounter("veclog_log_elections_total", "Elections that this node has won."),

@@ -34,17 +34,20 @@ func (s *Store) GetLogDisk(ctx context.Context, nodeName string) (disk *metapb.L
 }
 
 // RegisterLogDisk replaces previous, which is nil for a node's first disk, with disk.
-func (s *Store) RegisterLogDisk(ctx context.Context, nodeName string, previous, disk *metapb.LogDisk) error {
+func (s *Store) RegisterLogDisk(ctx context.Context, nodeName string, previous, disk *metapb.LogDisk, syncCounter uint64) error {
 	value, err := disk.MarshalVT()
 	if err != nil {
 		return err
 	}
 	key := logDiskPrefix + nodeName
 	txn := buildPutIfAbsent(key, value)
-	txn.onSuccess = append(txn.onSuccess, clientv3.OpPut(syncCounterPrefix+nodeName, fmt.Sprintf(syncCounterFormat, disk.StoreId, 0)))
+	txn.onSuccess = append(txn.onSuccess, clientv3.OpPut(syncCounterPrefix+nodeName, fmt.Sprintf(syncCounterFormat, disk.StoreId, syncCounter)))
 	if previous != nil {
-		// etcd's version of a key counts its writes, as the generation does.
-		txn.conditions = []clientv3.Cmp{clientv3.Compare(clientv3.Version(key), "=", int64(previous.Generation))}
+		previousValue, err := previous.MarshalVT()
+		if err != nil {
+			return err
+		}
+		txn.conditions = []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", string(previousValue))}
 	}
 	response, err := s.commitTransaction(ctx, txn)
 	if err == nil && !response.Succeeded && string(getFirstValue(response)) != string(value) {

@@ -7,11 +7,12 @@
 package metapb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -31,8 +32,14 @@ type LogDisk struct {
 	// The collections with a placement when this disk replaced another. Their founding replicas may have voted
 	// on the earlier disk, so this one must not create them.
 	EarlierCollectionIds []uint64 `protobuf:"fixed64,3,rep,packed,name=earlier_collection_ids,json=earlierCollectionIds,proto3" json:"earlier_collection_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The disk that this one replaced, which may only have been unmounted, and the sync counter that it needs
+	// in order to be reinstated. Its own fields 4 to 6 are not set.
+	Replaced            *LogDisk `protobuf:"bytes,4,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	ReplacedSyncCounter uint64   `protobuf:"varint,5,opt,name=replaced_sync_counter,json=replacedSyncCounter,proto3" json:"replaced_sync_counter,omitempty"`
+	// The highest generation of the node's earlier disks. It exceeds generation for a reinstated disk.
+	HighestEarlierGeneration uint64 `protobuf:"varint,6,opt,name=highest_earlier_generation,json=highestEarlierGeneration,proto3" json:"highest_earlier_generation,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *LogDisk) Reset() {
@@ -86,17 +93,41 @@ func (x *LogDisk) GetEarlierCollectionIds() []uint64 {
 	return nil
 }
 
+func (x *LogDisk) GetReplaced() *LogDisk {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *LogDisk) GetReplacedSyncCounter() uint64 {
+	if x != nil {
+		return x.ReplacedSyncCounter
+	}
+	return 0
+}
+
+func (x *LogDisk) GetHighestEarlierGeneration() uint64 {
+	if x != nil {
+		return x.HighestEarlierGeneration
+	}
+	return 0
+}
+
 var File_internal_rpc_metapb_log_disk_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_metapb_log_disk_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rpc/metapb/log_disk.proto\x12\vveclog.meta\"z\n" +
+	"\"internal/rpc/metapb/log_disk.proto\x12\vveclog.meta\"\x9e\x02\n" +
 	"\aLogDisk\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x124\n" +
-	"\x16earlier_collection_ids\x18\x03 \x03(\x06R\x14earlierCollectionIdsB8Z6github.com/gunnarsen-visual/veclog/internal/rpc/metapbb\x06proto3"
+	"\x16earlier_collection_ids\x18\x03 \x03(\x06R\x14earlierCollectionIds\x120\n" +
+	"\breplaced\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\breplaced\x122\n" +
+	"\x15replaced_sync_counter\x18\x05 \x01(\x04R\x13replacedSyncCounter\x12<\n" +
+	"\x1ahighest_earlier_generation\x18\x06 \x01(\x04R\x18highestEarlierGenerationB8Z6github.com/gunnarsen-visual/veclog/internal/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_rpc_metapb_log_disk_proto_rawDescOnce sync.Once
@@ -115,11 +146,12 @@ var file_internal_rpc_metapb_log_disk_proto_goTypes = []any{
 	(*LogDisk)(nil), // 0: veclog.meta.LogDisk
 }
 var file_internal_rpc_metapb_log_disk_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: veclog.meta.LogDisk.replaced:type_name -> veclog.meta.LogDisk
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_metapb_log_disk_proto_init() }

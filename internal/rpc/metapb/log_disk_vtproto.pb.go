@@ -7,10 +7,11 @@ package metapb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -27,6 +28,9 @@ func (m *LogDisk) CloneVT() *LogDisk {
 	r := new(LogDisk)
 	r.StoreId = m.StoreId
 	r.Generation = m.Generation
+	r.Replaced = m.Replaced.CloneVT()
+	r.ReplacedSyncCounter = m.ReplacedSyncCounter
+	r.HighestEarlierGeneration = m.HighestEarlierGeneration
 	if rhs := m.EarlierCollectionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -63,6 +67,15 @@ func (this *LogDisk) EqualVT(that *LogDisk) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.Replaced.EqualVT(that.Replaced) {
+		return false
+	}
+	if this.ReplacedSyncCounter != that.ReplacedSyncCounter {
+		return false
+	}
+	if this.HighestEarlierGeneration != that.HighestEarlierGeneration {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -104,6 +117,26 @@ func (m *LogDisk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestEarlierGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestEarlierGeneration))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ReplacedSyncCounter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedSyncCounter))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Replaced != nil {
+		size, err := m.Replaced.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.EarlierCollectionIds) > 0 {
 		for iNdEx := len(m.EarlierCollectionIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -141,6 +174,16 @@ func (m *LogDisk) SizeVT() (n int) {
 	}
 	if len(m.EarlierCollectionIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.EarlierCollectionIds)*8)) + len(m.EarlierCollectionIds)*8
+	}
+	if m.Replaced != nil {
+		l = m.Replaced.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacedSyncCounter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedSyncCounter))
+	}
+	if m.HighestEarlierGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestEarlierGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -255,6 +298,80 @@ func (m *LogDisk) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCollectionIds", wireType)
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Replaced == nil {
+				m.Replaced = &LogDisk{}
+			}
+			if err := m.Replaced.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedSyncCounter", wireType)
+			}
+			m.ReplacedSyncCounter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedSyncCounter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestEarlierGeneration", wireType)
+			}
+			m.HighestEarlierGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestEarlierGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -387,6 +504,80 @@ func (m *LogDisk) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierCollectionIds", wireType)
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Replaced == nil {
+				m.Replaced = &LogDisk{}
+			}
+			if err := m.Replaced.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedSyncCounter", wireType)
+			}
+			m.ReplacedSyncCounter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedSyncCounter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestEarlierGeneration", wireType)
+			}
+			m.HighestEarlierGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestEarlierGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
