@@ -47,6 +47,8 @@ type fileSet struct {
 	wakeup wait.Signal
 	// created is notified after each new file.
 	created wait.Signal
+	// growthStart is when the log began to need new files quickly. Only the goroutine accesses it.
+	growthStart time.Time
 
 	mutex sync.RWMutex
 	// files[i] has the number oldest+i, and oldest <= firstNeeded <= active < oldest+len(files).

@@ -18,7 +18,10 @@ const (
 	// because that doubles the bytes written while the log grows.
 	minFillDurationForZeroing = time.Second
 	zeroingWriteSize          = 256 << 10
-	spacePollInterval         = 100 * time.Millisecond
+	// A log that has grown quickly for backlogGrowthDuration holds a backlog that will be read, so its
+	// new files are written through the page cache. A healthy log stops growing sooner.
+	backlogGrowthDuration = 20 * time.Second
+	spacePollInterval     = 100 * time.Millisecond
 )
 
 // run maintains the files until ctx ends or an operation fails.
@@ -84,8 +87,10 @@ func (s *fileSet) createFile(ctx context.Context, number uint32) error {
 	if err := errors.Join(err, file.Sync(), s.syncDirectory()); err != nil {
 		return errors.Join(err, s.removeFile(file, path))
 	}
-	// A log that grows quickly is accumulating a backlog, which the page cache can later serve.
-	return s.addFile(file, !isZeroed)
+	if isZeroed || s.growthStart.IsZero() {
+		s.growthStart = time.Now()
+	}
+	return s.addFile(file, time.Since(s.growthStart) > backlogGrowthDuration)
 }
 
 // writeZeros initializes the extents of a new file for as long as the writer has no need of it.
@@ -113,6 +118,7 @@ func (s *fileSet) recycleOldestFile(number uint32) error {
 	if err := errors.Join(s.config.FileSystem.Rename(path, s.getPath(number)), s.syncDirectory()); err != nil {
 		return errors.Join(err, file.Close())
 	}
+	s.growthStart = time.Time{}
 	if !s.config.BufferedWrites {
 		file.DropCache() // Otherwise each direct write would have to invalidate pages.
 	}
