@@ -15,6 +15,9 @@ const (
 	transferBackoffTicks = 50
 	// minFitDuration is how long the preferred leader must have been healthy before leadership returns to it.
 	minFitDuration = 3 * time.Second
+	// minSuccessorFitDuration is the same for the successor of a leader with a slow or full disk. If all
+	// disks are slow, each node seems healthy only for a moment after each write.
+	minSuccessorFitDuration = time.Second
 	// handOverTimeout bounds the transfers of a shutdown.
 	handOverTimeout = 3 * time.Second
 
@@ -102,7 +105,13 @@ func (g *group) startTransfer(members []memberStatus) bool {
 	if g.transfer.backoffTicks > 0 && !unfit {
 		return false
 	}
-	getFitDuration := func(node string) time.Duration { return g.node.getPeer(node).getFitDuration() }
+	getFitDuration := func(node string) time.Duration {
+		fitDuration := g.node.getPeer(node).getFitDuration()
+		if unfit && !g.node.stopping.Load() && fitDuration < minSuccessorFitDuration {
+			return 0
+		}
+		return fitDuration
+	}
 	successor := chooseSuccessor(members, desiredNodes, unfit || !slices.Contains(desiredNodes, g.node.name), getFitDuration)
 	// A replica ignores the request to campaign until it has applied the last membership change.
 	if successor == raft.None || (g.proposals.membershipIndex > g.election.expectedMatch && !unfit) {
