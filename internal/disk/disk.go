@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -70,4 +71,16 @@ func GetSpace(path string) (Space, error) {
 	}
 	unit := uint64(status.Bsize)
 	return Space{FreeBytes: int64(status.Bavail * unit), CapacityBytes: int64(status.Blocks * unit)}, nil
+}
+
+// localFileSystemTypes holds Linux's magic numbers of ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
+var localFileSystemTypes = []uint32{0xef53, 0x58465342, 0x9123683e, 0x2fc12fc1, 0x01021994, 0x794c7630}
+
+// IsOnSameLocalFileSystem reports whether file and path are on one file system of a known local type.
+// On a network file system, another machine's deletion of a file would invalidate its mappings.
+func IsOnSameLocalFileSystem(file *os.File, path string) bool {
+	var fileStatus, pathStatus unix.Stat_t
+	var volume unix.Statfs_t
+	err := errors.Join(unix.Fstat(int(file.Fd()), &fileStatus), unix.Stat(path, &pathStatus), unix.Statfs(path, &volume))
+	return err == nil && fileStatus.Dev == pathStatus.Dev && slices.Contains(localFileSystemTypes, uint32(volume.Type))
 }

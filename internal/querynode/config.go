@@ -32,11 +32,14 @@ type Config struct {
 	// from a local directory. "auto" therefore re-encodes except with a file:// store; choose "reencode"
 	// if that directory is on a network file system. See journal/seal-source.md.
 	SealSource string
+	// MapLocalObjects maps the large segments of a file:// store on the node's own file system, instead
+	// of copying them. See journal/disk-bandwidth.md.
+	MapLocalObjects bool
 }
 
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
-	return Config{SealSource: sealSourceAuto, GrowingMemoryLimit: 768 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2}
+	return Config{SealSource: sealSourceAuto, MapLocalObjects: true, GrowingMemoryLimit: 768 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2}
 }
 
 // RegisterFlags adds a flag for each field, with the current value as its default.
@@ -47,6 +50,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.SubscribeToFollowers, "subscribe-to-followers", c.SubscribeToFollowers, "read the log from followers instead of leaders")
 	flags.StringVar(&c.SealSource, "seal-source", c.SealSource,
 		"source of new seals: download, reencode (from growing rows, verified by checksum), or auto (reencode unless the store is file://)")
+	flags.BoolVar(&c.MapLocalObjects, "map-local-objects", c.MapLocalObjects,
+		"map large segments in place, without a cache copy, if the object store is a directory on the same local file system")
 	flags.IntVar(&c.MaxPendingReads, "max-pending-reads", c.MaxPendingReads,
 		"reads that may be waiting or running; further reads get a retryable error")
 	flags.IntVar(&c.MaxConcurrentScans, "max-concurrent-scans", c.MaxConcurrentScans,
@@ -70,5 +75,7 @@ func (c *Config) validate() error {
 }
 
 func (c *Config) shouldReencodeSeals() bool {
-	return c.SealSource == sealSourceReencode || c.SealSource == sealSourceAuto && !strings.HasPrefix(c.ObjectStore, "file:")
+	return c.SealSource == sealSourceReencode || c.SealSource == sealSourceAuto && !c.isDirectoryStore()
 }
+
+func (c *Config) isDirectoryStore() bool { return strings.HasPrefix(c.ObjectStore, "file:") }

@@ -47,11 +47,13 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	defer logClient.Close()
 	logClient.ConfigureSubscriptions(logclient.SubscriptionConfig{FromFollowers: config.SubscribeToFollowers})
 
+	cache := diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit)
+	cache.MapsLocalObjects.Store(config.MapLocalObjects && config.isDirectoryStore())
 	n := newQueryNode(runtime.Name, config, runtime.Metrics, &dependencies{
 		logger:    runtime.Logger,
 		log:       logClientReader{logClient},
 		manifests: runtime.Meta,
-		cache:     diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit),
+		cache:     cache,
 		memory:    memory,
 	})
 	querypb.RegisterQueryServer(runtime.Server, n)

@@ -28,6 +28,10 @@ const (
 
 // Cache is safe for concurrent use, but the calls for one shard's segments must be serial.
 type Cache struct {
+	// MapsLocalObjects makes loads map large objects in place. The cache clears it once it finds that the
+	// store is not on its own file system.
+	MapsLocalObjects atomic.Bool
+
 	directory string
 	objects   objectstore.Store
 	faults    *faults.Injector

@@ -86,6 +86,11 @@ func (l *segmentLoad) mapOrDownloadFile(ctx context.Context) (*replica.Segment, 
 	if err == nil || errors.Is(err, errMappingLimit) {
 		return loaded, err
 	}
+	if l.shouldMapObject() {
+		if loaded, err := l.mapLocalObject(ctx); !errors.Is(err, errObjectNotLocal) {
+			return loaded, err
+		}
+	}
 	return l.createAndMapFile(ctx, func(output io.Writer) error {
 		return l.copyObject(ctx, l.entry.GetObjectKey(l.shardID), l.entry.Size, output)
 	})
@@ -151,8 +156,8 @@ func decodeMappedSegment(data []byte) (file *segment.File, err error) {
 }
 
 func (l *segmentLoad) createFile(ctx context.Context, write func(io.Writer) error) error {
-	if err := l.faults.Inject(ctx, FaultWriteSegment, l.shardID.String()); err != nil {
-		return &fs.PathError{Op: "write", Path: l.path, Err: err}
+	if err := l.injectWriteFault(ctx); err != nil {
+		return err
 	}
 	// A view may still map an earlier file at the path, so that file is unlinked and never truncated.
 	if err := errors.Join(os.RemoveAll(l.path), os.MkdirAll(filepath.Dir(l.path), 0o700)); err != nil {

@@ -1,0 +1,80 @@
+package diskcache
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/gunnarsen-visual/veclog/internal/disk"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/segment"
+)
+
+var errObjectNotLocal = errors.New("the object is not a file on the cache's file system")
+
+// shouldMapObject excludes small segments and nodes with many files, because an object and its codes
+// take two mappings where a copy takes one.
+func (l *segmentLoad) shouldMapObject() bool {
+	return l.MapsLocalObjects.Load() && l.entry.Size >= smallSegmentSize && l.mappingCount.Load() < l.maxMappingCount/3
+}
+
+// mapLocalObject maps the object's own file, read-only. A copy on the same disk would cost write
+// bandwidth, space and page cache without being any closer. The mapping outlives the object's deletion.
+// It makes no hard link, through which damage to the disposable cache would reach the object.
+func (l *segmentLoad) mapLocalObject(ctx context.Context) (*replica.Segment, error) {
+	ctx, cancel := context.WithTimeout(ctx, downloadStepTimeout)
+	defer cancel()
+	input, err := l.objects.Get(ctx, l.entry.GetObjectKey(l.shardID))
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	directory := l.getShardDirectory(l.shardID)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	object, isFile := input.(*os.File)
+	if !isFile || !disk.IsOnSameLocalFileSystem(object, directory) {
+		l.MapsLocalObjects.Store(false)
+		return nil, errObjectNotLocal
+	}
+	data, unmapObject, err := l.mapFile(object, l.entry.Size, l.maxMappingCount)
+	if err != nil {
+		return nil, err
+	}
+	file, err := l.verifySegment(data)
+	if err != nil {
+		unmapObject()
+		return nil, err
+	}
+	codes, unmapCodes, err := l.writeAndMapCodes(ctx, directory, file)
+	if err != nil {
+		unmapObject()
+		return nil, err
+	}
+	return replica.NewSegment(l.space, l.entry, file, codes, func() { unmapObject(); unmapCodes() }), nil
+}
+
+func (l *segmentLoad) writeAndMapCodes(ctx context.Context, directory string, file *segment.File) (codes []byte, unmap func(), err error) {
+	if err := l.injectWriteFault(ctx); err != nil {
+		return nil, nil, err
+	}
+	output, err := disk.CreateUnlinkedFile(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer output.Close()
+	if err := replica.WriteSegmentCodes(output, l.space, file); err != nil {
+		return nil, nil, err
+	}
+	// A build without quantized kernels has no codes, and a mapping cannot be empty.
+	return l.mapFile(output, int64(max(replica.GetSegmentCodeSize(l.space, file), 1)), l.maxMappingCount)
+}
+
+func (l *segmentLoad) injectWriteFault(ctx context.Context) error {
+	if err := l.faults.Inject(ctx, FaultWriteSegment, l.shardID.String()); err != nil {
+		return &fs.PathError{Op: "write", Path: l.path, Err: err}
+	}
+	return nil
+}
