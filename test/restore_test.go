@@ -50,7 +50,7 @@ func TestRestoreAfterLosingAllLogAndMetaDisks(t *testing.T) {
 		config.ObjectStore = storeURL
 		cluster, random := harness.StartCluster(t, config), rand.New(rand.NewPCG(1, 2))
 		cluster.CreateCollection(client.Collection{Name: "empty", Metric: client.Dot})
-		collection := cluster.CreateCollection(client.Collection{Dimension: 2, Metric: client.Cosine})
+		collection := cluster.CreateCollection(client.Collection{Dimension: 2, Metric: client.Cosine, LogGroupCount: 5})
 		harness.WaitUntil(t, "segments are compacted and deleted", func() bool {
 			flushRandomWrites(t, cluster, collection, random, model)
 			return cluster.SumMetric("flush", "veclog_flush_compactions_total") > 16 && cluster.SumMetric("flush", "veclog_flush_deleted_objects_total") > 100

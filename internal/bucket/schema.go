@@ -25,6 +25,8 @@ type Schema struct {
 	Metric            string `json:"metric"`
 	ShardCount        uint32 `json:"shard_count"`
 	SealIntervalNanos int64  `json:"seal_interval_ns"`
+	// LogGroupCount is zero if the document lacks it, which selects the default in a restore.
+	LogGroupCount uint32 `json:"log_group_count"`
 }
 
 // WriteSchema stores the schema of a collection that existed at revision, unless it is already stored.
@@ -33,7 +35,7 @@ func WriteSchema(ctx context.Context, store objectstore.Store, collection *metap
 		documentHeader: documentHeader{formatVersion},
 		ID:             collection.Id, Name: collection.Name, Revision: revision,
 		Dimension: collection.Dimension, Metric: collection.Metric.String(),
-		ShardCount: collection.ShardCount, SealIntervalNanos: collection.SealIntervalNs,
+		ShardCount: collection.ShardCount, SealIntervalNanos: collection.SealIntervalNs, LogGroupCount: collection.LogGroupCount,
 	})
 }
 

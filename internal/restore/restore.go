@@ -85,7 +85,7 @@ func readCurrentSchemas(ctx context.Context, source objectstore.Store) (schemas 
 func prepareCollection(ctx context.Context, config Config, schema bucket.Schema) (Result, error) {
 	created, err := config.Target.CreateCollection(ctx, client.Collection{
 		Name: schema.Name, Dimension: int(schema.Dimension), Metric: client.Metric(strings.ToLower(strings.TrimPrefix(schema.Metric, "METRIC_"))),
-		ShardCount: int(schema.ShardCount), SealInterval: time.Duration(schema.SealIntervalNanos),
+		ShardCount: int(schema.ShardCount), SealInterval: time.Duration(schema.SealIntervalNanos), LogGroupCount: int(schema.LogGroupCount),
 	})
 	if err != nil {
 		return Result{}, err
