@@ -10,6 +10,18 @@
 - Failover needs no monitor thread: a caller that has waited 100 ms sends the probe itself.
 - A forked child would share the producer ID and repeat its sequence numbers, so use after a fork raises an error.
 
+## Rows that were never sent
+
+The first version reported the rows of every transport failure as unknown, even with no gateway running. grpcio does not
+say whether a call got a connection.
+
+| Option | Assessment |
+|---|---|
+| `Channel.subscribe` | Needs a polling thread per gateway |
+| A probe before every write | Adds a round trip to each |
+| The text of gRPC's error | Covers a refused connection, but not a timeout during the handshake |
+| That text, and a probe before the first call and after a failure | Chosen. A changed text falls back to unknown |
+
 ## Insert rate
 
 `clients/python/examples/insert_rate.py`: one thread, 768 dimensions, 256 shards, the default local cluster. Three

@@ -1,6 +1,7 @@
 """Retries against a gateway that fails on demand."""
 
 import contextlib
+import socket
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -94,3 +95,16 @@ def test_refusal_of_largest_request_is_reported() -> None:
     with connect_to_failing_gateway(failure) as (client, _), pytest.raises(veclog.OverloadedError) as raised:
         client.delete("photos", map(str, indexes))
     assert (raised.value.retryable, raised.value.retry_delay, raised.value.refused_rows) == (True, 3600, indexes)
+
+
+@pytest.mark.parametrize(("is_listening", "was_connected"), [(False, False), (False, True), (True, False)])
+def test_unsent_rows_are_refused(is_listening: bool, was_connected: bool) -> None:
+    with socket.socket() as silent_socket:
+        silent_socket.bind(("127.0.0.1", 0))
+        if is_listening:
+            silent_socket.listen()
+        with veclog.Client(f"127.0.0.1:{silent_socket.getsockname()[1]}", timeout=2) as client:
+            client._transport._gateways[0].is_connected = was_connected
+            with pytest.raises(veclog.UnavailableError) as raised:
+                client.delete("photos", KEYS)
+    assert (raised.value.refused_rows, raised.value.unknown_rows) == ([0, 1, 2], [])

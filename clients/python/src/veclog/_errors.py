@@ -28,6 +28,8 @@ class VeclogError(Exception):
         self.refused_rows: list[int] = []
         self.unknown_rows: list[int] = []
         self.position = ""
+        # Whether the request of the last attempt is known not to have left this process.
+        self.is_unsent = False
 
     def __str__(self) -> str:
         if not self.unknown_rows and not self.position:
@@ -72,6 +74,9 @@ _CLASSES_BY_CODE: dict[grpc.StatusCode, type[VeclogError]] = {
     # A gateway or proxy reset the stream. This client never reads the status of a call that it canceled.
     grpc.StatusCode.CANCELLED: UnavailableError,
 }
+# gRPC has no other sign that it failed a call before choosing a connection. If an upgrade changes
+# these texts, the rows are reported as unknown, which is safe, and a test fails.
+_UNSENT_MESSAGE_PREFIXES = ("failed to connect to all addresses", "connections to all backends failing")
 
 
 def convert_error(cause: grpc.RpcError) -> VeclogError:
@@ -84,6 +89,7 @@ def convert_error(cause: grpc.RpcError) -> VeclogError:
         error_class = InvalidArgumentError
     error = error_class(cause.details() or cause.code().name)
     error.retryable = error_class is UnavailableError
+    error.is_unsent = not details and error.message.startswith(_UNSENT_MESSAGE_PREFIXES)
     for packed in details:
         if packed.Unpack(detail := api.ErrorDetail()):
             error.retryable, error.position = detail.retryable, detail.position

@@ -62,6 +62,8 @@ class _Gateway:
         else:
             self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
         self.response_time = 0.0
+        # Whether the latest call showed a working connection.
+        self.is_connected = False
         # The latest probe of a gateway that has failed, or None. Racing threads at worst send an extra probe.
         self._recovery_probe: grpc.Future[bytes] | None = None
 
@@ -127,20 +129,35 @@ class Transport:
         if os.getpid() != self._process_id:
             raise RuntimeError("a Client cannot be used after fork; create one in each process")
         gateway = self._pick_gateway()
-        call = gateway.start_call(
-            f"/veclog.v1.Veclog/{method}", request.SerializeToString(), deadline - time.monotonic(), self._metadata
+        if not gateway.is_connected:
+            self._wait_for_connection(gateway, deadline)
+        return response_class.FromString(
+            self._run_call(gateway, f"/veclog.v1.Veclog/{method}", request.SerializeToString(), deadline)
         )
+
+    def _wait_for_connection(self, gateway: _Gateway, deadline: float) -> None:
+        """Connect with a probe, because a request that times out while gRPC connects cannot be known to be unsent."""
+        try:
+            self._run_call(gateway, _HEALTH_METHOD, b"", deadline)
+        except VeclogError as error:
+            if isinstance(error, UnavailableError):
+                error.is_unsent = True
+                raise
+
+    def _run_call(self, gateway: _Gateway, method: str, request: bytes, deadline: float) -> bytes:
+        call = gateway.start_call(method, request, deadline - time.monotonic(), self._metadata)
         try:
             response = self._wait_for_response(gateway, call)
         except grpc.RpcError as cause:
             error = convert_error(cause)
+            gateway.is_connected = not isinstance(error, UnavailableError)
             if isinstance(error, UnavailableError) and len(self._gateways) > 1:
                 gateway.mark_failed()
             raise error from None
         finally:
             call.cancel()
-        gateway.response_time = time.monotonic()
-        return response_class.FromString(response)
+        gateway.is_connected, gateway.response_time = True, time.monotonic()
+        return response
 
     def _pick_gateway(self) -> _Gateway:
         candidates = [gateway for gateway in self._gateways if gateway.is_usable()] or self._gateways

@@ -49,7 +49,7 @@ class _WriteOutcome:
 
     def add_failure(self, rows: slice, error: VeclogError) -> None:
         lists_rows = bool(error.refused_rows or error.unknown_rows)
-        if not lists_rows and isinstance(error, _REJECTIONS):
+        if error.is_unsent or (not lists_rows and isinstance(error, _REJECTIONS)):
             return
         is_partial = lists_rows and error.position != ""
         attempt = np.full_like(self._rows[rows], _RowOutcome.ACKNOWLEDGED if is_partial else _RowOutcome.UNKNOWN)
