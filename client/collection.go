@@ -88,28 +88,42 @@ func (c *Client) DescribeCollection(ctx context.Context, name string) (Collectio
 	return decodeCollection(response), err
 }
 
-// DropCollection deletes a collection and all of its rows, or returns ErrNotFound.
+// DropCollection deletes a collection and all of its rows, or returns ErrNotFound. It first reads the
+// collection's ID, so that a retry cannot drop a successor of the same name.
 func (c *Client) DropCollection(ctx context.Context, name string) error {
-	// A retry after a lost reply must neither report ErrNotFound nor drop a successor of the same name,
-	// so every attempt first checks that the name still has the ID that the first one saw.
-	collectionID := ""
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	collection, err := c.DescribeCollection(ctx, name)
+	if err != nil {
+		return err
+	}
+	return c.DropCollectionWithID(ctx, name, collection.ID)
+}
+
+// DropCollectionWithID is DropCollection, but returns ErrNotFound unless the collection has expectedID.
+// It is safe to call again after any error.
+func (c *Client) DropCollectionWithID(ctx context.Context, name, expectedID string) error {
+	if expectedID == "" {
+		return newInvalidArgumentError("expected_id is empty, expected the ID of collection %q", name)
+	}
+	mayHaveCommitted := false
 	failure := c.runCall(ctx, call{
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
-			collection, err := stub.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: name})
-			if err != nil {
-				return err
-			}
-			if collectionID = cmp.Or(collectionID, collection.Id); collectionID == collection.Id {
-				_, err = stub.DropCollection(ctx, &veclogv1.DropCollectionRequest{Name: name})
-			}
+			_, err := stub.DropCollection(ctx, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: expectedID})
 			return err
 		},
-		handleFailure: func(failure *Error) bool { return failure.Code == codes.NotFound && collectionID != "" },
+		handleFailure: func(failure *Error) bool {
+			if failure.Code == codes.NotFound {
+				return mayHaveCommitted
+			}
+			mayHaveCommitted = true
+			return false
+		},
 	})
 	if failure != nil {
 		return failure
 	}
-	c.session.removeCollection(name, collectionID)
+	c.session.removeCollection(name, expectedID)
 	return nil
 }
 

@@ -34,10 +34,11 @@ reported as refused although the first attempt may have committed. The outcomes 
 acknowledged, and a row's outcome is the maximum over its attempts.
 
 - grpc-go fills in the `Peer` call option only if a stream was opened (`clientStream.finish`), so the Go client can
-  report the rows of an attempt that never had a connection as refused. The Python client reports them as unknown.
+  report the rows of an attempt that never had a connection as refused. For Python, see [its entry](python-client.md).
 - No retry starts in the last 50 ms before the deadline, because being cut off would turn a refusal into an unknown.
-- A retried drop could delete a successor of the same name, so each attempt first compares the collection ID. That
-  narrows the race to one round trip. Closing it needs the ID in the request.
+- A retried drop could delete a successor of the same name. Comparing the ID before each attempt only narrowed the race:
+  a paused gateway can execute an abandoned attempt at any later time. The request now carries `expected_id`. The HTTP
+  router ignores the body of a `DELETE`, which would have made such a drop unconditional, so a body with fields is refused.
 
 ## A name that is dropped and created again
 

@@ -30,6 +30,8 @@ func TestClientCommands(t *testing.T) {
 		{command: `insert photos c --vector 1,2 --attributes {"id":9007199254740993}`, expectedError: "store it as a string"},
 		{command: "collection create zero --dimension 2 --metric l2 --shard-count 0", expectedError: "--shard-count is 0"},
 		{command: "get photos", expectedError: "usage: veclog get COLLECTION KEY..."},
+		{command: "collection drop photos --expected-id 0000000000000001", expectedError: "with ID 0000000000000001 does not exist"},
+		{command: "collection drop photos --expected-id=", expectedError: "expected_id is empty"},
 		{command: "collection drop photos", expectedOutput: `^Dropped`},
 		{command: "collection describe photos", expectedError: `collection "photos" does not exist`},
 	} {

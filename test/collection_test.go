@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -36,4 +37,23 @@ func TestClientOutlivesDropAndCreateOfCollection(t *testing.T) {
 	}
 	_, err := application.Delete(t.Context(), "photos", []string{"a"})
 	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func TestRepeatedDropKeepsSuccessorOfSameName(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	api := newHTTPAPI(t, cluster)
+	first := cluster.CreateCollection(client.Collection{})
+	body := fmt.Sprintf(`{"expected_id": %q}`, first.ID)
+	api.post("/test/drop", body, http.StatusOK)
+	successor := cluster.CreateCollection(client.Collection{})
+	successor.InsertKeys(0, 100)
+
+	api.requireRejection("/test/drop", body, http.StatusNotFound, first.ID)
+	require.ErrorIs(t, cluster.Client.DropCollectionWithID(t.Context(), first.Name, first.ID), client.ErrNotFound)
+	api.send(http.MethodDelete, "/test", body, http.StatusBadRequest)
+	for _, invalidID := range []string{"0000000000000000", "12", "photos"} {
+		api.requireRejection("/test/drop", fmt.Sprintf(`{"expected_id": %q}`, invalidID), http.StatusBadRequest, invalidID)
+	}
+	successor.VerifyHistory()
 }

@@ -6,7 +6,9 @@ http:
     - {selector: veclog.v1.Veclog.CreateCollection, post: /v1/collections, body: "*"}
     - {selector: veclog.v1.Veclog.ListCollections, get: /v1/collections}
     - {selector: veclog.v1.Veclog.DescribeCollection, get: "/v1/collections/{name}"}
-    - {selector: veclog.v1.Veclog.DropCollection, delete: "/v1/collections/{name}"}
+    - selector: veclog.v1.Veclog.DropCollection
+      delete: "/v1/collections/{name}"
+      additional_bindings: [{post: "/v1/collections/{name}/drop", body: "*"}]
     - {selector: veclog.v1.Veclog.Insert, post: "/v1/collections/{collection}/insert", body: "*"}
     - {selector: veclog.v1.Veclog.Delete, post: "/v1/collections/{collection}/delete", body: "*"}
     - {selector: veclog.v1.Veclog.Search, post: "/v1/collections/{collection}/search", body: "*"}

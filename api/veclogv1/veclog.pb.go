@@ -429,8 +429,11 @@ func (x *DescribeCollectionRequest) GetName() string {
 }
 
 type DropCollectionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID. Without it, a repeated or
+	// delayed request can drop a collection that was created later under the same name.
+	ExpectedId    string `protobuf:"bytes,2,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +471,13 @@ func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
 func (x *DropCollectionRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *DropCollectionRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
 	}
 	return ""
 }
@@ -2813,9 +2823,11 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x17ListCollectionsResponse\x127\n" +
 	"\vcollections\x18\x01 \x03(\v2\x15.veclog.v1.CollectionR\vcollections\"/\n" +
 	"\x19DescribeCollectionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"+\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"L\n" +
 	"\x15DropCollectionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vexpected_id\x18\x02 \x01(\tR\n" +
+	"expectedId\"\x18\n" +
 	"\x16DropCollectionResponse\"h\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

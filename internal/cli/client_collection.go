@@ -20,7 +20,7 @@ func newCollectionCommand() *cobra.Command {
 		newCreateCollectionCommand(),
 		bindClientAction(&cobra.Command{Use: "list", Short: "List the collections", Args: requireArguments}, listCollections),
 		bindClientAction(&cobra.Command{Use: "describe NAME", Short: "Print the schema of a collection", Args: requireArguments}, describeCollection),
-		bindClientAction(&cobra.Command{Use: "drop NAME", Short: "Delete a collection and all of its rows", Args: requireArguments}, dropCollection),
+		newDropCollectionCommand(),
 	)
 	return command
 }
@@ -75,11 +75,20 @@ func describeCollection(ctx context.Context, c *client.Client, output *printer, 
 	return output.printResult(getCollectionFields(collection), buildCollectionTable(collection)...)
 }
 
-func dropCollection(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
-	if err := c.DropCollection(ctx, arguments[0]); err != nil {
-		return err
-	}
-	return output.printMessage(struct{}{}, "Dropped collection %s.", arguments[0])
+func newDropCollectionCommand() *cobra.Command {
+	command := &cobra.Command{Use: "drop NAME", Short: "Delete a collection and all of its rows", Args: requireArguments}
+	expectedID := command.Flags().String("expected-id", "", "fail unless the collection has this ID, which makes the command safe to repeat")
+	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) (err error) {
+		if command.Flags().Changed("expected-id") {
+			err = c.DropCollectionWithID(ctx, arguments[0], *expectedID)
+		} else {
+			err = c.DropCollection(ctx, arguments[0])
+		}
+		if err != nil {
+			return err
+		}
+		return output.printMessage(struct{}{}, "Dropped collection %s.", arguments[0])
+	})
 }
 
 // getCollectionFields returns the JSON form of a collection in the HTTP API.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/token"
@@ -117,7 +118,7 @@ func TestCatalogChangesOfOtherGatewaysAreSeen(t *testing.T) {
 	createElsewhere()
 	gateway.postJSON("/other/count", "", http.StatusOK)
 
-	require.NoError(t, gateway.DropCollection(t.Context(), "other"))
+	require.NoError(t, gateway.DropCollection(t.Context(), "other", metastore.AnyCollectionID))
 	newToken := token.Token{CollectionID: createElsewhere().Id}.Encode()
 	gateway.postJSON("/other/count", `{"positions":["`+newToken+`"]}`, http.StatusOK)
 

@@ -37,6 +37,7 @@ var requiredPermissions = indexPermissions([]callPermission{
 	{security.Write, veclogv1.Veclog_Flush_FullMethodName, "POST /v1/collections/{collection=*}/flush"},
 	{security.Admin, veclogv1.Veclog_CreateCollection_FullMethodName, "POST /v1/collections"},
 	{security.Admin, veclogv1.Veclog_DropCollection_FullMethodName, "DELETE /v1/collections/{name=*}"},
+	{security.Admin, veclogv1.Veclog_DropCollection_FullMethodName, "POST /v1/collections/{name=*}/drop"},
 	{security.Admin, veclogv1.Veclog_DrainNode_FullMethodName, "POST /v1/nodes/{node=*}/drain"},
 })
 

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -156,15 +157,31 @@ func (s *service) dropCollection(ctx context.Context, request *veclogv1.DropColl
 	if !collectionNamePattern.MatchString(request.Name) {
 		return nil, newCollectionNotFoundError(request.Name)
 	}
-	err := s.store.DropCollection(ctx, request.Name)
-	if errors.Is(err, metastore.ErrNotFound) {
-		return nil, newCollectionNotFoundError(request.Name)
-	}
+	expectedID, err := parseExpectedID(request.ExpectedId)
 	if err != nil {
+		return nil, err
+	}
+	switch err := s.store.DropCollection(ctx, request.Name, expectedID); {
+	case errors.Is(err, metastore.ErrNotFound) && expectedID != metastore.AnyCollectionID:
+		return nil, newError(codes.NotFound, "collection %q with ID %s does not exist", request.Name, request.ExpectedId)
+	case errors.Is(err, metastore.ErrNotFound):
+		return nil, newCollectionNotFoundError(request.Name)
+	case err != nil:
 		return nil, fmt.Errorf("drop collection %q: %w", request.Name, err)
 	}
 	s.syncGateways(ctx, s.collections.getLatestSnapshot(ctx))
 	return &veclogv1.DropCollectionResponse{}, nil
+}
+
+func parseExpectedID(text string) (uint64, error) {
+	if text == "" {
+		return metastore.AnyCollectionID, nil
+	}
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || id == metastore.AnyCollectionID || !strings.EqualFold(text, shard.FormatCollectionID(id)) {
+		return 0, newInvalidError("expected_id: value is %.64q, expected a nonzero collection ID of 16 hexadecimal digits", text)
+	}
+	return id, nil
 }
 
 // syncGateways makes every live gateway read the catalog. An unreachable gateway learns of a drop from

@@ -112,11 +112,11 @@ func (c *fakeCluster) CreateCollection(_ context.Context, schema *metapb.Collect
 	return schema, nil
 }
 
-func (c *fakeCluster) DropCollection(_ context.Context, name string) error {
+func (c *fakeCluster) DropCollection(_ context.Context, name string, expectedID uint64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	schema := c.latest.CollectionsByName[name]
-	if schema == nil {
+	if schema == nil || expectedID != metastore.AnyCollectionID && schema.Id != expectedID {
 		return metastore.ErrNotFound
 	}
 	c.updateCatalog(func(next *metastore.Snapshot) {

@@ -73,6 +73,11 @@ func (h *apiHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request
 		writeHTTPError(writer, newInvalidError("query string is %.64q, expected none: fields belong in the JSON body", request.URL.RawQuery))
 		return
 	}
+	// The router would ignore the body, and so turn a conditional drop into an unconditional one.
+	if content := bytes.TrimSpace(body); request.Method == http.MethodDelete && len(content) > 0 && string(content) != "{}" && string(content) != "null" {
+		writeHTTPError(writer, newInvalidError("body of a DELETE request is %.64q, expected none: send expected_id to POST /v1/collections/NAME/drop", content))
+		return
+	}
 	buffered := *request
 	buffered.Body = bufferedBody{bytes.NewBuffer(body)}
 	h.routes.ServeHTTP(writer, &buffered)

@@ -39,7 +39,7 @@ type catalog interface {
 
 type metadataStore interface {
 	CreateCollection(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error)
-	DropCollection(ctx context.Context, name string) error
+	DropCollection(ctx context.Context, name string, expectedID uint64) error
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
 }
 

@@ -75,9 +75,13 @@ func requireNotDropped(collectionID uint64) clientv3.Cmp {
 	return requireAbsent(formatCollectionKey(tombstonePrefix, collectionID))
 }
 
-// DropCollection writes the tombstone of the named collection and deletes its manifests, or returns
-// ErrNotFound. The name stays reserved until the coordinator calls CompleteDrop.
-func (s *Store) DropCollection(ctx context.Context, name string) error {
+// AnyCollectionID makes DropCollection unconditional. No collection has this ID.
+const AnyCollectionID uint64 = 0
+
+// DropCollection writes the tombstone of the named collection and deletes its manifests. It returns
+// ErrNotFound if there is none, or if its ID is not expectedID. The name stays reserved until the
+// coordinator calls CompleteDrop.
+func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint64) error {
 	notFound := fmt.Errorf("collection %q: %w", name, ErrNotFound)
 	stored, err := s.readRange(ctx, collectionPrefix+name)
 	if err != nil {
@@ -90,6 +94,10 @@ func (s *Store) DropCollection(ctx context.Context, name string) error {
 	if err := collection.UnmarshalVT(stored.Kvs[0].Value); err != nil {
 		return fmt.Errorf("decode collection %q: %w", name, err)
 	}
+	if expectedID != AnyCollectionID && collection.Id != expectedID {
+		return notFound
+	}
+	// Every key below contains the ID, so the transaction cannot affect a successor, however late it commits.
 	tombstoneKey := formatCollectionKey(tombstonePrefix, collection.Id)
 	txn := buildPutIfAbsent(tombstoneKey, nil)
 	txn.onSuccess = append(txn.onSuccess,

@@ -188,3 +188,12 @@ def test_manual_examples(cluster: Cluster) -> None:
     subprocess.run(
         [sys.executable, "-c", "\n".join(blocks).replace("127.0.0.1:7401", cluster.addresses[0])], check=True
     )
+
+
+def test_repeated_drop_keeps_successor(client: veclog.Client, collection: str) -> None:
+    first_id = client.describe_collection(collection).id
+    client.drop_collection(collection, expected_id=first_id)
+    successor = client.create_collection(collection, dimension=2, metric="l2", shard_count=1)
+    with pytest.raises(veclog.NotFoundError, match=first_id):
+        client.drop_collection(collection, expected_id=first_id)
+    assert client.describe_collection(collection) == successor

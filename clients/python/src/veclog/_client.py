@@ -1,6 +1,6 @@
 """The public Client."""
 
-import contextlib
+import itertools
 import os
 import time
 from collections.abc import Iterable, Mapping, Sequence
@@ -100,19 +100,26 @@ class Client:
         request = api.DescribeCollectionRequest(name=name)
         return conversion.decode_collection(self._call_method("DescribeCollection", request, api.Collection))
 
-    def drop_collection(self, name: str) -> None:
-        """Delete a collection and all of its rows."""
-        collection_id, deadline = self.describe_collection(name).id, time.monotonic() + self._timeout
+    def drop_collection(self, name: str, *, expected_id: str | None = None) -> None:
+        """Delete a collection and all of its rows, or raise NotFoundError if its ID is not expected_id.
+
+        expected_id defaults to the current ID, so that a retry cannot drop a successor of the same name.
+        """
+        if expected_id == "":
+            raise InvalidArgumentError(f"expected_id is empty, expected the ID of collection {name!r}")
+        request = api.DropCollectionRequest(name=name, expected_id=expected_id or self.describe_collection(name).id)
+        deadline, attempt_indexes = time.monotonic() + self._timeout, itertools.count()
 
         def run_attempt() -> None:
-            # A retry after a lost reply must neither fail nor drop a successor of the same name.
-            with contextlib.suppress(NotFoundError):
-                if self.describe_collection(name).id == collection_id:
-                    request = api.DropCollectionRequest(name=name)
-                    self._transport.send_request("DropCollection", request, api.DropCollectionResponse, deadline)
+            may_have_committed = next(attempt_indexes) > 0
+            try:
+                self._transport.send_request("DropCollection", request, api.DropCollectionResponse, deadline)
+            except NotFoundError:
+                if not may_have_committed:
+                    raise
 
         run_with_retries(run_attempt, deadline)
-        self._session.remove_collections(name, {int(collection_id, 16)})
+        self._session.remove_collections(name, {int(request.expected_id, 16)})
 
     def insert(
         self,

@@ -72,10 +72,12 @@ class DescribeCollectionRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ...) -> None: ...
 
 class DropCollectionRequest(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "expected_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    expected_id: str
+    def __init__(self, name: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class DropCollectionResponse(_message.Message):
     __slots__ = ()

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+func TestEveryDropAttemptCarriesTheCollectionID(t *testing.T) {
+	const collectionID = "00000000000000a1"
+	sentIDs := make(chan string, 10)
+	c := connectToFakeGateway(t, func(_ context.Context, request any) (any, error) {
+		drop, isDrop := request.(*veclogv1.DropCollectionRequest)
+		if !isDrop {
+			return &veclogv1.Collection{Id: collectionID}, nil
+		}
+		if sentIDs <- drop.ExpectedId; len(sentIDs) == 1 {
+			return nil, status.Error(codes.Unavailable, "the reply was lost")
+		}
+		return nil, status.Error(codes.NotFound, "the name has another ID")
+	})
+	require.NoError(t, c.DropCollection(t.Context(), "photos"))
+	require.Len(t, sentIDs, 2)
+	require.Equal(t, []string{collectionID, collectionID}, []string{<-sentIDs, <-sentIDs})
+}
