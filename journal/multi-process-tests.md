@@ -20,5 +20,13 @@ The first run found no fault in the server. One test failed, and the test was wr
 query node was dead, but the load's writers read some of their rows back and so blocked. Direct inserts in the same test
 had succeeded. It keeps that load and all its checks, and adds a write-only load for the wait.
 
+A separate review of that change found the wait right, but the test weaker than its promise:
+
+| Gap | Change |
+|---|---|
+| The added load shared its keys with the first and ran on after the restart, so it could overwrite a lost row | It has its own keys, deletes too, and stops before the restart |
+| Nothing required a seal before the kill, or an unflushed overwrite of a sealed row | It waits for 16 seals, and a third collection has such overwrites and deletes |
+| Query nodes replay the log themselves, which hides rows that a restarted flush node loses | It flushes, kills and empties the nodes again, and verifies every key from object storage |
+
 Since tests that pass at once may be unable to fail, three faults were put into one build of the server: no staleness
 limit, tokens ignored, and superseded rows left visible. All four tests aimed at them failed.

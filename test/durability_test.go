@@ -24,25 +24,50 @@ func TestAcknowledgedRowsSurviveKillOfAllQueryAndFlushNodes(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Config{})
 	unsealed := cluster.CreateCollection(client.Collection{Name: "unsealed", SealInterval: manualSealInterval})
 	unsealed.InsertKeys(0, 1000)
+	// Only the log knows that these sealed rows are replaced or deleted.
+	partlySealed := cluster.CreateCollection(client.Collection{Name: "partly-sealed", SealInterval: manualSealInterval})
+	partlySealed.InsertKeys(0, 1000)
+	partlySealed.Flush()
+	partlySealed.InsertKeys(800, 1200)
+	partlySealed.DeleteKeys(0, 100)
 	collection := cluster.CreateCollection(client.Collection{})
 	background := collection.StartLoad(sparseLoad)
 	// The writers of a load with readers read their rows back, so they block while no query node runs.
-	writesOnly := collection.StartLoad(load.Config{Seed: 1, KeyCount: sparseLoad.KeyCount, ReaderCount: -1})
+	// This load has its own keys, so that it cannot hide a lost write of the other.
+	writesOnly := collection.StartLoad(load.Config{
+		Seed: 1, FirstKey: uint64(sparseLoad.KeyCount), KeyCount: sparseLoad.KeyCount, DeleteFraction: sparseLoad.DeleteFraction, ReaderCount: -1,
+	})
 	background.WaitForProgress()
+	cluster.WaitForMetricIncrease("flush", "veclog_flush_seals_total", 16)
 
 	cluster.KillNodes("query", "flush")
 	cluster.DeleteNodeData("query", "flush")
 	unsealed.InsertKeys(900, 1500)
 	unsealed.DeleteKeys(0, 100)
 	writesOnly.WaitForWrites(1000)
+	// No later write can hide the loss of one that was acknowledged during the outage.
+	writesOnly.Stop()
 
 	cluster.StartNodes()
 	background.WaitForProgress()
 	writesOnly.StopAndVerify()
 	background.StopAndVerify()
+	partlySealed.VerifyHistory()
 	unsealed.VerifyHistory()
 	for _, shard := range unsealed.ListShards() {
 		require.Zero(t, shard.Checkpoint, "the rows of shard %d must have come from the log alone", shard.Index)
+	}
+
+	// The query nodes replayed the log themselves, so the checks above would pass even if a flush node had lost rows.
+	collections := []*harness.Collection{unsealed, partlySealed, collection}
+	for _, collection := range collections {
+		collection.Flush()
+	}
+	cluster.KillNodes("query", "flush")
+	cluster.DeleteNodeData("query", "flush")
+	cluster.StartNodes()
+	for _, collection := range collections {
+		collection.VerifyHistory()
 	}
 }
 
