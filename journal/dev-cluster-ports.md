@@ -11,5 +11,19 @@ start at once in tests.
 | Blocks of 64 below the ephemeral range, locked by a listener on the first port | Chosen: the lock needs no shared file and ends with its process |
 
 The lock does not cover a stopped cluster: each new one would take its block with a probability of 1 in 352. An advisory
-symbolic link to the data directory prevents that, and expires when the directory is deleted. If the block is taken
-anyway, or the directory is a copy of a running one, the start fails and names the ports.
+symbolic link to the data directory prevents that, and expires when the directory is deleted.
+
+## Changing ports
+
+At first a directory whose block was taken could not start. Nor could a copy beside its original, or a test fixture.
+The obstacle is etcd: `MemberUpdate` needs a quorum, and the members can only find each other at their old addresses.
+
+| Option | Verdict |
+|---|---|
+| `--force-new-cluster` on one member, and the others rejoin | It discards entries past that member's stored commit index, which after a crash can include a committed manifest |
+| A fixture with one meta node | Tests less, and leaves the defect |
+| Edit the `members` bucket of each stopped member | Chosen. etcd 3.7 loads members from there and ignores replayed changes that it has applied. Logs and votes stay intact |
+
+The node records in etcd still hold the old addresses until each node registers again. A copy has the original's cluster
+ID and node names, so the identity check would accept its Raft messages. Records therefore carry an address generation,
+and a node dials none of a lower generation.

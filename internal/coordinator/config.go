@@ -63,7 +63,7 @@ func (c Config) validate() error {
 }
 
 func (c Config) buildEtcdConfig(nodeConfig node.Config) (config etcdserver.Config, err error) {
-	config = etcdserver.Config{Name: nodeConfig.Name, Directory: filepath.Join(nodeConfig.DataDirectory, "etcd"), LogOutput: os.Stderr}
+	config = etcdserver.Config{Name: nodeConfig.Name, Directory: filepath.Join(nodeConfig.DataDirectory, etcdserver.DirectoryName), LogOutput: os.Stderr}
 	nodeAddress := cmp.Or(nodeConfig.AdvertiseAddress, nodeConfig.ListenAddress)
 	if config.ClientListenAddress, config.ClientAddress, err = resolveAddress(c.EtcdClientAddress, nodeAddress); err != nil {
 		return config, fmt.Errorf("--etcd-client-address %q: %w", c.EtcdClientAddress, err)

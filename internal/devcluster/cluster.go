@@ -63,7 +63,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		config: config, security: policy, lock: lock, stopping: make(chan struct{}),
 		ports: portAllocator{dataDirectory: config.DataDirectory, locks: map[int]net.Listener{}},
 	}
-	if err = c.startAllNodes(); err == nil {
+	if err = c.startAllNodes(ctx); err == nil {
 		err = c.completeStart(ctx)
 	}
 	if err != nil {
@@ -74,7 +74,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 }
 
 func lockDirectory(ctx context.Context, directory string) (*flock.Flock, error) {
-	if err := os.MkdirAll(filepath.Join(directory, logDirectoryName), 0o700); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
@@ -87,17 +87,17 @@ func lockDirectory(ctx context.Context, directory string) (*flock.Flock, error) 
 	return lock, err
 }
 
-func (c *Cluster) startAllNodes() (err error) {
+func (c *Cluster) startAllNodes(ctx context.Context) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := os.RemoveAll(c.getPath(clusterFileName)); err != nil {
+	if err := errors.Join(os.MkdirAll(c.getPath(logDirectoryName), 0o700), os.RemoveAll(c.getPath(clusterFileName))); err != nil {
 		return err
 	}
 	if c.layout, err = readLayout(c.config.DataDirectory); err != nil {
 		return err
 	}
 	c.layout.ObjectStore = cmp.Or(c.config.ObjectStore, c.layout.ObjectStore)
-	if err := c.ports.lockBlocksOf(c.layout.listPorts()); err != nil {
+	if err := c.acquireStoredPorts(ctx); err != nil {
 		return err
 	}
 	for _, role := range roles {
@@ -122,17 +122,23 @@ func (c *Cluster) startAllNodes() (err error) {
 
 // extendLayout adds a node of role to c.layout. The caller holds c.mutex.
 func (c *Cluster) extendLayout(role string) (nodeLayout, error) {
+	added, err := c.allocateNode(role, len(c.layout.listNodes(role)), c.layout.listPorts())
+	if err == nil {
+		c.layout.Nodes = append(c.layout.Nodes, added)
+	}
+	return added, err
+}
+
+func (c *Cluster) allocateNode(role string, index int, usedPorts []int) (nodeLayout, error) {
 	portCount := 2
 	if role == metapb.RoleMeta || role == metapb.RoleGateway {
 		portCount += 2
 	}
-	ports, err := c.ports.allocatePorts(portCount, c.layout.listPorts())
+	ports, err := c.ports.allocatePorts(portCount, usedPorts)
 	if err != nil {
 		return nodeLayout{}, err
 	}
-	added := nodeLayout{Role: role, Index: len(c.layout.listNodes(role)), InternalPort: ports[0], AdminPort: ports[1], RolePorts: ports[2:]}
-	c.layout.Nodes = append(c.layout.Nodes, added)
-	return added, nil
+	return nodeLayout{Role: role, Index: index, InternalPort: ports[0], AdminPort: ports[1], RolePorts: ports[2:]}, nil
 }
 
 // AddNode starts one more node of role and waits until it is ready.

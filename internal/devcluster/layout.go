@@ -24,6 +24,10 @@ type layout struct {
 	// ObjectStore is empty for the default, so that the directory can be moved.
 	ObjectStore string       `json:"object_store,omitempty"`
 	Nodes       []nodeLayout `json:"nodes"`
+	// AddressGeneration counts the changes of ports.
+	AddressGeneration int `json:"address_generation,omitempty"`
+	// IsChangingPorts is set until every meta node's data has the ports of Nodes.
+	IsChangingPorts bool `json:"is_changing_ports,omitempty"`
 }
 
 type nodeLayout struct {

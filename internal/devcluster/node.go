@@ -61,6 +61,9 @@ func (c *Cluster) describeNode(layout nodeLayout) Node {
 	if zones := c.config.Zones; len(zones) > 0 {
 		command = append(command, "--zone", zones[layout.Index%len(zones)])
 	}
+	if generation := c.layout.AddressGeneration; generation > 0 {
+		command = append(command, "--address-generation", strconv.Itoa(generation))
+	}
 	if c.config.FaultInjection {
 		command = append(command, "--fault-injection")
 	}

@@ -28,18 +28,30 @@ type portAllocator struct {
 	locks         map[int]net.Listener // by first port
 }
 
-// lockBlocksOf takes the blocks of ports that an earlier run allocated.
-func (a *portAllocator) lockBlocksOf(ports []int) error {
+// lockPorts takes the blocks of ports that an earlier run allocated. It fails if a block or port is in use.
+func (a *portAllocator) lockPorts(ports []int) error {
 	for _, port := range ports {
 		block := port - port%portBlockSize
 		// A child process that was forked but has not yet executed can hold a closed listener briefly.
-		for deadline := time.Now().Add(lockTimeout); a.locks[block] == nil; time.Sleep(time.Millisecond) {
-			if err := a.lockBlock(block); err != nil && time.Now().After(deadline) {
-				return fmt.Errorf("ports %d to %d of %s are in use: %w", block, block+portBlockSize-1, a.dataDirectory, err)
+		deadline := time.Now().Add(lockTimeout)
+		for a.locks[block] == nil && a.lockBlock(block) != nil || hasListener(port) {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("port %d of %s is in use or belongs to a running cluster", port, a.dataDirectory)
 			}
+			time.Sleep(time.Millisecond)
 		}
 	}
 	return nil
+}
+
+// listOtherOwners returns the data directories that reserve the blocks of ports that this allocator does not hold.
+func (a *portAllocator) listOtherOwners(ports []int) (directories []string) {
+	for _, port := range ports {
+		if target, err := os.Readlink(getReservationPath(port - port%portBlockSize)); err == nil && filepath.Dir(target) != a.dataDirectory {
+			directories = append(directories, filepath.Dir(target))
+		}
+	}
+	return slices.Compact(directories)
 }
 
 // allocatePorts returns portCount free ports that are not among usedPorts.

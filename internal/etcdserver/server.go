@@ -27,6 +27,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
+// DirectoryName is the name of Config.Directory within a meta node's data directory.
+const DirectoryName = "etcd"
+
 const (
 	// Watchers relist after a compaction, so history only has to cover their normal delay.
 	historyRetention = "1m"

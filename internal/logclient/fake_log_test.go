@@ -106,7 +106,9 @@ func startClient(t *testing.T) (client *Client, first, second *fakeLog) {
 	t.Cleanup(pool.Close)
 	client = newClient(
 		func() *metastore.Snapshot { return snapshot },
-		func(name string) (*grpc.ClientConn, error) { return pool.Get(rpc.Identity{NodeName: name}, snapshot.Nodes[name].Address) })
+		func(name string) (*grpc.ClientConn, error) {
+			return pool.Get(rpc.Identity{NodeName: name}, snapshot.Nodes[name].Address)
+		})
 	t.Cleanup(client.Close)
 	return client, first, second
 }

@@ -102,7 +102,7 @@ func (p *peer) maintainStream(run func(context.Context, peerpb.PeerClient) error
 	for {
 		snapshot := p.node.runtime.Catalog.Snapshot()
 		err, delay := errUnregisteredPeer, unregisteredPeerDelay
-		if registration := snapshot.Nodes[p.name]; registration != nil {
+		if registration := p.node.runtime.FindRegistration(snapshot, p.name); registration != nil {
 			err, delay = p.runStream(registration.Address, run), reconnectDelay
 		}
 		if p.node.ctx.Err() != nil {

@@ -23,6 +23,8 @@ type Config struct {
 	AdminAddress     string
 	Zone             string
 	MetaEndpoints    []string
+	// AddressGeneration keeps a copy of a cluster from dialing the original, whose cluster ID and node names it shares.
+	AddressGeneration uint32
 	// Capacity is the node's weight in placement. Zero means 1.
 	Capacity uint16
 	// MemoryLimit bounds the process's anonymous memory. Open replaces zero with the default.
@@ -38,6 +40,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.ListenAddress, "listen-address", "127.0.0.1:0", "address of the internal gRPC server")
 	flags.StringVar(&c.AdvertiseAddress, "advertise-address", "", "host:port at which other nodes reach --listen-address (default: that address)")
 	flags.StringVar(&c.AdminAddress, "admin-address", "127.0.0.1:0", "HTTP address of /metrics, /healthz, /readyz and /debug/pprof")
+	flags.Uint32Var(&c.AddressGeneration, "address-generation", 0, "ignore addresses that were registered with a lower value; veclog dev raises it when it changes ports")
 	flags.StringVar(&c.Zone, "zone", "", "failure domain; replicas are spread over zones")
 	flags.Uint16Var(&c.Capacity, "capacity", 1, "share of its role's replicas that the node holds, relative to the other nodes")
 	flags.StringSliceVar(&c.MetaEndpoints, "meta-endpoints", nil, "client addresses of the meta nodes")

@@ -177,6 +177,7 @@ func (r *Runtime) ServeUnready() error {
 	r.addCleanup(cancel)
 	r.Registration = r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
+		AddressGeneration: r.AddressGeneration,
 	})
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)
 	return nil
@@ -187,11 +188,19 @@ func (r *Runtime) SetReady(ready bool) { r.ready.Store(ready) }
 
 // Connect returns the shared connection to the node named nodeName.
 func (r *Runtime) Connect(nodeName string) (*grpc.ClientConn, error) {
-	registration, ok := r.Catalog.Snapshot().Nodes[nodeName]
-	if !ok {
+	registration := r.FindRegistration(r.Catalog.Snapshot(), nodeName)
+	if registration == nil {
 		return nil, fmt.Errorf("node %q is not registered", nodeName)
 	}
 	return r.Connections.Get(r.GetIdentity(nodeName), registration.Address)
+}
+
+// FindRegistration returns the record of the node named nodeName, or nil if it has no address that may be dialed.
+func (r *Runtime) FindRegistration(snapshot *metastore.Snapshot, nodeName string) *metapb.Node {
+	if registration := snapshot.Nodes[nodeName]; registration.GetAddressGeneration() >= r.AddressGeneration {
+		return registration
+	}
+	return nil
 }
 
 // GetIdentity returns the identity of this cluster's node named nodeName.

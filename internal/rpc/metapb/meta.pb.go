@@ -141,8 +141,10 @@ type Node struct {
 	Capacity uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Set by a flush node while its writes to the object store fail.
 	StorageUnreachable bool `protobuf:"varint,7,opt,name=storage_unreachable,json=storageUnreachable,proto3" json:"storage_unreachable,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node's --address-generation. A node with a higher one does not use address.
+	AddressGeneration uint32 `protobuf:"varint,15,opt,name=address_generation,json=addressGeneration,proto3" json:"address_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -222,6 +224,13 @@ func (x *Node) GetStorageUnreachable() bool {
 		return x.StorageUnreachable
 	}
 	return false
+}
+
+func (x *Node) GetAddressGeneration() uint32 {
+	if x != nil {
+		return x.AddressGeneration
+	}
+	return 0
 }
 
 // Collection is an immutable schema.
@@ -578,7 +587,7 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x1einternal/rpc/metapb/meta.proto\x12\vveclog.meta\"@\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xce\x01\n" +
+	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xfd\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -586,7 +595,8 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\radmin_address\x18\x04 \x01(\tR\fadminAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bcapacity\x18\x06 \x01(\rR\bcapacity\x12/\n" +
-	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\"\x9b\x02\n" +
+	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\x12-\n" +
+	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\"\x9b\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

@@ -51,6 +51,7 @@ func (m *Node) CloneVT() *Node {
 	r.Zone = m.Zone
 	r.Capacity = m.Capacity
 	r.StorageUnreachable = m.StorageUnreachable
+	r.AddressGeneration = m.AddressGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -240,6 +241,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.StorageUnreachable != that.StorageUnreachable {
+		return false
+	}
+	if this.AddressGeneration != that.AddressGeneration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -521,6 +525,11 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddressGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressGeneration))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.StorageUnreachable {
 		i--
@@ -947,6 +956,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.StorageUnreachable {
 		n += 2
+	}
+	if m.AddressGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddressGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1417,6 +1429,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StorageUnreachable = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressGeneration", wireType)
+			}
+			m.AddressGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddressGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2625,6 +2656,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StorageUnreachable = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressGeneration", wireType)
+			}
+			m.AddressGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddressGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
