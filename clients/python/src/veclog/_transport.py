@@ -24,6 +24,11 @@ _CHANNEL_OPTIONS = (
     ("grpc.max_metadata_size", 1 << 20),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # These replace a connection on which calls get no byte in return. TCP alone takes about 15 minutes.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.http2.ping_timeout_ms", 5000),
+    ("grpc.http2.max_pings_without_data", 0),
 )
 _HEALTH_METHOD = "/grpc.health.v1.Health/Check"
 # The encoding of HealthCheckResponse{status: NOT_SERVING}.
