@@ -74,7 +74,9 @@ func TestExportReadsOneViewOfShard(t *testing.T) {
 		collection.Flush()
 	})
 	require.NoError(t, err)
-	require.True(t, slices.EqualFunc(expected, rows, func(left, right checker.Row) bool { return left.Key == right.Key && slices.Equal(left.Vector, right.Vector) }),
+	require.True(t, slices.EqualFunc(expected, rows, func(left, right checker.Row) bool {
+		return left.Key == right.Key && slices.Equal(left.Vector, right.Vector)
+	}),
 		"writes during the export changed it")
 	collection.VerifyHistory()
 

@@ -26,49 +26,49 @@ func countLedShards(collection *harness.Collection, node string) (count int) {
 // when a paused or partitioned leader resumes after its groups have been taken over.
 func TestLogLeadershipLeavesFaultyNodeAndReturns(t *testing.T) {
 	t.Parallel()
-	const victim = "log-0"
+	const failedNode = "log-0"
 	clearFaults := func(cluster *harness.Cluster) { cluster.ClearFaults() }
 	for name, fault := range map[string]struct{ inject, repair func(*harness.Cluster) }{
 		"pause": {
-			func(cluster *harness.Cluster) { cluster.PauseNodes(victim) },
-			func(cluster *harness.Cluster) { cluster.ResumeNodes(victim) },
+			func(cluster *harness.Cluster) { cluster.PauseNodes(failedNode) },
+			func(cluster *harness.Cluster) { cluster.ResumeNodes(failedNode) },
 		},
-		"isolation":            {func(cluster *harness.Cluster) { cluster.IsolateNode(victim) }, clearFaults},
-		"partition_from_peers": {func(cluster *harness.Cluster) { cluster.PartitionNodes(victim, "log") }, clearFaults},
-		"cannot_send":          {func(cluster *harness.Cluster) { cluster.BlockTraffic(victim, "log") }, clearFaults},
-		"cannot_receive":       {func(cluster *harness.Cluster) { cluster.BlockTraffic("log", victim) }, clearFaults},
+		"isolation":            {func(cluster *harness.Cluster) { cluster.IsolateNode(failedNode) }, clearFaults},
+		"partition_from_peers": {func(cluster *harness.Cluster) { cluster.PartitionNodes(failedNode, "log") }, clearFaults},
+		"cannot_send":          {func(cluster *harness.Cluster) { cluster.BlockTraffic(failedNode, "log") }, clearFaults},
+		"cannot_receive":       {func(cluster *harness.Cluster) { cluster.BlockTraffic("log", failedNode) }, clearFaults},
 		"slow_disk": {func(cluster *harness.Cluster) {
-			cluster.AddFaults(victim, faults.Rule{Point: wal.FaultPointSync, Action: faults.Delay, Delay: 350 * time.Millisecond})
+			cluster.AddFaults(failedNode, faults.Rule{Point: wal.FaultPointSync, Action: faults.Delay, Delay: 350 * time.Millisecond})
 		}, clearFaults},
 		"hung_disk": {func(cluster *harness.Cluster) {
-			cluster.AddFaults(victim, faults.Rule{Point: wal.FaultPointSync, Action: faults.Hang})
+			cluster.AddFaults(failedNode, faults.Rule{Point: wal.FaultPointSync, Action: faults.Hang})
 		}, clearFaults},
 		"failed_sync": {func(cluster *harness.Cluster) {
-			cluster.AddFaults(victim, faults.Rule{Point: wal.FaultPointSync, Action: faults.Fail})
-			cluster.WaitForCrash(victim)
-		}, func(cluster *harness.Cluster) { cluster.StartNodes(victim) }},
+			cluster.AddFaults(failedNode, faults.Rule{Point: wal.FaultPointSync, Action: faults.Fail})
+			cluster.WaitForCrash(failedNode)
+		}, func(cluster *harness.Cluster) { cluster.StartNodes(failedNode) }},
 		"full_disk": {func(cluster *harness.Cluster) {
-			cluster.AddFaults(victim, faults.Rule{Point: wal.FaultPointWrite, Action: faults.NoSpace})
-			cluster.WaitForCrash(victim)
-		}, func(cluster *harness.Cluster) { cluster.StartNodes(victim) }},
+			cluster.AddFaults(failedNode, faults.Rule{Point: wal.FaultPointWrite, Action: faults.NoSpace})
+			cluster.WaitForCrash(failedNode)
+		}, func(cluster *harness.Cluster) { cluster.StartNodes(failedNode) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
 			collection := cluster.CreateCollection(client.Collection{})
 			background := collection.StartLoad(sparseLoad)
-			harness.WaitUntil(t, victim+" leads", func() bool { return countLedShards(collection, victim) > 0 })
+			harness.WaitUntil(t, failedNode+" leads", func() bool { return countLedShards(collection, failedNode) > 0 })
 			background.WaitForProgress()
 
 			fault.inject(cluster)
-			harness.WaitUntil(t, "other nodes lead every shard", func() bool { return countLedShards(collection, victim) == 0 })
+			harness.WaitUntil(t, "other nodes lead every shard", func() bool { return countLedShards(collection, failedNode) == 0 })
 			background.WaitForProgress()
 
 			fault.repair(cluster)
-			harness.WaitUntil(t, victim+" leads again", func() bool { return countLedShards(collection, victim) > 0 })
+			harness.WaitUntil(t, failedNode+" leads again", func() bool { return countLedShards(collection, failedNode) > 0 })
 			background.WaitForProgress()
 			background.StopAndVerify()
-			require.EqualValues(t, 1, cluster.SumMetric(victim, "veclog_log_disk_generation"), "an intact disk must not be replaced")
+			require.EqualValues(t, 1, cluster.SumMetric(failedNode, "veclog_log_disk_generation"), "an intact disk must not be replaced")
 		})
 	}
 }

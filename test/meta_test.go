@@ -102,10 +102,10 @@ func TestMetaNodeWithADamagedDiskRejoinsUnderANewMemberID(t *testing.T) {
 func TestMetaNodeWithAnOldDiskCannotElectAStaleLeader(t *testing.T) {
 	t.Parallel()
 	cluster := startLoadedCluster(t, devcluster.Config{})
-	victim, oldCopy := cluster.SelectNodes("meta-0")[0], filepath.Join(cluster.DataDirectory, "old-copy")
+	failedNode, oldCopy := cluster.SelectNodes("meta-0")[0], filepath.Join(cluster.DataDirectory, "old-copy")
 	before := cluster.listEtcdVoters()
 	cluster.KillNodes("meta-0")
-	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(victim.DataDirectory)))
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(failedNode.DataDirectory)))
 	cluster.StartNodes("meta-0")
 	cluster.load.WaitForProgress()
 
@@ -114,11 +114,11 @@ func TestMetaNodeWithAnOldDiskCannotElectAStaleLeader(t *testing.T) {
 	cluster.CreateCollection(client.Collection{Name: "acknowledged"})
 	cluster.KillNodes("meta-0", "meta-1")
 	cluster.DeleteNodeData("meta-0")
-	require.NoError(t, os.Rename(oldCopy, victim.DataDirectory))
+	require.NoError(t, os.Rename(oldCopy, failedNode.DataDirectory))
 	require.NoError(t, cluster.LaunchNode("meta-2"))
 	require.NoError(t, cluster.LaunchNode("meta-0"))
 	harness.WaitUntil(t, "meta-0 refuses its disk", func() bool {
-		output, err := os.ReadFile(victim.LogFile)
+		output, err := os.ReadFile(failedNode.LogFile)
 		return err == nil && bytes.Contains(output, []byte("the disk is old"))
 	})
 	cluster.load.WaitForProgress()
