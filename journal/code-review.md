@@ -1,0 +1,68 @@
+# Code review
+
+A model that had written none of the code read the server and the Go client against the invariants. The existing fault
+tests had missed the findings below, which need either two faults in a certain order or an operator's action.
+None gave a wrong or stale search result, and none committed a row that was reported as refused.
+
+## Findings
+
+Each named test failed before its fix, except where the table says otherwise.
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| **Acknowledged rows lost** | The directory store recreated a missing root. With the volume unmounted or moved, a flush node would commit segments into the empty mount point, and the log would discard their rows | A store remembers one top-level object and checks it around each upload | `TestCreateFailsWhileTheRootIsUnmounted` |
+| **Acknowledged rows unreachable** | Log nodes that started once without their volumes registered empty disks. At the next start they quarantined the real disks, which `recover` does not read | The record of a disk names the one that it replaced. That one is reinstated if its sync counter is current and no peer has replicated to its successor | `TestDisksAreReinstatedAfterAStartWithoutThem` |
+| No leader with two of three replicas | A change of only the commit index is not written. After a move on an idle group, restarted replicas went back to four voters, one of which had deleted itself | Applying a membership change syncs the commit index | `TestMovedGroupElectsAfterRestartWithoutItsLeader` |
+| The same | One member's word was enough for a removed replica to delete itself | Every voter must have applied the removal | `TestRemovedReplicaStaysUntil...`, a unit test of the new rule; the race was not reproduced |
+| A new or recovered collection never has a quorum | A new disk refused to found any collection that existed, even one without a placement. A collection was also placed on dead nodes, which then returned empty | Only collections placed before the node registered count. Placement waits for a live majority | `TestNewDisksFoundACollectionThatWasNotYetPlaced`, and the second half of the next test |
+| `restore` fails after `recover` | Only a shard's owner wrote manifest copies, but any flush node deletes the replaced collection | The recovery writes the copies and the schema before it publishes | `TestRecoverWhileTheLostNodesAreDown` |
+| A name is reserved forever | A drop waited for a majority of log nodes that had been drained and removed | Those count as confirmed | `TestDropFreesTheNameAfterItsLogNodesAreRemoved` |
+| Unbounded gateway memory | grpc-go opens a stream's window to the whole message, and its connection window does not wait for reads. Each concurrent call could hold 128 MiB before any limit applied | Request bytes are charged while they arrive, decompressed ones included | `TestGRPCRequestsCountAgainstTheBodyLimitWhileTheyArrive` |
+| A client with one address stalls | Neither client sent keepalives, so a silent connection lasted until TCP gave up | A ping after 10 s of silence, with a 5 s timeout | `TestSilentConnectionToTheOnlyAddressIsReplaced`, and the same in Python |
+
+The two fixes for new disks interacted. With placement waiting for a live majority, a node's own registration triggers
+the placement, and the node then read that placement as one that its earlier disk might have seen. It now lists the
+placements before it registers.
+
+### Options for the gRPC limit
+
+These were compared on paper. The cost of the chosen one was not measured.
+
+| Option | Result |
+|---|---|
+| Count bytes in a custom buffer pool | grpc-go leaves the buffers of an abandoned stream to the garbage collector, so the count would drift |
+| Limit concurrent `RecvMsg` calls | A few slow clients would block all small requests |
+| Cancel the stream's context | `RecvMsg` then sends `CANCELLED` itself, which is not a retryable refusal |
+| **Read the transport stream directly** | Exact, and it shares the HTTP body reader. It uses three methods that `grpc.ServerTransportStream` does not declare, so an upgrade of grpc-go can break it; every gRPC test would fail |
+
+## Libraries
+
+| Library | Read in its source | Result |
+|---|---|---|
+| grpc-go | Message receipt and flow control | The mismatch above |
+| etcd raft | Sending appends and snapshots, snapshot status, the storage errors that it accepts | Matches |
+| minio-go | `Core.PutObject` keeps `If-None-Match`, retries seekable bodies, and pages listings | Matches. Its own retry of an upload that succeeded returns 412. A seal then verifies the object, a compaction takes a new name, and a recovery must be run again |
+
+Our use of etcd and Arrow was read, but not beside their source.
+
+## Structure
+
+- The recovery package imported the log role's peer protocol. That moved to `internal/rpc`, and
+  `TestOnlyTheCommandLineImportsRoles` forbids such an import.
+- Copies of the cancelable sleep and of the signal became `internal/wait`. Directory syncs, atomic writes and unlinked
+  files became `internal/disk`. Limits that several roles must agree on became `internal/limits`, and the two sequence
+  trackers became `internal/producer`.
+- `deadcode -test` reports nothing.
+- Left as they are: three short polling helpers in tests, two callers of the Prometheus text parser, and
+  `logstore.Config`, which repeats the fields of `wal.Config`.
+
+## Known limits
+
+These were found by reading. None was reproduced or fixed.
+
+- Freshness uses the monotonic clock, which stops while a machine is suspended. A query node that resumes from a
+  suspension, unlike one that resumes from SIGSTOP, can answer from a stale view for up to 900 ms.
+- Absent log nodes that return during `recover` are not frozen. If they form a quorum, the writes that they acknowledge
+  before the replacement is published are lost.
+- `recover` cannot read a quarantined WAL. If a majority of a group's disks are old or corrupt at once, it keeps only
+  what the other replica and the object store hold.
