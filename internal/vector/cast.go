@@ -11,5 +11,10 @@ func castSlice[To, From any](values []From) []To {
 	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(values))), count)
 }
 
-// castPointer reinterprets pointer-free memory as a type of the same size.
+// castPointer reinterprets pointer-free memory as a type that fits in the same allocation.
 func castPointer[To, From any](value *From) *To { return (*To)(unsafe.Pointer(value)) }
+
+// advancePointer returns the address after *value, which must be inside the same allocation.
+func advancePointer[T any](value *T) *T {
+	return (*T)(unsafe.Add(unsafe.Pointer(value), unsafe.Sizeof(*value)))
+}

@@ -17,22 +17,22 @@ func detectSIMDKernels() []kernel {
 
 // addSpanAVX2 is addSpanAVX512 on each half of the panel in turn.
 func addSpanAVX2(lines []panelLine, span *querySpan, previous, dots *panelDots) {
-	querySteps := castPointer[[2 * spanSteps][2]float32](&span.steps)
 	input, output := castPointer[[quadSize][2][2][8]int32](previous), castPointer[[quadSize][2][2][8]int32](dots)
 	for half := range 2 {
 		low0, low1 := archsimd.BroadcastUint32x8(span.initialLanes[0]).AsInt16x16(), archsimd.BroadcastUint32x8(span.initialLanes[1]).AsInt16x16()
 		low2, low3 := archsimd.BroadcastUint32x8(span.initialLanes[2]).AsInt16x16(), archsimd.BroadcastUint32x8(span.initialLanes[3]).AsInt16x16()
 		high0, high1, high2, high3 := low0, low1, low2, low3
+		line, codes := castPointer[[4][32]uint8](&lines[0][half*PanelRowCount/2]), castPointer[[quadSize]float32](&span.steps[0])
 		for step := range lines {
-			line, codes := &castPointer[[2][2][32]uint8](&lines[step])[half], &querySteps[2*step]
 			low, high := archsimd.LoadUint8x32(&line[0]), archsimd.LoadUint8x32(&line[1])
 			query0, query1 := archsimd.BroadcastFloat32x8(codes[0]).AsInt8x32(), archsimd.BroadcastFloat32x8(codes[1]).AsInt8x32()
 			low0, high0 = low0.Add(low.DotProductPairsSaturated(query0)), high0.Add(high.DotProductPairsSaturated(query0))
 			low1, high1 = low1.Add(low.DotProductPairsSaturated(query1)), high1.Add(high.DotProductPairsSaturated(query1))
-			codes = &querySteps[2*step+1]
-			query2, query3 := archsimd.BroadcastFloat32x8(codes[0]).AsInt8x32(), archsimd.BroadcastFloat32x8(codes[1]).AsInt8x32()
+			_ = span.steps[step]
+			query2, query3 := archsimd.BroadcastFloat32x8(codes[2]).AsInt8x32(), archsimd.BroadcastFloat32x8(codes[3]).AsInt8x32()
 			low2, high2 = low2.Add(low.DotProductPairsSaturated(query2)), high2.Add(high.DotProductPairsSaturated(query2))
 			low3, high3 = low3.Add(low.DotProductPairsSaturated(query3)), high3.Add(high.DotProductPairsSaturated(query3))
+			line, codes = advancePointer(line), advancePointer(codes)
 		}
 		ones := archsimd.BroadcastInt16x16(1)
 		widen := func(query int, low, high archsimd.Int16x16) {

@@ -7,22 +7,24 @@ import "simd/archsimd"
 // addSpanAVX512 keeps eight accumulators in registers: two halves of a panel times four queries.
 //
 // The compiler allocates only 15 vector registers and schedules a block's multiplications before its
-// additions. The bounds check of the second querySteps index ends the block, which prevents spills.
+// additions. The bounds check in the middle of the loop ends the block, which prevents spills. Stepping
+// pointers instead of indexing lets it fold the offsets into the loads; the term lines and
+// querySpan.initialLanes keep the final pointers inside their allocations.
 func addSpanAVX512(lines []panelLine, span *querySpan, previous, dots *panelDots) {
 	low0, low1 := archsimd.BroadcastUint32x16(span.initialLanes[0]).AsInt16x32(), archsimd.BroadcastUint32x16(span.initialLanes[1]).AsInt16x32()
 	low2, low3 := archsimd.BroadcastUint32x16(span.initialLanes[2]).AsInt16x32(), archsimd.BroadcastUint32x16(span.initialLanes[3]).AsInt16x32()
 	high0, high1, high2, high3 := low0, low1, low2, low3
-	querySteps := castPointer[[2 * spanSteps][2]float32](&span.steps)
+	line, codes := castPointer[[2][64]uint8](&lines[0]), castPointer[[quadSize]float32](&span.steps[0])
 	for step := range lines {
-		line, codes := castPointer[[2][64]uint8](&lines[step]), &querySteps[2*step]
 		low, high := archsimd.LoadUint8x64(&line[0]), archsimd.LoadUint8x64(&line[1])
 		query0, query1 := archsimd.BroadcastFloat32x16(codes[0]).AsInt8x64(), archsimd.BroadcastFloat32x16(codes[1]).AsInt8x64()
 		low0, high0 = low0.Add(low.DotProductPairsSaturated(query0)), high0.Add(high.DotProductPairsSaturated(query0))
 		low1, high1 = low1.Add(low.DotProductPairsSaturated(query1)), high1.Add(high.DotProductPairsSaturated(query1))
-		codes = &querySteps[2*step+1]
-		query2, query3 := archsimd.BroadcastFloat32x16(codes[0]).AsInt8x64(), archsimd.BroadcastFloat32x16(codes[1]).AsInt8x64()
+		_ = span.steps[step]
+		query2, query3 := archsimd.BroadcastFloat32x16(codes[2]).AsInt8x64(), archsimd.BroadcastFloat32x16(codes[3]).AsInt8x64()
 		low2, high2 = low2.Add(low.DotProductPairsSaturated(query2)), high2.Add(high.DotProductPairsSaturated(query2))
 		low3, high3 = low3.Add(low.DotProductPairsSaturated(query3)), high3.Add(high.DotProductPairsSaturated(query3))
+		line, codes = advancePointer(line), advancePointer(codes)
 	}
 	ones, input, output := archsimd.BroadcastInt16x32(1), castPointer[[8][16]int32](previous), castPointer[[8][16]int32](dots)
 	widen := func(lanes archsimd.Int16x32, index int) {
@@ -44,12 +46,16 @@ func applyBoundAVX512(dots *panelDots, termLines *[termLineCount]panelLine, quer
 	lowScale, highScale := archsimd.LoadFloat32x16(&terms[scaleLine][0]), archsimd.LoadFloat32x16(&terms[scaleLine][1])
 	lowSlack, highSlack := archsimd.LoadFloat32x16(&terms[slackLine][0]), archsimd.LoadFloat32x16(&terms[slackLine][1])
 	lowBias, highBias := archsimd.LoadFloat32x16(&terms[biasLine][0]), archsimd.LoadFloat32x16(&terms[biasLine][1])
-	for index := range quadSize {
+	boundQuery := func(index int) {
 		query := &queries[index]
 		scale, weight, cutoff := archsimd.BroadcastFloat32x16(query.scale), archsimd.BroadcastFloat32x16(query.weight), archsimd.BroadcastFloat32x16(query.cutoff)
 		low := archsimd.LoadInt32x16(&halves[index][0]).ConvertToFloat32().Mul(lowScale).MulAdd(scale, lowSlack.MulAdd(weight, lowBias))
 		high := archsimd.LoadInt32x16(&halves[index][1]).ConvertToFloat32().Mul(highScale).MulAdd(scale, highSlack.MulAdd(weight, highBias))
 		masks[index] &= uint32(low.GreaterEqual(cutoff).ToBits()) | uint32(high.GreaterEqual(cutoff).ToBits())<<16
 	}
+	boundQuery(0)
+	boundQuery(1)
+	boundQuery(2)
+	boundQuery(3)
 	archsimd.ClearAVXUpperBits()
 }
