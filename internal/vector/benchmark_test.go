@@ -60,7 +60,7 @@ func runSearches(b *testing.B, space Space, sources []Source, queryVectors []flo
 // BenchmarkSearch is a large matrix; select cases with -bench.
 func BenchmarkSearch(b *testing.B) {
 	for _, size := range []struct{ dimension, rowCount, sourceCount int }{{64, 1_000_000, 256}, {64, 1_000_000, 1}, {768, 200_000, 256}} {
-		for _, distributionName := range []string{"gaussian", "near_duplicates"} {
+		for _, distributionName := range []string{"gaussian", "clustered", "near_duplicates"} {
 			b.Run(fmt.Sprintf("dimension=%d/sources=%d/%s", size.dimension, size.sourceCount, distributionName), func(b *testing.B) {
 				space := Space{size.dimension, L2}
 				sources, queryVectors := generateDataSet(space, distributionName, size.rowCount, size.sourceCount)

@@ -102,7 +102,13 @@ var distributions = map[string]distribution{
 			vector[index] = value
 		}
 	},
-	"clustered":        newPerturbation(0.05),
+	// Members of one of 256 clusters have a cosine similarity of about 0.8.
+	"clustered": func(random *rand.Rand, _, vector []float32) {
+		center := make([]float32, len(vector))
+		fillGaussian(rand.New(rand.NewPCG(3, random.Uint64N(256))), center, 1)
+		newPerturbation(0.5)(random, center, vector)
+	},
+	"one_cluster":      newPerturbation(0.05),
 	"near_duplicates":  newPerturbation(1e-6),
 	"exact_duplicates": newPerturbation(0),
 }
