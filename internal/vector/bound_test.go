@@ -41,8 +41,7 @@ func buildWorstDirections(row []float32) [][]float32 {
 		quantizationError[index] -= quantized.scale * float32(castSlice[int8](codes)[index]-codeOffset)
 		negated[index] *= -1
 	}
-	prefixSize := min(len(row), stepSize*getPrefixStepCount(len(row)))
-	return [][]float32{quantizationError, row, negated, slices.Concat(quantizationError[:prefixSize], row[prefixSize:])}
+	return [][]float32{quantizationError, row, negated}
 }
 
 func requireFoundAtExactDistance(t *testing.T, space Space, query, row []float32) {

@@ -49,13 +49,11 @@ func addSpanAVX2(lines []panelLine, span *querySpan, previous, dots *panelDots) 
 
 func applyBoundAVX2(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks) {
 	terms, quarters := castPointer[[termLineCount][4][8]float32](termLines), castPointer[[quadSize][4][8]int32](dots)
-	slacks := &terms[queries.slackLine]
 	for index := range quadSize {
-		queryDots := &quarters[index]
-		scale, weight := archsimd.BroadcastFloat32x8(queries.scales[index]), archsimd.BroadcastFloat32x8(queries.weights[index])
-		cutoff := archsimd.BroadcastFloat32x8(queries.cutoffs[index])
+		query, queryDots := &queries[index], &quarters[index]
+		scale, weight, cutoff := archsimd.BroadcastFloat32x8(query.scale), archsimd.BroadcastFloat32x8(query.weight), archsimd.BroadcastFloat32x8(query.cutoff)
 		boundQuarter := func(quarter int) uint32 {
-			margin := archsimd.LoadFloat32x8(&slacks[quarter]).MulAdd(weight, archsimd.LoadFloat32x8(&terms[biasLine][quarter]))
+			margin := archsimd.LoadFloat32x8(&terms[slackLine][quarter]).MulAdd(weight, archsimd.LoadFloat32x8(&terms[biasLine][quarter]))
 			score := archsimd.LoadInt32x8(&queryDots[quarter]).ConvertToFloat32().Mul(archsimd.LoadFloat32x8(&terms[scaleLine][quarter]))
 			return uint32(score.MulAdd(scale, margin).GreaterEqual(cutoff).ToBits()) << (8 * quarter)
 		}

@@ -43,13 +43,12 @@ func addSpanAVX512(lines []panelLine, span *querySpan, previous, dots *panelDots
 
 func applyBoundAVX512(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks) {
 	terms, halves := castPointer[[termLineCount][2][16]float32](termLines), castPointer[[quadSize][2][16]int32](dots)
-	slacks := &terms[queries.slackLine]
 	lowScale, highScale := archsimd.LoadFloat32x16(&terms[scaleLine][0]), archsimd.LoadFloat32x16(&terms[scaleLine][1])
-	lowSlack, highSlack := archsimd.LoadFloat32x16(&slacks[0]), archsimd.LoadFloat32x16(&slacks[1])
+	lowSlack, highSlack := archsimd.LoadFloat32x16(&terms[slackLine][0]), archsimd.LoadFloat32x16(&terms[slackLine][1])
 	lowBias, highBias := archsimd.LoadFloat32x16(&terms[biasLine][0]), archsimd.LoadFloat32x16(&terms[biasLine][1])
 	boundQuery := func(index int) {
-		scale, weight := archsimd.BroadcastFloat32x16(queries.scales[index]), archsimd.BroadcastFloat32x16(queries.weights[index])
-		cutoff := archsimd.BroadcastFloat32x16(queries.cutoffs[index])
+		query := &queries[index]
+		scale, weight, cutoff := archsimd.BroadcastFloat32x16(query.scale), archsimd.BroadcastFloat32x16(query.weight), archsimd.BroadcastFloat32x16(query.cutoff)
 		low := archsimd.LoadInt32x16(&halves[index][0]).ConvertToFloat32().Mul(lowScale).MulAdd(scale, lowSlack.MulAdd(weight, lowBias))
 		high := archsimd.LoadInt32x16(&halves[index][1]).ConvertToFloat32().Mul(highScale).MulAdd(scale, highSlack.MulAdd(weight, highBias))
 		masks[index] &= uint32(low.GreaterEqual(cutoff).ToBits()) | uint32(high.GreaterEqual(cutoff).ToBits())<<16

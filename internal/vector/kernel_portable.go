@@ -46,15 +46,13 @@ func sumPackedLane(codes []uint8, lane *packedLane, sums *[4]uint64) {
 
 func applyBoundPortable(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks) {
 	terms := castPointer[[termLineCount][PanelRowCount]float32](termLines)
-	slacks := &terms[queries.slackLine]
-	for index := range quadSize {
+	for index, query := range queries {
 		if masks[index] == 0 {
 			continue
 		}
-		scale, weight, cutoff := queries.scales[index], queries.weights[index], queries.cutoffs[index]
 		var rows uint32
 		for row, dot := range &dots[index] {
-			if float32(dot)*terms[scaleLine][row]*scale+(slacks[row]*weight+terms[biasLine][row]) >= cutoff {
+			if float32(dot)*terms[scaleLine][row]*query.scale+(terms[slackLine][row]*query.weight+terms[biasLine][row]) >= query.cutoff {
 				rows |= 1 << row
 			}
 		}

@@ -12,7 +12,6 @@ type panelLine = [PanelRowCount]uint32
 const (
 	scaleLine = iota
 	slackLine
-	prefixSlackLine
 	biasLine
 	termLineCount
 )
@@ -36,10 +35,11 @@ func (s Space) encodePanels(panels []panelLine, vectors []float32) {
 	var padded []float32
 	for row := range len(vectors) / s.Dimension {
 		panel, column := panels[row/PanelRowCount*lineCount:][:lineCount], row%PanelRowCount
-		vector := vectors[row*s.Dimension:][:s.Dimension]
-		quantized := quantize(vector, castSlice[uint32](panel)[column:], PanelRowCount, &padded)
-		for line, term := range s.computeRowTerms(vector, quantized) {
-			panel[lineCount-termLineCount+line][column] = math.Float32bits(term)
-		}
+		quantized := quantize(vectors[row*s.Dimension:][:s.Dimension], castSlice[uint32](panel)[column:], PanelRowCount, &padded)
+		scale, slack, bias := s.computeRowTerms(quantized)
+		terms := panel[lineCount-termLineCount:]
+		terms[scaleLine][column] = math.Float32bits(scale)
+		terms[slackLine][column] = math.Float32bits(slack)
+		terms[biasLine][column] = math.Float32bits(bias)
 	}
 }

@@ -8,11 +8,11 @@ import (
 // worker scans tiles for all queries of a scan.
 type worker struct {
 	*scan
-	states     []queryState
-	quadStates []quadState
+	states []queryState
 	// rowMasks selects the current tile's rows; queryMasks and quadMasks are its filtered copies.
 	rowMasks, queryMasks []uint32
 	quadMasks            []quadMasks
+	terms                quadTerms
 	// dots is a separate allocation, which aligns it to a cache line.
 	dots *panelDots
 	rows rowGroup
@@ -23,33 +23,14 @@ type queryState struct {
 	// candidates[:candidateCount] passed the bound. They are rescored together, which overlaps their cache misses.
 	candidates     [groupSize]Hit
 	candidateCount int
-	// threshold is the one from which the query's cutoff was computed, or NaN.
-	threshold float32
-}
-
-// The prefix bound pays off if it eliminates about half of the panels, which depends on how much
-// nearer the neighbors are than other rows. A worker suspends it whenever its failures outnumber its successes.
-const (
-	maxPrefixCredit        = 32
-	prefixSuspensionPanels = 16
-)
-
-// quadState is one worker's state for one quad.
-type quadState struct {
-	terms, prefixTerms quadTerms
-	// prefixCredit is the excess of the prefix bound's successes over its failures. A negative value
-	// counts the panels until the next attempt.
-	prefixCredit int
+	// cutoff was computed from threshold, which is NaN at first.
+	threshold, cutoff float32
 }
 
 func newWorker(shared *scan) *worker {
 	w := &worker{scan: shared, dots: new(panelDots), states: make([]queryState, len(shared.collectors))}
 	for index := range w.states {
 		w.states[index].threshold = float32(math.NaN())
-	}
-	w.quadStates = make([]quadState, len(shared.quads))
-	for index := range w.quadStates {
-		w.quadStates[index] = quadState{terms: shared.quads[index].terms, prefixTerms: shared.quads[index].prefixTerms}
 	}
 	return w
 }
@@ -83,42 +64,24 @@ var zeroDots = new(panelDots)
 
 // boundPanels adds the masked rows that pass the bound as candidates.
 func (w *worker) boundPanels(quad, source, firstRow int, masks []quadMasks) {
-	panels, lineCount := w.sources[source].Block.getPanels(firstRow), w.space.getPanelLineCount()
+	spans, stepCount := w.quads[quad].spans, getStepCount(w.space.Dimension)
+	panels := w.sources[source].Block.getPanels(firstRow)
+	w.terms = w.quads[quad].terms
 	w.updateCutoffs(quad)
 	for index := range masks {
-		if mask := &masks[index]; !mask.isEmpty() && w.boundPanel(&w.quads[quad], &w.quadStates[quad], panels[index*lineCount:][:lineCount], mask) {
+		mask := &masks[index]
+		if mask.isEmpty() {
+			continue
+		}
+		panel, previous := panels[index*(stepCount+termLineCount):], zeroDots
+		for span := range spans {
+			activeKernel.addSpan(panel[span*spanSteps:min((span+1)*spanSteps, stepCount)], &spans[span], previous, w.dots)
+			previous = w.dots
+		}
+		if activeKernel.applyBound(w.dots, (*[termLineCount]panelLine)(panel[stepCount:]), &w.terms, mask); !mask.isEmpty() {
 			w.addCandidates(quad, source, firstRow+index*PanelRowCount, mask)
 			w.updateCutoffs(quad)
 		}
-	}
-}
-
-// boundPanel clears the mask bits of the rows that fail the bound, and reports whether any row remains.
-func (w *worker) boundPanel(quad *queryQuad, state *quadState, panel []panelLine, mask *quadMasks) bool {
-	terms := (*[termLineCount]panelLine)(panel[len(panel)-termLineCount:])
-	if state.prefixCredit < 0 {
-		state.prefixCredit++
-		addSpans(panel, quad.spans, zeroDots, w.dots)
-	} else {
-		addSpans(panel, quad.prefixSpans, zeroDots, w.dots)
-		if activeKernel.applyBound(w.dots, terms, &state.prefixTerms, mask); mask.isEmpty() {
-			state.prefixCredit = min(state.prefixCredit+1, maxPrefixCredit)
-			return false
-		}
-		if state.prefixCredit--; state.prefixCredit < 0 {
-			state.prefixCredit = -prefixSuspensionPanels
-		}
-		addSpans(panel, quad.suffixSpans, w.dots, w.dots)
-	}
-	activeKernel.applyBound(w.dots, terms, &state.terms, mask)
-	return !mask.isEmpty()
-}
-
-func addSpans(panel []panelLine, spans []querySpan, previous, dots *panelDots) {
-	for index := range spans {
-		span := &spans[index]
-		activeKernel.addSpan(panel[span.startStep:span.endStep], span, previous, dots)
-		previous = dots
 	}
 }
 
@@ -148,10 +111,9 @@ func (w *worker) updateCutoffs(quad int) {
 	for query, end := w.getQueryRange(quad); query < end; query++ {
 		state, collector := &w.states[query], &w.collectors[query]
 		if threshold := collector.getThreshold(); threshold != state.threshold {
-			state.threshold = threshold
-			cutoff := w.space.computeCutoff(collector.squaredNorm, threshold)
-			w.quadStates[quad].terms.cutoffs[query%quadSize], w.quadStates[quad].prefixTerms.cutoffs[query%quadSize] = cutoff, cutoff
+			state.threshold, state.cutoff = threshold, w.space.computeCutoff(collector.squaredNorm, threshold)
 		}
+		w.terms[query%quadSize].cutoff = state.cutoff
 	}
 }
 
