@@ -139,7 +139,7 @@ func failWaiters(waiters []waiter, reason *failure) {
 }
 
 // acknowledgeWaiters locks a stream once for each run of its waiters.
-func acknowledgeWaiters(waiters []waiter) {
+func (o *roundOutput) acknowledgeWaiters(waiters []waiter) {
 	for len(waiters) > 0 {
 		stream := waiters[0].stream
 		stream.mutex.Lock()
@@ -148,6 +148,6 @@ func acknowledgeWaiters(waiters []waiter) {
 			stream.response.Positions = append(stream.response.Positions, waiters[0].position)
 		}
 		stream.mutex.Unlock()
-		stream.wakeup.Notify()
+		o.wakeups = append(o.wakeups, stream.wakeup)
 	}
 }

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -30,15 +31,18 @@ func (g *group) holdCommitNotice(message *raftpb.Message) bool {
 	}
 	if !w.isNoticeTimerSet {
 		w.isNoticeTimerSet = true
-		w.noticeTimer.Reset(delay)
+		w.startNoticeTimer()
 	}
 	g.commitNotices = append(g.commitNotices, message)
 	return true
 }
 
+func (w *worker) startNoticeTimer() {
+	time.AfterFunc(w.node.config.CommitNoticeDelay, func() { w.post(w.sendDueCommitNotices) })
+}
+
 // sendDueCommitNotices runs when the worker's notice timer fires, which it does at most once per delay.
 func (w *worker) sendDueCommitNotices() {
-	delay := w.node.config.CommitNoticeDelay
 	for g, deadline := range w.noticeDeadlines {
 		if len(g.commitNotices) > 0 && w.now.Before(deadline) {
 			continue
@@ -50,6 +54,6 @@ func (w *worker) sendDueCommitNotices() {
 		delete(w.noticeDeadlines, g)
 	}
 	if w.isNoticeTimerSet = len(w.noticeDeadlines) > 0; w.isNoticeTimerSet {
-		w.noticeTimer.Reset(delay)
+		w.startNoticeTimer()
 	}
 }

@@ -269,11 +269,11 @@ func (g *group) queueStorageUpdate(message *raftpb.Message) error {
 		}
 		g.node.metrics.snapshots.Inc()
 	}
-	w := g.worker
-	w.updates = append(w.updates, logstore.NewUpdate(g.storage, message))
+	output := g.worker.output
+	output.updates = append(output.updates, logstore.NewUpdate(g.storage, message))
 	if len(message.Responses) > 0 {
 		g.pendingWriteCount++
-		w.responses = append(w.responses, storageResponses{group: g, messages: message.Responses})
+		output.responses = append(output.responses, storageResponses{group: g, messages: message.Responses})
 	}
 	return nil
 }

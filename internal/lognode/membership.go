@@ -153,7 +153,7 @@ func (g *group) applyMembershipChange(data []byte) error {
 	g.raft.ApplyConfChange(change)
 	g.setMembership(next)
 	// With a lower commit index, a restarted replica would count the votes of the previous membership.
-	g.worker.updates = append(g.worker.updates, logstore.Update{Group: g.storage, SyncsCommit: true})
+	g.worker.output.updates = append(g.worker.output.updates, logstore.Update{Group: g.storage, SyncsCommit: true})
 	if g.isServing() {
 		g.publishLeadership()
 	}

@@ -102,7 +102,7 @@ func (g *group) sendMessage(message *raftpb.Message) {
 
 func (g *group) transmitMessage(message *raftpb.Message) {
 	if destination := g.routes[message.GetTo()]; destination.isAvailable() {
-		g.worker.outgoing[destination] = append(g.worker.outgoing[destination], groupMessage{groupID: g.id, message: message})
+		g.worker.output.messages[destination] = append(g.worker.output.messages[destination], groupMessage{groupID: g.id, message: message})
 	} else {
 		g.raft.ReportUnreachable(message.GetTo())
 	}

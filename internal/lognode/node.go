@@ -26,6 +26,7 @@ type logNode struct {
 	runtime   *node.Runtime
 	logger    *slog.Logger
 	workers   []*worker
+	scheduler *scheduler
 	startTime time.Time
 
 	// started is closed once the disk is verified. The next four fields do not change afterwards.
@@ -86,6 +87,7 @@ func newLogNode(runtime *node.Runtime, config *Config) *logNode {
 		config:         config,
 		runtime:        runtime,
 		logger:         runtime.Logger,
+		scheduler:      newScheduler(config.WorkerCount),
 		startTime:      time.Now(),
 		started:        make(chan struct{}),
 		unopened:       map[logstore.GroupID]*logstore.Group{},
@@ -120,9 +122,8 @@ func (n *logNode) serve(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer n.abort(nil)
-	for _, w := range n.workers {
-		tasks.Go(func() { w.run(n.ctx) })
-	}
+	tasks.Go(func() { n.scheduler.run(n.ctx) })
+	tasks.Go(func() { n.runPeriodically(tickInterval, n.tickWorkers) })
 	tasks.Go(func() { n.followCatalog(snapshot) })
 	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.checkpoints.observeManifest) })
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })

@@ -131,7 +131,7 @@ func (g *group) answerRetry(s *shardLog, header *record.WriteHeader, stream *app
 		g.node.metrics.duplicateWrites.Inc()
 		retry := waiter{stream: stream, writeID: writeID, position: position}
 		if position <= s.head {
-			acknowledgeWaiters([]waiter{retry})
+			g.worker.output.acknowledgeWaiters([]waiter{retry})
 		} else {
 			newest := g.proposals.batches[len(g.proposals.batches)-1]
 			newest.retries = append(newest.retries, retry)
@@ -185,8 +185,8 @@ func (g *group) acknowledgeBatch() {
 	applied := q.batches[0]
 	q.batches = slices.Delete(q.batches, 0, 1)
 	q.proposedCount--
-	acknowledgeWaiters(applied.waiters)
-	acknowledgeWaiters(applied.retries)
+	g.worker.output.acknowledgeWaiters(applied.waiters)
+	g.worker.output.acknowledgeWaiters(applied.retries)
 	g.addQueuedBytes(-int64(applied.size))
 	g.node.metrics.committedWrites.Add(float64(len(applied.waiters)))
 	*applied = batch{records: resetSlice(applied.records), waiters: resetSlice(applied.waiters)}

@@ -133,12 +133,15 @@ func (s *subscribeStream) hasCapacity() bool {
 	return s.unsentBytes < maxUnsentBytes
 }
 
-// offerRecord is addRecord unless the queue is full.
+// offerRecord is addRecord for a worker. It returns false if the queue is full.
 func (s *subscribeStream) offerRecord(sub *subscription, r *positionedRecord) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.unsentBytes >= maxUnsentBytes {
 		return false
+	}
+	if output := sub.group.worker.output; s.unsentBytes == 0 {
+		output.wakeups = append(output.wakeups, s.wakeup)
 	}
 	s.addRecordLocked(sub, r)
 	return true
@@ -149,12 +152,10 @@ func (s *subscribeStream) addRecord(sub *subscription, r *positionedRecord) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addRecordLocked(sub, r)
+	s.wakeup.Notify()
 }
 
 func (s *subscribeStream) addRecordLocked(sub *subscription, r *positionedRecord) {
-	if s.unsentBytes == 0 {
-		s.wakeup.Notify()
-	}
 	s.response.SubscriptionIds = append(s.response.SubscriptionIds, sub.id)
 	s.response.FirstPositions = append(s.response.FirstPositions, r.firstPosition)
 	s.response.Records = append(s.response.Records, r.Bytes())

@@ -3,14 +3,13 @@ package lognode
 import (
 	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -25,19 +24,26 @@ const (
 	catchUpTimePerRound = 2 * time.Millisecond
 )
 
-// worker is the event loop of a set of groups. Each round runs the queued tasks, then collects the output
-// of every affected group into one storage append and one send per peer.
+// worker is a set of groups whose code runs serially. In each round it runs its queued tasks, then collects the
+// output of every affected group.
 type worker struct {
-	node  *logNode
-	index int
-
-	mutex          sync.Mutex
-	tasks          []func()
-	wakeup         wait.Signal
+	node           *logNode
+	index          int
 	submittedBytes *semaphore.Weighted
+	isTickDue      atomic.Bool
 
-	// The remaining fields belong to the worker's goroutine.
-	groups map[logstore.GroupID]*group
+	// scheduler.mutex guards the scheduling fields.
+	tasks []func()
+	// isScheduled is set while the worker is ready or in a round.
+	isScheduled bool
+	// cost is the moving average of lastDuration.
+	cost time.Duration
+
+	// The remaining fields belong to the goroutine that runs the worker's round.
+	runningTasks []func()
+	lastDuration time.Duration
+	output       *roundOutput
+	groups       map[logstore.GroupID]*group
 	// tombstones holds the removed replicas. A group is in at most one of the two maps.
 	tombstones   map[logstore.GroupID]*logstore.Group
 	catchUpSteps []catchUpStep
@@ -45,23 +51,13 @@ type worker struct {
 	now         time.Time
 	tickCount   uint64
 	dirtyGroups []*group
-	updates     []logstore.Update
-	responses   []storageResponses
-	outgoing    map[*peer][]groupMessage
 	// noticeDeadlines includes every group that holds a commit notice.
 	noticeDeadlines  map[*group]time.Time
-	noticeTimer      *time.Timer
 	isNoticeTimerSet bool
 	// These buffers are reused between calls.
 	entryBuffer    []byte
 	decodedRecords []positionedRecord
 	writeIndexes   []int
-}
-
-// storageResponses holds the messages that Raft releases once an append is durable.
-type storageResponses struct {
-	group    *group
-	messages []*raftpb.Message
 }
 
 // catchUpStep is a lagging follower's append response. Raft's flow control bounds their number.
@@ -74,69 +70,68 @@ func newWorker(node *logNode, index int) *worker {
 	return &worker{
 		node:            node,
 		index:           index,
-		wakeup:          wait.NewSignal(),
 		submittedBytes:  semaphore.NewWeighted(maxSubmittedBytes),
 		groups:          map[logstore.GroupID]*group{},
 		tombstones:      map[logstore.GroupID]*logstore.Group{},
 		noticeDeadlines: map[*group]time.Time{},
-		noticeTimer:     time.NewTimer(0),
-		outgoing:        map[*peer][]groupMessage{},
 	}
 }
 
 // post queues a task without blocking. The caller must bound the number of its outstanding tasks.
 func (w *worker) post(task func()) {
-	w.mutex.Lock()
-	w.tasks = append(w.tasks, task)
-	w.mutex.Unlock()
-	w.wakeup.Notify()
+	w.node.scheduler.queueTask(w, task)
+	w.node.scheduler.wakeHelper(false)
 }
 
-// submit queues a task that holds size bytes of network input. It blocks while the queue is full.
+// requestRound is a task for work that every round does by itself.
+func requestRound() {}
+
+// submit is scheduler.queueTask for a task that holds size bytes of network input. It blocks while the queue is full.
 func (w *worker) submit(ctx context.Context, size int, task func()) error {
 	weight := int64(min(size, maxSubmittedBytes))
-	if err := w.submittedBytes.Acquire(ctx, weight); err != nil {
-		return err
+	if !w.submittedBytes.TryAcquire(weight) {
+		w.node.scheduler.wakeHelper(false)
+		if err := w.submittedBytes.Acquire(ctx, weight); err != nil {
+			return err
+		}
 	}
-	w.post(func() {
+	w.node.scheduler.queueTask(w, func() {
 		task()
 		w.submittedBytes.Release(weight)
 	})
 	return nil
 }
 
-func (w *worker) run(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	var tasks []func()
-	for {
-		tickDue, noticesDue := false, false
-		select {
-		case <-ctx.Done():
-			return
-		case <-w.wakeup:
-		case <-ticker.C:
-			tickDue = true
-		case <-w.noticeTimer.C:
-			noticesDue = true
+// tickWorkers merges the ticks that a busy worker has missed, so that its groups' timeouts do not expire at once.
+func (n *logNode) tickWorkers() {
+	n.scheduler.wakeHelper(true)
+	n.sampleStoreUsage()
+	for _, w := range n.workers {
+		if !w.isTickDue.Swap(true) {
+			n.scheduler.queueTask(w, requestRound)
 		}
-		w.mutex.Lock()
-		tasks, w.tasks = w.tasks, tasks[:0]
-		w.mutex.Unlock()
-		w.now = time.Now()
-		for _, task := range tasks {
-			task()
-		}
-		clear(tasks)
-		if tickDue {
-			w.tickGroups()
-		}
-		if noticesDue {
-			w.sendDueCommitNotices()
-		}
-		w.runCatchUpSteps()
-		w.finishRound()
 	}
+	n.scheduler.wakeHelper(false)
+}
+
+// runRound returns the time at which it ends.
+func (w *worker) runRound(now time.Time, output *roundOutput) time.Time {
+	w.now, w.output = now, output
+	for _, task := range w.runningTasks {
+		task()
+	}
+	w.runningTasks = resetSlice(w.runningTasks)
+	if w.isTickDue.Swap(false) {
+		w.tickGroups()
+	}
+	w.runCatchUpSteps()
+	for _, g := range w.dirtyGroups {
+		g.processReady()
+		g.dirty = false
+	}
+	w.dirtyGroups = resetSlice(w.dirtyGroups)
+	w.lastDuration = time.Since(now)
+	return now.Add(w.lastDuration)
 }
 
 // runCatchUpSteps spreads over many rounds the storage reads that Raft makes inside Step. After a node's
@@ -152,13 +147,12 @@ func (w *worker) runCatchUpSteps() {
 		}
 	}
 	if w.catchUpSteps = slices.Delete(w.catchUpSteps, 0, count); len(w.catchUpSteps) > 0 {
-		w.wakeup.Notify()
+		w.post(requestRound)
 	}
 }
 
 func (w *worker) tickGroups() {
 	w.tickCount++
-	w.node.sampleStoreUsage()
 	slow := w.tickCount%ticksPerSlowTick == 0
 	for _, g := range w.groups {
 		if g.collection.frozen.Load() {
@@ -168,46 +162,6 @@ func (w *worker) tickGroups() {
 		if slow && !g.isClosed() {
 			g.runMaintenance()
 		}
-	}
-}
-
-func (w *worker) finishRound() {
-	for _, g := range w.dirtyGroups {
-		g.processReady()
-		g.dirty = false
-	}
-	w.dirtyGroups = resetSlice(w.dirtyGroups)
-	for destination, messages := range w.outgoing {
-		if len(messages) > 0 {
-			destination.enqueueMessages(messages)
-			w.node.metrics.sentMessages.Add(float64(len(messages)))
-			w.outgoing[destination] = resetSlice(messages)
-		}
-	}
-	w.flushUpdates()
-}
-
-func (w *worker) flushUpdates() {
-	if len(w.updates) == 0 {
-		return
-	}
-	var done func(error)
-	if responses := w.responses; len(responses) > 0 {
-		w.responses = make([]storageResponses, 0, len(responses))
-		done = func(err error) {
-			// A storage error stops the node, which must acknowledge nothing in the meantime.
-			if err == nil {
-				w.post(func() { deliverStorageResponses(responses) })
-			}
-		}
-	}
-	w.node.store.Append(w.updates, done)
-	w.updates = resetSlice(w.updates)
-}
-
-func deliverStorageResponses(responses []storageResponses) {
-	for _, response := range responses {
-		response.group.handleStorageResponses(response.messages)
 	}
 }
 
@@ -250,5 +204,6 @@ func (d *dispatcher[T]) flush(ctx context.Context) error {
 		}
 		d.items[workerIndex], d.sizes[workerIndex] = make([]T, 0, len(items)), 0
 	}
+	d.workers[0].node.scheduler.runOnCaller()
 	return nil
 }
