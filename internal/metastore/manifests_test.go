@@ -85,3 +85,18 @@ func TestWatchManifestsDeliversTheListingAndThenCommits(t *testing.T) {
 	require.NoError(t, server.Store.CommitManifest(t.Context(), id, appendSeal(current, 2)))
 	require.Equal(t, map[shard.ID]uint64{id: 2}, <-checkpoints)
 }
+
+func TestWatchManifestsDoesNotListAgainAfterCommit(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	const shardCount = 4
+	delivered := make(chan uint32, shardCount*shardCount)
+	go server.Store.WatchManifests(t.Context(), func(id shard.ID, _ manifest.Manifest) { delivered <- id.Index })
+	for index := range uint32(shardCount) {
+		id := shard.ID{Collection: 1, Index: index}
+		current, err := server.Store.FenceShard(t.Context(), id, "flush-0")
+		require.NoError(t, err)
+		require.NoError(t, server.Store.CommitManifest(t.Context(), id, appendSeal(current, 1)))
+		require.Equal(t, index, <-delivered)
+	}
+}

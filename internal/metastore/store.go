@@ -161,7 +161,10 @@ func (s *Store) readRange(ctx context.Context, key string, options ...clientv3.O
 	if err != nil {
 		return nil, err
 	}
-	return (*clientv3.GetResponse)(response.Responses[0].GetResponseRange()), nil
+	result := response.Responses[0].GetResponseRange()
+	// The header of a nested response lacks the cluster ID.
+	result.Header = response.Header
+	return (*clientv3.GetResponse)(result), nil
 }
 
 // getFirstValue returns the value that the first operation of a transaction read, or nil if the key is absent.
