@@ -8,11 +8,13 @@ import (
 // worker scans tiles for all queries of a scan.
 type worker struct {
 	*scan
-	states []queryState
+	states   []queryState
+	bypasses []boundBypass
 	// rowMasks selects the current tile's rows; queryMasks and quadMasks are its filtered copies.
 	rowMasks, queryMasks []uint32
 	quadMasks            []quadMasks
 	terms                quadTerms
+	candidates           quadMasks
 	// dots is a separate allocation, which aligns it to a cache line.
 	dots *panelDots
 	rows rowGroup
@@ -27,8 +29,29 @@ type queryState struct {
 	threshold, cutoff float32
 }
 
+// boundBypass skips the bound of one quad while the data defeats it.
+type boundBypass struct {
+	// failureCount is the number of consecutive panels in which the bound discarded no row.
+	failureCount int
+	// panelCount is the number of panels before the next attempt.
+	panelCount int
+}
+
+// The bypass grows slowly, because the bound also discards nothing until a query has top-k hits.
+const (
+	failuresPerBypassedPanel = 4
+	maxBypassedPanels        = 16
+)
+
+func (b *boundBypass) recordResult(discardedRows bool) {
+	if b.failureCount++; discardedRows {
+		b.failureCount = 0
+	}
+	b.panelCount = min(b.failureCount/failuresPerBypassedPanel, maxBypassedPanels)
+}
+
 func newWorker(shared *scan) *worker {
-	w := &worker{scan: shared, dots: new(panelDots), states: make([]queryState, len(shared.collectors))}
+	w := &worker{scan: shared, dots: new(panelDots), bypasses: make([]boundBypass, len(shared.quads)), states: make([]queryState, len(shared.collectors))}
 	for index := range w.states {
 		w.states[index].threshold = float32(math.NaN())
 	}
@@ -64,24 +87,31 @@ var zeroDots = new(panelDots)
 
 // boundPanels adds the masked rows that pass the bound as candidates.
 func (w *worker) boundPanels(quad, source, firstRow int, masks []quadMasks) {
-	spans, stepCount := w.quads[quad].spans, getStepCount(w.space.Dimension)
-	panels := w.sources[source].Block.getPanels(firstRow)
+	panels, lineCount := w.sources[source].Block.getPanels(firstRow), w.space.getPanelLineCount()
+	spans, bypass := w.quads[quad].spans, &w.bypasses[quad]
 	w.terms = w.quads[quad].terms
 	w.updateCutoffs(quad)
 	for index := range masks {
-		mask := &masks[index]
-		if mask.isEmpty() {
+		if masks[index].isEmpty() {
 			continue
 		}
-		panel, previous := panels[index*(stepCount+termLineCount):], zeroDots
-		for span := range spans {
-			activeKernel.addSpan(panel[span*spanSteps:min((span+1)*spanSteps, stepCount)], &spans[span], previous, w.dots)
-			previous = w.dots
+		if w.candidates = masks[index]; bypass.panelCount > 0 {
+			bypass.panelCount--
+		} else {
+			steps, previous := panels[index*lineCount:][:lineCount-termLineCount], zeroDots
+			for span := range spans {
+				activeKernel.addSpan(steps[span*spanSteps:min((span+1)*spanSteps, len(steps))], &spans[span], previous, w.dots)
+				previous = w.dots
+			}
+			activeKernel.applyBound(w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.candidates)
+			if w.candidates.isEmpty() {
+				bypass.failureCount = 0
+				continue
+			}
+			bypass.recordResult(w.candidates != masks[index])
 		}
-		if activeKernel.applyBound(w.dots, (*[termLineCount]panelLine)(panel[stepCount:]), &w.terms, mask); !mask.isEmpty() {
-			w.addCandidates(quad, source, firstRow+index*PanelRowCount, mask)
-			w.updateCutoffs(quad)
-		}
+		w.addCandidates(quad, source, firstRow+index*PanelRowCount, &w.candidates)
+		w.updateCutoffs(quad)
 	}
 }
 
