@@ -3,7 +3,11 @@ package vector
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
+
+// minQueriesToQuantizeTail is the batch size at which quantizing a row costs less than its exact distances.
+const minQueriesToQuantizeTail = 6
 
 // worker scans tiles for all queries of a scan.
 type worker struct {
@@ -16,8 +20,9 @@ type worker struct {
 	terms                quadTerms
 	candidates           quadMasks
 	// dots is a separate allocation, which aligns it to a cache line.
-	dots *panelDots
-	rows rowGroup
+	dots      *panelDots
+	rows      rowGroup
+	tailPanel []panelLine
 }
 
 // queryState is one worker's state for one query.
@@ -68,15 +73,26 @@ func (w *worker) scanTile(t tile, tileIndex int) {
 	}
 	w.rowMasks[0] &= math.MaxUint32 << (t.start - firstRow)
 
-	source, boundedCount := &w.sources[t.source], 0
+	block, storedCount := w.sources[t.source].Block, 0
 	if !w.skipBound {
-		boundedCount = min(len(w.rowMasks), getPanelCount(source.Block.getQuantizedEnd(source.End)-firstRow))
+		storedCount = min(len(w.rowMasks), getPanelCount(block.getQuantizedEnd(w.sources[t.source].End)-firstRow))
+	}
+	// The rows after a growing block's last full panel have no stored codes.
+	tailRow := firstRow + storedCount*PanelRowCount
+	boundTail := !w.skipBound && tailRow < t.end && len(w.collectors) >= minQueriesToQuantizeTail
+	if boundTail {
+		w.tailPanel = slices.Grow(w.tailPanel[:0], w.space.getPanelLineCount())[:w.space.getPanelLineCount()]
+		w.space.encodePanels(w.tailPanel, block.storage[tailRow*w.space.Dimension:t.end*w.space.Dimension])
 	}
 	for offset := range w.quads {
 		quad := (tileIndex + offset) % len(w.quads)
 		masks := w.selectRows(quad, t.source, firstRow)
-		w.boundPanels(quad, t.source, firstRow, masks[:boundedCount])
-		for panel := boundedCount; panel < len(masks); panel++ {
+		w.boundPanels(quad, t.source, firstRow, block.getPanels(firstRow), masks[:storedCount])
+		if boundTail {
+			w.boundPanels(quad, t.source, tailRow, w.tailPanel, masks[storedCount:])
+			continue
+		}
+		for panel := storedCount; panel < len(masks); panel++ {
 			w.addCandidates(quad, t.source, firstRow+panel*PanelRowCount, &masks[panel])
 		}
 	}
@@ -86,8 +102,8 @@ func (w *worker) scanTile(t tile, tileIndex int) {
 var zeroDots = new(panelDots)
 
 // boundPanels adds the masked rows that pass the bound as candidates.
-func (w *worker) boundPanels(quad, source, firstRow int, masks []quadMasks) {
-	panels, lineCount := w.sources[source].Block.getPanels(firstRow), w.space.getPanelLineCount()
+func (w *worker) boundPanels(quad, source, firstRow int, panels []panelLine, masks []quadMasks) {
+	lineCount := w.space.getPanelLineCount()
 	spans, bypass := w.quads[quad].spans, &w.bypasses[quad]
 	w.terms = w.quads[quad].terms
 	w.updateCutoffs(quad)
