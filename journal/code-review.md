@@ -12,6 +12,7 @@ Each named test failed before its fix, except where the table says otherwise.
 |---|---|---|---|
 | **Acknowledged rows lost** | The directory store recreated a missing root. With the volume unmounted or moved, a flush node would commit segments into the empty mount point, and the log would discard their rows | A store remembers one top-level object and checks it around each upload | `TestCreateFailsWhileTheRootIsUnmounted` |
 | **Acknowledged rows unreachable** | Log nodes that started once without their volumes registered empty disks. At the next start they quarantined the real disks, which `recover` does not read | The record of a disk names the one that it replaced. That one is reinstated if its sync counter is current and no peer has replicated to its successor | `TestDisksAreReinstatedAfterAStartWithoutThem` |
+| **Acknowledged rows lost** | Log nodes that returned during a long `recover` were neither frozen nor read, and the replacement then dropped their replicas | The recovery asks the absent nodes again after the copy, and fails if one holds replicas | `TestRecoverKeepsTheWritesOfNodesThatReturnMeanwhile` |
 | No leader with two of three replicas | A change of only the commit index is not written. After a move on an idle group, restarted replicas went back to four voters, one of which had deleted itself | Applying a membership change syncs the commit index | `TestMovedGroupElectsAfterRestartWithoutItsLeader` |
 | The same | One member's word was enough for a removed replica to delete itself | Every voter must have applied the removal | `TestRemovedReplicaStaysUntil...`, a unit test of the new rule; the race was not reproduced |
 | A new or recovered collection never has a quorum | A new disk refused to found any collection that existed, even one without a placement. A collection was also placed on dead nodes, which then returned empty | Only collections placed before the node registered count. Placement waits for a live majority | `TestNewDisksFoundACollectionThatWasNotYetPlaced`, and the second half of the next test |
@@ -42,8 +43,8 @@ These were compared on paper. The cost of the chosen one was not measured.
 | grpc-go | Message receipt and flow control | The mismatch above |
 | etcd raft | Sending appends and snapshots, snapshot status, the storage errors that it accepts | Matches |
 | minio-go | `Core.PutObject` keeps `If-None-Match`, retries seekable bodies, and pages listings | Matches. Its own retry of an upload that succeeded returns 412. A seal then verifies the object, a compaction takes a new name, and a recovery must be run again |
-
-Our use of etcd and Arrow was read, but not beside their source.
+| etcd | Which transactions are linearizable, comparisons on absent keys and ranges, sorted ranges, error codes | Matches. A transaction without operations is served without a quorum, but each of ours reads the cluster key |
+| arrow-go | Order and padding of a batch's buffers | Matches the offsets that our index computes |
 
 ## Structure
 
@@ -62,7 +63,7 @@ These were found by reading. None was reproduced or fixed.
 
 - Freshness uses the monotonic clock, which stops while a machine is suspended. A query node that resumes from a
   suspension, unlike one that resumes from SIGSTOP, can answer from a stale view for up to 900 ms.
-- Absent log nodes that return during `recover` are not frozen. If they form a quorum, the writes that they acknowledge
-  before the replacement is published are lost.
+- Absent log nodes that return between the last check of `recover` and its publication are not frozen. If they form a
+  quorum in that time, the writes that they acknowledge are lost.
 - `recover` cannot read a quarantined WAL. If a majority of a group's disks are old or corrupt at once, it keeps only
   what the other replica and the object store hold.

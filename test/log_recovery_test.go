@@ -11,6 +11,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/recovery"
+	"github.com/gunnarsen-visual/veclog/internal/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -131,4 +133,32 @@ func TestDropFreesTheNameAfterItsLogNodesAreRemoved(t *testing.T) {
 		require.NoError(t, err)
 	}
 	cluster.CreateCollection(client.Collection{ShardCount: 1})
+}
+
+// Nodes that return during a recovery are not frozen, so together they can acknowledge writes that the copy lacks.
+func TestRecoverKeepsTheWritesOfNodesThatReturnMeanwhile(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	cluster.CreateCollection(client.Collection{Dimension: 2})
+	model := versionModel{}
+	cluster.StopNodes("log-0")
+	model.insertRange(t, cluster.Client, 0, 100, 1)
+	cluster.StopNodes("log-1", "log-2")
+	cluster.StartNodes("log-0")
+
+	store, catalog := cluster.OpenMetadata()
+	objects, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
+	require.NoError(t, err)
+	subject := recovery.Cluster{Meta: store, Catalog: catalog, Objects: objects, Connections: rpc.NewPool()}
+	defer subject.Connections.Close()
+	plan, err := subject.PlanRecovery(harness.NewContext(t), "test")
+	require.NoError(t, err)
+	cluster.StartNodes("log-1", "log-2")
+	_, err = subject.Recover(harness.NewContext(t), plan)
+	require.ErrorContains(t, err, "has returned")
+
+	model.insertRange(t, cluster.Client, 50, 150, 2)
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+	model.requireContents(t, cluster.Client)
 }

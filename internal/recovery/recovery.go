@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
@@ -158,6 +160,9 @@ func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	replacement.Id = metastore.NewCollectionID()
 	manifests, err := c.copyShards(ctx, plan, replacement.Id)
 	if err == nil {
+		err = c.checkStillAbsent(ctx, accepted)
+	}
+	if err == nil {
 		err = c.describeInBucket(ctx, replacement, manifests)
 	}
 	if err != nil {
@@ -170,4 +175,19 @@ func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	}
 	plan.Collection, plan.AbsentNodes, plan.Interrupted = replacement, accepted.AbsentNodes, false
 	return plan, nil
+}
+
+// checkStillAbsent fails if an absent node has returned with replicas. They are not frozen, and may hold
+// acknowledged writes that the copy lacks.
+func (c Cluster) checkStillAbsent(ctx context.Context, plan *Plan) error {
+	var calls errgroup.Group
+	for _, node := range plan.AbsentNodes {
+		calls.Go(func() error {
+			if replicas, err := c.describeReplicas(ctx, node.Name, plan.Collection.Id, false); err != nil || len(replicas) == 0 {
+				return ctx.Err()
+			}
+			return fmt.Errorf("log node %s has returned with replicas of the collection; run the recovery again to include them", node.Name)
+		})
+	}
+	return calls.Wait()
 }
