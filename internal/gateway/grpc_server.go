@@ -15,6 +15,9 @@ import (
 )
 
 const (
+	// callWorkerCount goroutines are reused for calls, which saves growing a new stack for each. Further calls get their own.
+	callWorkerCount = 1024
+
 	maxStreamsPerConnection = 1 << 16
 	streamWindowSize        = 1 << 20
 	connectionWindowSize    = 16 << 20
@@ -29,6 +32,7 @@ func newGRPCServer(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, healthSe
 		grpc.MaxRecvMsgSize(smallRequestSize), // This applies to health checks and reflection only.
 		grpc.StreamInterceptor(receiver.interceptStream),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.NumStreamWorkers(callWorkerCount),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
