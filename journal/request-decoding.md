@@ -9,8 +9,7 @@ Bad input must be named by row, field and value, and must not cost much memory. 
 | grpc-go | Reports any codec error as `INTERNAL`, and an oversized message as `RESOURCE_EXHAUSTED`, our code for a retryable overload |
 
 So JSON goes through a descriptor-driven decoder on the `jsontext` tokenizer, and protobuf through a descriptor-driven check of the
-wire bytes before vtprotobuf runs. grpc-gateway still supplies the routes. The transport's size limit is twice ours, so that a
-request slightly too large gets the documented error.
+wire bytes before vtprotobuf runs. grpc-gateway still supplies the routes.
 
 ## Floats
 
@@ -36,6 +35,13 @@ of two float32 values, so those inputs go to strconv. Without that check the tes
 
 Printing a get response without reflection went from 206-241 to 123-127 ns a component. We stopped there; a client that needs more
 can use gRPC or `packed_vectors`.
+
+The same calls after both changes, again one run:
+
+| Call | 64-d, 100 rows | 64-d, 10,000 rows | 768-d, 100 rows |
+|---|---|---|---|
+| Insert, gRPC / HTTP | 23 / 37 | 5.0 / 15 | 47 / 136 |
+| Get, gRPC / HTTP | 24 / 26 | 4.0 / 11 | 31 / 135 |
 
 ## Attributes in memory
 
