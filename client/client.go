@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/internal/limits"
@@ -49,10 +51,11 @@ type Config struct {
 
 // Client is safe for concurrent use. Create one per process and share it.
 type Client struct {
-	timeout  time.Duration
-	balancer *balancer
-	producer *producer.Producer
-	session  session
+	timeout      time.Duration
+	balancer     *balancer
+	producer     *producer.Producer
+	session      session
+	resendWindow *semaphore.Weighted
 }
 
 // New returns a Client. It connects on the first call.
@@ -70,7 +73,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: producer.New()}, nil
+	return &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: producer.New(), resendWindow: semaphore.NewWeighted(resendWindowSize)}, nil
 }
 
 // Ping returns nil as soon as one gateway responds. It does not retry, so it reports a wrong address

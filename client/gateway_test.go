@@ -34,7 +34,7 @@ func serveGateway(t *testing.T, listener net.Listener, handle requestHandler) (a
 }
 
 func serveGatewayWithHealth(t *testing.T, listener net.Listener, healthServer *health.Server, handle requestHandler) (address string) {
-	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	server := grpc.NewServer(grpc.MaxRecvMsgSize(MaxMessageSize), grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
 		if info.Server == healthServer {
 			return next(ctx, request)
 		}

@@ -26,7 +26,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 	if failure != nil {
 		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
 	}
-	return c.runWrite(ctx, collection, len(rows), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+	return c.runWrite(ctx, collection, len(rows), request.SizeVT, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request.RequestId, request.Producer = attempt.requestID, attempt.producer
 		return attempt.stub.Insert(ctx, request, attempt.callOption)
 	})
@@ -34,7 +34,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 
 // Delete deletes rows by key, with the guarantees of Insert. Deleting a missing key succeeds.
 func (c *Client) Delete(ctx context.Context, collection string, keys []string, options ...WriteOption) (WriteResult, error) {
-	return c.runWrite(ctx, collection, len(keys), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+	return c.runWrite(ctx, collection, len(keys), nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		request := &veclogv1.DeleteRequest{Collection: collection, Keys: keys, RequestId: attempt.requestID, Producer: attempt.producer}
 		return attempt.stub.Delete(ctx, request, attempt.callOption)
 	})
@@ -58,7 +58,7 @@ type writeAttempt struct {
 	callOption grpc.CallOption
 }
 
-func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, optionList []WriteOption,
+func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, getResendSize func() int, optionList []WriteOption,
 	send func(context.Context, writeAttempt) (*veclogv1.WriteResponse, error),
 ) (WriteResult, error) {
 	var options writeOptions
@@ -84,6 +84,7 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	outcome := writeOutcome{rowCount: rowCount}
 	failure := c.runCall(ctx, call{
 		retriesDisabled: options.retriesDisabled,
+		getResendSize:   getResendSize,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
 			if producer != nil {
 				producer.LowestPendingSequence = c.producer.GetLowestPendingSequence()
