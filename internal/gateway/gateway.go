@@ -99,13 +99,13 @@ type publicServers struct {
 }
 
 func newPublicServers(api *service, allowedHosts []string, policy security.Policy) (*publicServers, error) {
-	handler, err := newAPIHandler(api, api.limiters.body, authorizeHTTPRoutes(policy))
+	handler, err := newAPIHandler(api, api.limiters, authorizeHTTPRoutes(policy))
 	if err != nil {
 		return nil, err
 	}
 	healthServer := health.NewServer()
 	httpServer := newHTTPServer(protectOrigin(addStaticRoutes(requireAPIKey(policy, handler)), allowedHosts))
-	return &publicServers{newGRPCServer(api, api.limiters.body, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
+	return &publicServers{newGRPCServer(api, api.limiters, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
 }
 
 // serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.

@@ -25,8 +25,8 @@ const (
 )
 
 // newGRPCServer returns the public gRPC server.
-func newGRPCServer(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, healthServer *health.Server, authorization ...grpc.ServerOption) *grpc.Server {
-	receiver := requestReceiver{bodyLimiter}
+func newGRPCServer(api veclogv1.VeclogServer, limiters limiters, healthServer *health.Server, authorization ...grpc.ServerOption) *grpc.Server {
+	receiver := requestReceiver{limiters.body}
 	server := grpc.NewServer(append(authorization,
 		grpc.ForceServerCodecV2(codec.Codec{}),
 		grpc.MaxRecvMsgSize(smallRequestSize), // This applies to health checks and reflection only.
@@ -43,6 +43,9 @@ func newGRPCServer(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, healthSe
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {
 		description.Methods[index].Handler = limitTrailerSize(receiver.wrapUnaryHandler(method.Handler))
+		if method.MethodName == "Search" || method.MethodName == "Get" {
+			description.Methods[index].Handler = limiters.response.WrapHandler(description.Methods[index].Handler)
+		}
 	}
 	server.RegisterService(&description, api)
 	healthServer.SetServingStatus(description.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)

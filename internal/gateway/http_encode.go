@@ -42,7 +42,7 @@ func encodeWriteResponse(response *veclogv1.WriteResponse) []byte {
 }
 
 func encodeGetResponse(response *veclogv1.GetResponse) (data []byte, err error) {
-	data = append(startResponse(response.Position, 4*response.SizeVT()), `,"rows":[`...)
+	data = append(startResponse(response.Position, jsonSizeFactor*response.SizeVT()), `,"rows":[`...)
 	for rowIndex, row := range response.Rows {
 		if data, err = jsontext.AppendQuote(append(appendSeparator(data, rowIndex), `{"key":`...), row.Key); err != nil {
 			return nil, err

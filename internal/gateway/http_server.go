@@ -26,6 +26,8 @@ const (
 	// httpTransferTimeout bounds reading a body, and writing a response.
 	httpTransferTimeout = 2 * time.Minute
 	httpIdleTimeout     = 5 * time.Minute
+	// jsonSizeFactor estimates the size of a response as JSON from its size as protobuf.
+	jsonSizeFactor = 4
 )
 
 func newHTTPServer(handler http.Handler) *http.Server {
@@ -38,16 +40,20 @@ type apiHandler struct {
 	bodyLimiter *byteLimiter
 }
 
-func newAPIHandler(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, authorization runtime.ServeMuxOption) (*apiHandler, error) {
+func newAPIHandler(api veclogv1.VeclogServer, limiters limiters, authorization runtime.ServeMuxOption) (*apiHandler, error) {
 	routes := runtime.NewServeMux(
 		authorization,
 		// Every content type is JSON, because curl -d sends application/x-www-form-urlencoded.
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &jsonMarshaler{}),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithWriteContentLength(),
-		runtime.WithForwardResponseOption(func(_ context.Context, writer http.ResponseWriter, _ proto.Message) error {
+		runtime.WithForwardResponseOption(func(_ context.Context, writer http.ResponseWriter, response proto.Message) (err error) {
 			setWriteDeadline(writer)
-			return nil
+			switch response.(type) {
+			case *veclogv1.SearchResponse, *veclogv1.GetResponse:
+				writer.(*reservingWriter).release, err = limiters.response.Reserve(jsonSizeFactor * response.(sizedMessage).SizeVT())
+			}
+			return err
 		}),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, _ *http.Request, err error) {
 			writeHTTPError(writer, err)
@@ -56,7 +62,7 @@ func newAPIHandler(api veclogv1.VeclogServer, bodyLimiter *byteLimiter, authoriz
 			writeHTTPError(writer, newHTTPError(httpStatus, "no API call matches %.16s %.200q", request.Method, request.URL.Path))
 		}),
 	)
-	return &apiHandler{routes, bodyLimiter}, veclogv1.RegisterVeclogHandlerServer(context.Background(), routes, api)
+	return &apiHandler{routes, limiters.body}, veclogv1.RegisterVeclogHandlerServer(context.Background(), routes, api)
 }
 
 func (h *apiHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -80,7 +86,24 @@ func (h *apiHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request
 	}
 	buffered := *request
 	buffered.Body = bufferedBody{bytes.NewBuffer(body)}
-	h.routes.ServeHTTP(writer, &buffered)
+	reserving := &reservingWriter{ResponseWriter: writer}
+	defer reserving.releaseReservation()
+	h.routes.ServeHTTP(reserving, &buffered)
+}
+
+// reservingWriter holds the reservation of a response while it is written.
+type reservingWriter struct {
+	http.ResponseWriter
+	release func()
+}
+
+// Unwrap serves http.ResponseController.
+func (w *reservingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *reservingWriter) releaseReservation() {
+	if w.release != nil {
+		w.release()
+	}
 }
 
 // refuseBody sends err at once and then discards the rest of the body. Many clients read no response until

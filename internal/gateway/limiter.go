@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/responselimit"
 )
 
 // byteLimiter bounds the bytes that one class of requests holds. It refuses instead of queueing.
@@ -32,6 +34,7 @@ func (l *byteLimiter) release(byteCount int) {
 // limiters keeps the classes apart, so that stalled inserts cause no refusal of a delete, a read or a status call.
 type limiters struct {
 	insert, delete, read, export, control, body *byteLimiter
+	response                                    *responselimit.Limiter
 }
 
 func newLimiters(limit int64) limiters {
@@ -42,5 +45,8 @@ func newLimiters(limit int64) limiters {
 		export:  &byteLimiter{class: "export", limit: limit},
 		control: &byteLimiter{class: "control", limit: limit},
 		body:    &byteLimiter{class: "body", limit: limit},
+		response: responselimit.New(2*limit, func() error {
+			return newError(codes.ResourceExhausted, "gateway overloaded: unsent responses would exceed the limit of %d bytes (--max-in-flight-bytes)", limit)
+		}),
 	}
 }

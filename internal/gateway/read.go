@@ -48,12 +48,17 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*v
 	if err := validateKeys(request.Keys); err != nil {
 		return nil, err
 	}
-	rowsByKey, position, err := s.fetchRows(ctx, plan, request, request.Keys)
+	reservation, err := s.reserveResponse(plan, request, len(request.Keys), 4*plan.space.Dimension)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.release()
+	rowsByKey, position, err := s.fetchRows(ctx, plan, reservation, request.Keys)
 	if err != nil {
 		return nil, err
 	}
 	response := &veclogv1.GetResponse{Rows: make([]*veclogv1.Row, 0, len(rowsByKey)), Position: position}
-	var objects attributeDecoder
+	objects := attributeDecoder{reservation: reservation}
 	for _, key := range request.Keys {
 		row, exists := rowsByKey[key]
 		if !exists {
@@ -70,12 +75,7 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*v
 }
 
 // fetchRows reads the rows that exist among keys, from the shards of those keys only.
-func (s *service) fetchRows(ctx context.Context, plan *readPlan, request sizedMessage, keys []string) (rowsByKey map[string]*querypb.Row, position string, err error) {
-	reservation, err := s.reserveResponse(plan, request, len(keys), 4*plan.space.Dimension)
-	if err != nil {
-		return nil, "", err
-	}
-	defer reservation.release()
+func (s *service) fetchRows(ctx context.Context, plan *readPlan, reservation *responseReservation, keys []string) (rowsByKey map[string]*querypb.Row, position string, err error) {
 	keysByShard := map[uint32][]string{}
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		shardIndex := shard.RouteKey(key, plan.schema.ShardCount)
@@ -128,7 +128,7 @@ func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchReques
 	if err != nil {
 		return nil, err
 	}
-	hits, err := mergeHits(responses, int(topK))
+	hits, err := mergeHits(responses, int(topK), reservation)
 	if err != nil {
 		return nil, err
 	}
@@ -165,8 +165,13 @@ func (s *service) resolveQueryVector(ctx context.Context, plan *readPlan, reques
 	if err := shard.ValidateKey(request.Key); err != nil {
 		return nil, newInvalidError("key: %v", err)
 	}
+	reservation, err := s.reserveResponse(plan, request, 1, 4*plan.space.Dimension)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.release()
 	// This read advances the served position, so the search sees the row in this version or a later one.
-	rowsByKey, _, err := s.fetchRows(ctx, plan, request, []string{request.Key})
+	rowsByKey, _, err := s.fetchRows(ctx, plan, reservation, []string{request.Key})
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +183,7 @@ func (s *service) resolveQueryVector(ctx context.Context, plan *readPlan, reques
 }
 
 // mergeHits returns the topK best hits. The responses cover disjoint shards, so no key repeats.
-func mergeHits(responses []*querypb.SearchResponse, topK int) ([]*veclogv1.Hit, error) {
+func mergeHits(responses []*querypb.SearchResponse, topK int, reservation *responseReservation) ([]*veclogv1.Hit, error) {
 	var candidates []*querypb.Hit
 	for _, response := range responses {
 		candidates = append(candidates, response.Hits...)
@@ -190,7 +195,7 @@ func mergeHits(responses []*querypb.SearchResponse, topK int) ([]*veclogv1.Hit, 
 		return cmp.Compare(left.Key, right.Key)
 	})
 	hits := make([]*veclogv1.Hit, min(topK, len(candidates)))
-	var objects attributeDecoder
+	objects := attributeDecoder{reservation: reservation}
 	for index, candidate := range candidates[:len(hits)] {
 		object, err := objects.decodeRow(candidate.Key, candidate.Attributes)
 		if err != nil {
@@ -202,7 +207,10 @@ func mergeHits(responses []*querypb.SearchResponse, topK int) ([]*veclogv1.Hit, 
 }
 
 // attributeDecoder decodes the attributes of one response, and fails as soon as they exceed the response limit.
-type attributeDecoder struct{ responseSize int }
+type attributeDecoder struct {
+	reservation  *responseReservation
+	responseSize int
+}
 
 func (d *attributeDecoder) decodeRow(key string, data []byte) (*structpb.Struct, error) {
 	object, err := decodeAttributes(key, data)
@@ -210,7 +218,11 @@ func (d *attributeDecoder) decodeRow(key string, data []byte) (*structpb.Struct,
 		return nil, err
 	}
 	d.responseSize += (*vtstructpb.Struct)(object).SizeVT()
-	return object, checkResponseSize(d.responseSize)
+	valueCount := len(object.Fields)
+	for _, value := range object.Fields {
+		valueCount += len(value.GetListValue().GetValues())
+	}
+	return object, cmp.Or(checkResponseSize(d.responseSize), d.reservation.extend(valueCount*decodedValueBytes))
 }
 
 func decodeAttributes(key string, data []byte) (*structpb.Struct, error) {

@@ -18,6 +18,8 @@ const (
 	responseSizeTolerance = 2
 	// minAllowedResponseSize holds the largest response of a search with the default top_k.
 	minAllowedResponseSize = 192 << 10
+	// decodedValueBytes is the memory of one decoded attribute or list element, which can be stored in one byte.
+	decodedValueBytes = 100
 )
 
 var errReservationTooSmall = errors.New("the response exceeds its reservation")
@@ -47,10 +49,15 @@ func (s *service) reserveResponse(plan *readPlan, request sizedMessage, rowCount
 
 func (r *responseReservation) resize(rowEstimate int) error {
 	size := min(r.rowCount*(rowEstimate+r.vectorBytes), limits.MaxMessageSize)
-	if err := r.limiter.acquire(size-r.reservedBytes, r.requestBytes+r.reservedBytes); err != nil {
+	r.rowEstimate = rowEstimate
+	return r.extend(size - r.reservedBytes)
+}
+
+func (r *responseReservation) extend(byteCount int) error {
+	if err := r.limiter.acquire(byteCount, r.requestBytes+r.reservedBytes); err != nil {
 		return err
 	}
-	r.rowEstimate, r.reservedBytes = rowEstimate, size
+	r.reservedBytes += byteCount
 	return nil
 }
 

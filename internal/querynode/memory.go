@@ -27,6 +27,8 @@ type memoryBudget struct {
 	// segmentLimit bounds the sealed segments that cannot be mapped.
 	segmentLimit     int64
 	attributeIndexes *attributeindex.Cache
+	// responseLimit bounds the responses that are being built or sent.
+	responseLimit int64
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
 	heapLimit int64
 }
@@ -34,6 +36,7 @@ type memoryBudget struct {
 func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), indexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 16}
 	b.attributeIndexes = attributeindex.NewCache(memoryLimit / 16)
+	b.responseLimit = memoryLimit / 16
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	b.heapLimit = memoryLimit - b.growingLimit
 	return b

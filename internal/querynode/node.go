@@ -25,6 +25,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/responselimit"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -56,7 +57,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		cache:     cache,
 		memory:    memory,
 	})
-	querypb.RegisterQueryServer(runtime.Server, n)
+	n.registerService(runtime.Server)
 	if err := runtime.ServeUnready(); err != nil {
 		return err
 	}
@@ -121,6 +122,7 @@ type queryNode struct {
 	scanner            *vector.Scanner
 	interpreterScanner *vector.Scanner
 	searches           *searchQueue
+	responses          *responselimit.Limiter
 	// Only followPlacement replaces assignment.
 	assignment       atomic.Pointer[assignment]
 	pendingReadCount atomic.Int64
@@ -131,6 +133,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	shared.reencodesSeals = config.shouldReencodeSeals()
 	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: newScanner(), interpreterScanner: newInterpreterScanner()}
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
+	n.responses = responselimit.New(shared.memory.responseLimit, n.refuseResponse)
 	n.assignment.Store(&assignment{})
 	n.registerGauges(factory)
 	return n

@@ -45,10 +45,11 @@ func (n *queryNode) finishRead() { n.pendingReadCount.Add(-1) }
 
 // Search implements querypb.QueryServer.
 func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
-	if err := n.admitRead(); err != nil {
+	finish, err := n.admitRowRead(request.Selection)
+	if err != nil {
 		return nil, err
 	}
-	defer n.finishRead()
+	defer finish()
 	schema, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
@@ -66,10 +67,11 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 
 // Get implements querypb.QueryServer. It ignores keys of shards that the response does not cover.
 func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*querypb.GetResponse, error) {
-	if err := n.admitRead(); err != nil {
+	finish, err := n.admitRowRead(request.Selection)
+	if err != nil {
 		return nil, err
 	}
-	defer n.finishRead()
+	defer finish()
 	schema, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err

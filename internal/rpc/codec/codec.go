@@ -31,6 +31,9 @@ func (Codec) Name() string { return proto.Name }
 
 // Marshal implements encoding.CodecV2.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	if message, ok := value.(TrackedMessage); ok {
+		return mem.BufferSlice{message.buffer}, nil
+	}
 	if message, ok := value.(*PayloadMessage); ok {
 		parts, err := message.MarshalBuffers()
 		buffers := make(mem.BufferSlice, len(parts))
