@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -23,6 +24,9 @@ type Config struct {
 	GrowingMemoryLimit node.ByteSize
 	MaxPendingReads    int
 	MaxConcurrentScans int
+	// ScrubRate is in bytes per second.
+	ScrubRate     node.ByteSize
+	ScrubInterval time.Duration
 	// SubscribeToFollowers takes this node's traffic off the log leaders. It is off because a follower learns
 	// of a commit later. Turn it on, with --commit-notice-delay=0 on the log nodes, if a hot group saturates
 	// its leader's network. See journal/log-message-costs.md.
@@ -39,7 +43,8 @@ type Config struct {
 
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
-	return Config{SealSource: sealSourceAuto, MapLocalObjects: true, GrowingMemoryLimit: 768 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2}
+	return Config{SealSource: sealSourceAuto, MapLocalObjects: true, GrowingMemoryLimit: 768 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2,
+		ScrubRate: 32 << 20, ScrubInterval: time.Minute}
 }
 
 // RegisterFlags adds a flag for each field, with the current value as its default.
@@ -52,6 +57,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"source of new seals: download, reencode (from growing rows, verified by checksum), or auto (reencode unless the store is file://)")
 	flags.BoolVar(&c.MapLocalObjects, "map-local-objects", c.MapLocalObjects,
 		"map large segments in place, without a cache copy, if the object store is a directory on the same local file system")
+	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second at which mapped files are verified in the background")
+	flags.DurationVar(&c.ScrubInterval, "scrub-interval", c.ScrubInterval, "pause before each verification of all mapped files")
 	flags.IntVar(&c.MaxPendingReads, "max-pending-reads", c.MaxPendingReads,
 		"reads that may be waiting or running; further reads get a retryable error")
 	flags.IntVar(&c.MaxConcurrentScans, "max-concurrent-scans", c.MaxConcurrentScans,
@@ -66,6 +73,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--growing-memory-limit is %s, expected at least 1MiB", c.GrowingMemoryLimit)
 	case c.SealSource != sealSourceAuto && c.SealSource != sealSourceDownload && c.SealSource != sealSourceReencode:
 		return fmt.Errorf("--seal-source is %q, expected auto, download or reencode", c.SealSource)
+	case c.ScrubRate < 1 || c.ScrubInterval <= 0:
+		return fmt.Errorf("--scrub-rate is %s and --scrub-interval is %s, expected positive values", c.ScrubRate, c.ScrubInterval)
 	case c.MaxPendingReads < 1:
 		return fmt.Errorf("--max-pending-reads is %d, expected at least 1", c.MaxPendingReads)
 	case c.MaxConcurrentScans < 1:

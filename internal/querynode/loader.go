@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
@@ -41,6 +42,9 @@ type shardLoader struct {
 	done   chan struct{}
 	// watchedManifests holds the latest manifest from the watch that the goroutine has not received.
 	watchedManifests chan manifest.Manifest
+	// isDamaged is set from reportDamage until the replica is discarded. damageReports ends the subscription.
+	isDamaged     atomic.Bool
+	damageReports chan struct{}
 	// unloadTime is zero while the placement includes the node. Only followPlacement uses it.
 	unloadTime time.Time
 
@@ -59,6 +63,7 @@ func newShardLoader(shared *dependencies, schema *metapb.Collection, shardIndex 
 		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
 		done:             make(chan struct{}),
 		watchedManifests: make(chan manifest.Manifest, 1),
+		damageReports:    make(chan struct{}, 1),
 		segments:         make(map[manifest.SegmentID]*replica.Segment),
 	}
 }
@@ -116,6 +121,9 @@ func (l *shardLoader) retryOperation(ctx context.Context, name string, operation
 
 // rebuildReplica leaves a replica attached whose applied position is at least the latest known checkpoint.
 func (l *shardLoader) rebuildReplica(ctx context.Context) error {
+	if l.isDamaged.Swap(false) {
+		l.unloadShard()
+	}
 	if err := l.readLatestManifest(ctx); err != nil {
 		return err
 	}
@@ -181,9 +189,10 @@ func (l *shardLoader) followLog(ctx context.Context) error {
 	consumer := newLogConsumer(l.shard, fail)
 	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, l.shard.getReplicaApplied(), consumer)
 	defer subscription.Close()
-	var resumer sync.WaitGroup
-	resumer.Go(func() { consumer.resumeAfterPauses(ctx, subscription, l.metrics.pauses) })
-	defer resumer.Wait()
+	var watchers sync.WaitGroup
+	watchers.Go(func() { l.failOnDamage(ctx, fail) })
+	watchers.Go(func() { consumer.resumeAfterPauses(ctx, subscription, l.metrics.pauses) })
+	defer watchers.Wait()
 
 	for l.retryOperation(ctx, "handoff", func(ctx context.Context) error { return l.installNextManifest(ctx, fail) }) {
 	}

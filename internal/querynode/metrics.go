@@ -12,6 +12,7 @@ type metrics struct {
 	refusedReads, incompleteHeadRounds       prometheus.Counter
 	spillFailures, pauses, discardedReplicas prometheus.Counter
 	spillWrittenBytes, reencodedSeals        prometheus.Counter
+	scrubs, damagedFiles                     prometheus.Counter
 	batchSizes                               prometheus.Histogram
 }
 
@@ -30,6 +31,8 @@ func newMetrics(factory promauto.Factory) *metrics {
 		spillFailures:        newCounter("spill_failures_total", "Failed attempts to write growing chunks to disk."),
 		pauses:               newCounter("pauses_total", "Times that a shard stopped reading its log because of a memory limit."),
 		discardedReplicas:    newCounter("discarded_replicas_total", "Replicas discarded because they could neither hand off nor spill."),
+		scrubs:               newCounter("scrubs_total", "Passes that verified every mapped file."),
+		damagedFiles:         newCounter("damaged_files_total", "Mapped files that a scrub found changed or unreadable."),
 		batchSizes: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "scan_batch_size", Help: "Searches per scan.", Buckets: prometheus.ExponentialBuckets(1, 2, 9),
 		}),

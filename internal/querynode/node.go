@@ -148,6 +148,7 @@ func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportR
 		}
 	})
 	tasks.Go(func() { n.followPlacement(ctx, catalog) })
+	tasks.Go(func() { n.scrubPeriodically(ctx) })
 	tasks.Go(func() { n.pollHeads(ctx) })
 	tasks.Go(func() { n.spillExcessChunks(ctx) })
 	tasks.Go(func() {

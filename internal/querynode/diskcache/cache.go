@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -42,6 +43,8 @@ type Cache struct {
 	// memoryBytes counts the segments that are in memory because they could not be written or mapped.
 	memoryBytes    atomic.Int64
 	maxMemoryBytes int64
+	// scrubTargets is a set of *scrubTarget.
+	scrubTargets sync.Map
 }
 
 // New returns a cache in directory that downloads from objects. injector may be nil.

@@ -86,6 +86,6 @@ func TestUnreadablePageIsAnError(t *testing.T) {
 	require.NoError(t, err)
 	defer unmap()
 	require.NoError(t, file.Truncate(0))
-	_, err = decodeMappedSegment(data)
+	_, _, err = new(segmentLoad).verifySegment(data)
 	require.ErrorContains(t, err, "read mapped file")
 }

@@ -43,7 +43,7 @@ func (l *segmentLoad) mapLocalObject(ctx context.Context) (*replica.Segment, err
 	if err != nil {
 		return nil, err
 	}
-	file, err := l.verifySegment(data)
+	file, verified, err := l.verifySegment(data)
 	if err != nil {
 		unmapObject()
 		return nil, err
@@ -53,23 +53,28 @@ func (l *segmentLoad) mapLocalObject(ctx context.Context) (*replica.Segment, err
 		unmapObject()
 		return nil, err
 	}
-	return replica.NewSegment(l.space, l.entry, file, codes, func() { unmapObject(); unmapCodes() }), nil
+	return l.newMappedSegment(file, verified, codes, func() { unmapObject(); unmapCodes() }), nil
 }
 
-func (l *segmentLoad) writeAndMapCodes(ctx context.Context, directory string, file *segment.File) (codes []byte, unmap func(), err error) {
+func (l *segmentLoad) writeAndMapCodes(ctx context.Context, directory string, file *segment.File) (codes checkedRange, unmap func(), err error) {
 	if err := l.injectWriteFault(ctx); err != nil {
-		return nil, nil, err
+		return codes, nil, err
 	}
 	output, err := disk.CreateUnlinkedFile(directory)
 	if err != nil {
-		return nil, nil, err
+		return codes, nil, err
 	}
 	defer output.Close()
-	if err := replica.WriteSegmentCodes(output, l.space, file); err != nil {
-		return nil, nil, err
+	writer := &checksumWriter{output: output}
+	if err := replica.WriteSegmentCodes(writer, l.space, file); err != nil {
+		return codes, nil, err
 	}
 	// A build without quantized kernels has no codes, and a mapping cannot be empty.
-	return l.mapFile(output, int64(max(replica.GetSegmentCodeSize(l.space, file), 1)), l.maxMappingCount)
+	mapping, unmap, err := l.mapFile(output, int64(max(writer.size, 1)), l.maxMappingCount)
+	if err != nil {
+		return codes, nil, err
+	}
+	return writer.getRange(mapping), unmap, nil
 }
 
 func (l *segmentLoad) injectWriteFault(ctx context.Context) error {

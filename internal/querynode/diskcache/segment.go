@@ -6,11 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -120,39 +120,32 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := l.verifySegment(data[:l.entry.Size])
+	file, verified, err := l.verifySegment(data[:l.entry.Size])
+	codes := &checksumWriter{output: io.NewOffsetWriter(cached, codeOffset)}
 	if err == nil {
-		err = replica.WriteSegmentCodes(io.NewOffsetWriter(cached, codeOffset), l.space, file)
+		err = replica.WriteSegmentCodes(codes, l.space, file)
 	}
 	if err != nil {
 		unmap()
 		return nil, err
 	}
-	return replica.NewSegment(l.space, l.entry, file, data[codeOffset:], unmap), nil
+	return l.newMappedSegment(file, verified, codes.getRange(data[codeOffset:]), unmap), nil
 }
 
-func (l *segmentLoad) verifySegment(data []byte) (*segment.File, error) {
-	file, err := decodeMappedSegment(data)
-	if err != nil {
-		return nil, err
-	}
-	return file, file.Verify(l.shardID, l.space.Dimension, l.entry)
+func (l *segmentLoad) newMappedSegment(file *segment.File, content, codes checkedRange, unmap func()) *replica.Segment {
+	release := l.addScrubTarget(&scrubTarget{shardID: l.shardID, name: l.entry.GetName(), ranges: []checkedRange{content, codes}}, unmap)
+	return replica.NewSegment(l.space, l.entry, file, codes.data, release)
 }
 
-// decodeMappedSegment returns an error for an unreadable page. Otherwise a truncated file or a bad
-// sector would crash the process with SIGBUS at every start.
-func decodeMappedSegment(data []byte) (file *segment.File, err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		switch recovered := recover().(type) {
-		case nil:
-		case interface{ Addr() uintptr }:
-			err = fmt.Errorf("read mapped file: %v", recovered)
-		default:
-			panic(recovered)
+// verifySegment computes the scrub's checksum first, so that a change during the call cannot become the expected content.
+func (l *segmentLoad) verifySegment(data []byte) (file *segment.File, verified checkedRange, err error) {
+	accessErr := accessMapping(func() {
+		verified = checkedRange{data, crc32.Checksum(data, checksumTable)}
+		if file, err = segment.Decode(data); err == nil {
+			err = file.Verify(l.shardID, l.space.Dimension, l.entry)
 		}
-	}()
-	return segment.Decode(data)
+	})
+	return file, verified, errors.Join(accessErr, err)
 }
 
 func (l *segmentLoad) createFile(ctx context.Context, write func(io.Writer) error) error {
@@ -186,7 +179,7 @@ func (l *segmentLoad) downloadIntoMemory(ctx context.Context) (loaded *replica.S
 	if err := l.copyObject(ctx, l.entry.GetObjectKey(l.shardID), l.entry.Size, data); err != nil {
 		return nil, err
 	}
-	file, err := l.verifySegment(data.Bytes())
+	file, _, err := l.verifySegment(data.Bytes())
 	if err != nil {
 		return nil, err
 	}

@@ -29,8 +29,9 @@ func (c *Cache) SpillBuffers(ctx context.Context, shardID shard.ID, buffers [][]
 		return nil, nil, err
 	}
 	defer file.Close()
+	writer := &checksumWriter{output: file}
 	for _, buffer := range buffers {
-		if _, err := file.Write(buffer); err != nil {
+		if _, err := writer.Write(buffer); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -38,6 +39,7 @@ func (c *Cache) SpillBuffers(ctx context.Context, shardID shard.ID, buffers [][]
 	if err != nil {
 		return nil, nil, err
 	}
+	unmap = c.addScrubTarget(&scrubTarget{shardID: shardID, name: "spill file", ranges: []checkedRange{writer.getRange(data)}}, unmap)
 	for _, buffer := range buffers {
 		copies, data = append(copies, data[:len(buffer):len(buffer)]), data[len(buffer):]
 	}

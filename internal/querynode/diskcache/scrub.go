@@ -1,0 +1,131 @@
+package diskcache
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const scrubStepSize = 1 << 20
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// checkedRange is a range of a mapping, with the checksum of its correct content.
+type checkedRange struct {
+	data     []byte
+	checksum uint32
+}
+
+// scrubTarget is the mapped content of one segment or spill file.
+type scrubTarget struct {
+	shardID shard.ID
+	name    string
+	ranges  []checkedRange
+
+	// mutex is held during each read of ranges, and guards isReleased.
+	mutex      sync.Mutex
+	isReleased bool
+}
+
+// addScrubTarget makes ScrubMappings check target until the result is called, which then calls unmap.
+func (c *Cache) addScrubTarget(target *scrubTarget, unmap func()) (release func()) {
+	c.scrubTargets.Store(target, nil)
+	return func() {
+		c.scrubTargets.Delete(target)
+		// The search that releases target must not wait for a scrub's disk read.
+		go func() {
+			target.mutex.Lock()
+			defer target.mutex.Unlock()
+			target.isReleased = true
+			unmap()
+		}()
+	}
+}
+
+// ScrubMappings reads each mapped file once, through the mapping that searches use, and calls reportDamage for
+// each whose content has changed or is unreadable. It modifies no file, and returns early if ctx ends.
+func (c *Cache) ScrubMappings(ctx context.Context, bytesPerSecond int64, reportDamage func(shard.ID, error)) {
+	var targets []*scrubTarget
+	for target := range c.scrubTargets.Range {
+		targets = append(targets, target.(*scrubTarget))
+	}
+	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), scrubStepSize)
+	for _, target := range targets {
+		if err := target.verifyRanges(ctx, limiter); ctx.Err() != nil {
+			return
+		} else if err != nil {
+			c.scrubTargets.Delete(target)
+			reportDamage(target.shardID, fmt.Errorf("%s: %w", target.name, err))
+		}
+	}
+}
+
+// verifyRanges returns nil if the target is released, or the limiter's wait is canceled, first.
+func (t *scrubTarget) verifyRanges(ctx context.Context, limiter *rate.Limiter) error {
+	for _, expected := range t.ranges {
+		var checksum uint32
+		for step := range slices.Chunk(expected.data, scrubStepSize) {
+			if isCanceled := limiter.WaitN(ctx, len(step)) != nil; isCanceled {
+				return nil
+			}
+			if isReleased, err := t.updateChecksum(&checksum, step); isReleased || err != nil {
+				return err
+			}
+		}
+		if checksum != expected.checksum {
+			return fmt.Errorf("the checksum of %d bytes is %08x, expected %08x", len(expected.data), checksum, expected.checksum)
+		}
+	}
+	return nil
+}
+
+func (t *scrubTarget) updateChecksum(checksum *uint32, data []byte) (isReleased bool, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isReleased {
+		return true, nil
+	}
+	return false, accessMapping(func() { *checksum = crc32.Update(*checksum, checksumTable, data) })
+}
+
+// accessMapping returns an error if access touches an unreadable page. Otherwise a truncated file or a bad
+// sector would crash the process with SIGBUS.
+func accessMapping(access func()) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = fmt.Errorf("read mapped file: %v", recovered)
+		default:
+			panic(recovered)
+		}
+	}()
+	access()
+	return nil
+}
+
+// checksumWriter computes the checksum of bytes before the disk can change them.
+type checksumWriter struct {
+	output   io.Writer
+	size     int
+	checksum uint32
+}
+
+func (w *checksumWriter) Write(data []byte) (int, error) {
+	w.size, w.checksum = w.size+len(data), crc32.Update(w.checksum, checksumTable, data)
+	return w.output.Write(data)
+}
+
+// getRange describes the written bytes, which mapping starts with.
+func (w *checksumWriter) getRange(mapping []byte) checkedRange {
+	return checkedRange{mapping[:w.size], w.checksum}
+}

@@ -1,0 +1,86 @@
+package querynode
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+)
+
+func newScrubbingFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.config.ScrubInterval = time.Millisecond
+	return f.startNode()
+}
+
+func overwriteFile(t *testing.T, path string, offset int64, data []byte) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt(data, offset)
+	require.NoError(t, err)
+}
+
+func (f *fixture) waitForIncrease(counter prometheus.Counter, increase float64, action func()) {
+	f.t.Helper()
+	expected := testutil.ToFloat64(counter) + increase
+	action()
+	f.waitUntil(counter.Desc().String(), func() bool { return testutil.ToFloat64(counter) >= expected })
+}
+
+func TestScrubReloadsDamagedCacheFile(t *testing.T) {
+	f := newScrubbingFixture(t)
+	f.insertRow(makeKey(0, 0), 1)
+	f.sealShard(0)
+	f.waitForHandoff(0)
+	f.insertRow(makeKey(0, 1), 2)
+	f.requireCurrentRows()
+	path, segmentSize := f.listCacheFiles()[0], f.manifests[0].Segments[0].Size
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for index, damageFile := range []func(){
+		func() { overwriteFile(t, path, segmentSize/2, []byte{expected[segmentSize/2] ^ 1}) },
+		func() { overwriteFile(t, path, int64(len(expected)-1), []byte{expected[len(expected)-1] ^ 1}) },
+		func() { require.NoError(t, os.Truncate(path, 0)) },
+	} {
+		f.waitForIncrease(f.node.metrics.rebuilds, 1, damageFile)
+		f.requireCurrentRows()
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		f.waitForIncrease(f.node.metrics.scrubs, 2, func() {})
+		require.EqualValues(t, index+1, testutil.ToFloat64(f.node.metrics.damagedFiles))
+	}
+}
+
+func TestScrubStopsServingDamagedObjectWithoutChangingIt(t *testing.T) {
+	f := newScrubbingFixture(t)
+	f.node.cache.MapsLocalObjects.Store(true)
+	for index := range 1100 {
+		f.insertRow(makeKey(0, index), float32(index))
+	}
+	f.sealShard(0)
+	f.waitForHandoff(0)
+	if !f.node.cache.MapsLocalObjects.Load() {
+		t.Skip("objects are not mapped on this file system")
+	}
+	path := filepath.Join(strings.TrimPrefix(f.config.ObjectStore, "file://"), f.manifests[0].Segments[0].GetObjectKey(f.getShard(0).id))
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	damaged := bytes.Clone(intact)
+	damaged[len(damaged)/2] ^= 1
+	f.waitForIncrease(f.node.metrics.loadFailures, 1, func() { overwriteFile(t, path, 0, damaged) })
+	require.False(t, f.getShard(0).isReadable())
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(damaged, actual))
+
+	overwriteFile(t, path, 0, intact)
+	f.requireCurrentRows()
+}
