@@ -39,10 +39,19 @@ func newLimitedAllocator(fileSize int64) memory.Allocator {
 }
 
 func (a limitedAllocator) Allocate(size int) []byte {
+	a.checkSize(size)
+	return a.Allocator.Allocate(size)
+}
+
+func (a limitedAllocator) Reallocate(size int, buffer []byte) []byte {
+	a.checkSize(size)
+	return a.Allocator.Reallocate(size, buffer)
+}
+
+func (a limitedAllocator) checkSize(size int) {
 	if int64(size) > a.limit {
 		panic(fmt.Errorf("a buffer has %d bytes, expected at most %d", size, a.limit))
 	}
-	return a.Allocator.Allocate(size)
 }
 
 // verifySchemaLengths checks each list in the schema of an IPC file or stream.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
-	"github.com/apache/arrow-go/v18/arrow/memory"
 	"github.com/apache/arrow-go/v18/parquet"
 	"github.com/apache/arrow-go/v18/parquet/file"
 	"github.com/apache/arrow-go/v18/parquet/pqarrow"
@@ -30,14 +29,16 @@ type batchReader interface {
 }
 
 func readParquet(source inputFile, options ReadOptions, handleRow func(Row) error) error {
-	properties := parquet.NewReaderProperties(memory.DefaultAllocator)
+	allocator := newLimitedAllocator(source.size)
+	properties := parquet.NewReaderProperties(allocator)
 	// Otherwise the library loads a whole column of a row group, which pandas makes a million rows long.
 	properties.BufferedStreamEnabled = true
 	parquetFile, err := file.NewParquetReader(source, file.WithReadProps(properties))
 	if err != nil {
 		return fmt.Errorf("invalid Parquet file: %w", err)
 	}
-	table, err := pqarrow.NewFileReader(parquetFile, pqarrow.ArrowReadProperties{BatchSize: parquetBatchRowCount}, memory.DefaultAllocator)
+	verifyStoredArrowSchema(parquetFile)
+	table, err := pqarrow.NewFileReader(parquetFile, pqarrow.ArrowReadProperties{BatchSize: parquetBatchRowCount}, allocator)
 	if err != nil {
 		return fmt.Errorf("unsupported Parquet schema: %w", err)
 	}
