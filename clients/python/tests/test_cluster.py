@@ -197,3 +197,11 @@ def test_repeated_drop_keeps_successor(client: veclog.Client, collection: str) -
     with pytest.raises(veclog.NotFoundError, match=first_id):
         client.drop_collection(collection, expected_id=first_id)
     assert client.describe_collection(collection) == successor
+
+
+def test_insert_refuses_input_that_would_store_other_vectors(client: veclog.Client, collection: str) -> None:
+    with pytest.raises(veclog.InvalidArgumentError, match="keys is a set"):
+        client.insert(collection, {"a", "b"}, [[1, 2], [3, 4]])
+    with pytest.raises(veclog.InvalidArgumentError, match=r"vectors\[0, 1\] is masked"):
+        client.insert(collection, ["a"], np.ma.masked_equal([[1, -999]], -999))
+    assert client.count(collection, consistency="strong").row_count == 0

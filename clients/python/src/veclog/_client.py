@@ -139,6 +139,8 @@ class Client:
             attributes: For each row, None or a mapping to strings, numbers, booleans and lists of strings.
             request_id: Lets a later call, from any process, resend the same rows safely for 5 minutes.
         """
+        if isinstance(keys, set | frozenset):
+            raise InvalidArgumentError("keys is a set, which has no order; expected a list in the order of vectors")
         key_list = conversion.convert_keys(keys)
         matrix = conversion.convert_array("vectors", vectors, axis_count=2)
         attribute_list = [] if attributes is None else list(attributes)

@@ -44,6 +44,8 @@ def convert_keys(keys: Iterable[str]) -> list[str]:
 
 def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.generic]:
     """Return values as an array of real numbers, without copying one that already is."""
+    if isinstance(values, np.ma.MaskedArray) and np.any(values.mask):
+        raise InvalidArgumentError(f"{name}{np.argwhere(values.mask)[0].tolist()} is masked, expected a number")
     try:
         array = np.asarray(values)
         if array.dtype == object:
