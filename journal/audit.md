@@ -1,0 +1,74 @@
+# Independent audit
+
+The recorder and checker in `test/audit` were written from the manual and the public `.proto` file, and had run before
+their author read any server code. `internal/checker` was not read. The bucket reader borrows two decoders: the manifest
+message and the attribute encoding. All figures are single runs on a shared, loaded machine unless noted.
+
+## What is promised
+
+| Promise, limit or default | Checked by |
+|---|---|
+| An acknowledged write survives a crash of every node, the loss of all query and flush disks, and one old or empty log or meta disk | History under faults |
+| Reads include their tokens, the client's session, the gateway's earlier reads, writes older than 1 s, and all writes if strong | History |
+| Each key once, latest version; exact top-k, ties by key; filter before top-k; get in request order; one view per exported shard | History |
+| A flush covers earlier writes; checkpoints never decrease; the bucket alone holds flushed rows, as plain Arrow | History, with the files read after each flush |
+| A resend keeps its positions on any gateway; refused rows are not written; errors are retryable; refusals end unaided | History under faults and with a 64 KiB shard backlog |
+| Three metrics; identical distances before and after a flush; inclusive `max_distance` | Once, against float64 NumPy: 1 to 4,096 dimensions, scales 1e-12 to 1e15, relative error at most 3e-6 |
+| Names, paths, status codes and defaults (256 shards, 10 s seals, `top_k` 10, 11 nodes, `cluster.json`, the directory lock); `make run` on a fresh clone | Once, by script; the HTTP part on 2 cores |
+| Limits on names, dimension, shards, rows, `top_k`, requests, responses and filters; malformed JSON, protobuf, files and flags | Once: about 100 HTTP and 120 gRPC requests, 65 commands, 500 damaged files, 22 Python calls |
+| Every buffer has a limit | Peak anonymous memory of each node under `veclog dev --memory-limit 6GiB`; commands under `prlimit --data` |
+
+Not checked here: latency targets, TLS and API keys, S3, drain, recover, restore and the purge deadline.
+
+## The checker
+
+| Option | Assessment |
+|---|---|
+| A set of allowed versions per key, from call times | Accepts a view that mixes two moments, or that lacks a row written in the last second |
+| A linearizability search | Does not describe bounded staleness or top-k |
+| Rebuild the log from acknowledged positions (chosen) | Each read has one right answer, given by its own token. Freshness becomes a comparison of positions |
+
+The first two were rejected on paper. Positions are dense, so a refused row that was written, or a retry that was written twice,
+leaves a gap even if no read returns it. Writes with an unknown outcome are resent until they have a position, so gaps are rare.
+Vectors hold small integers, so distances need no tolerance. `check_test.go` requires the expected rule to fail for each of 28
+corruptions of a real history.
+
+## Fault runs
+
+| Run | Faults | Calls | Violations |
+|---|---|---|---|
+| Seed 2, 4 minutes | 287 | 156,606 | 0 |
+| Seed 3, 4 minutes, 2 cores | 280 | 69,219 | 0 |
+| 13 machines in 3 zones, recorder binary | Power loss, partitions, slow disks | 73,524 | 0 |
+| Seed 4, 5 minutes | 351 | 142,631 | 0 |
+
+The first run of seed 2 failed because a paused log node vanished without a log line, when the shell that had started the test
+in the background exited. A stopped `sleep` started the same way died of SIGHUP, so that is the likely cause. The test now logs
+how each restarted node ended, and the same seed passed in a session of its own.
+
+## Findings
+
+No finding lost an acknowledged row. Single bad requests were refused well; the failures needed concurrency or another library.
+
+| Finding | Before | Fix and result |
+|---|---|---|
+| A refused 10,000-row insert reached plain Python gRPC as `INTERNAL`, because its row lists exceeded the trailer limit. The manual had this as a caveat | 24 of 32 concurrent inserts | A large error omits the lists for libraries with that limit. All 29 refusals of a rerun were `RESOURCE_EXHAUSTED` |
+| Reads reserved 512 bytes a row, whatever the rows held | 24 searches with 56 MB results: gateway 3,724 MiB (limit 472), query node 1,940 MiB (limit 1,260) | A query node refuses to exceed the reservation, and the gateway repeats with a larger one or refuses: 453 and 214 MiB. That small gateway now refuses 23 of the 24, not 7 |
+| No limit counted a response that its client did not read (from the code) | | A concurrent change counts unsent bytes. An attempt that relied on gRPC freeing the buffer never recovered, because grpc-go does not free those of a closed connection |
+| gRPC requests were buffered whole before admission | 32 inserts of 61 MB: gateway 1,473 MiB | A concurrent change charges bytes as they arrive: 472 MiB. Refusing slow arrivals above a live-heap threshold gave 453 MiB, and was dropped as less exact |
+| Compiling a filter had no cost limit | 254 bytes of `.map(x,{x:x})` and one other nested type took over a minute; a 15 KB regular expression allocated 6.5 GB | Checks before the type checker: at most 70 ms and 25 MB for eight such inputs. Map keys and patterns must now be literals |
+| An interpreted filter held its batch and scan slot until its deadline, and ran on after its caller left (from the code) | | Such searches have their own queue and workers, and stop with their caller. A plain search beside four of them takes under 10 ms |
+| A restarted gateway forgot its served positions, so for 900 ms a lagging replica could return an older state (from the code; no run showed it) | | Its reads are strong for the first second |
+| A damaged length in an Arrow file ended `veclog import` with a runtime crash | 6 of 250 files; 0 of 250 Parquet files | Schema lists and buffer sizes are checked first: 0 of the same 250 |
+| Python `insert` paired a `set` of keys with vectors in hash order, and stored masked values | Wrong vectors, no error | Both are refused |
+| `collection create --shard-count 0` made 256 shards | | An explicit zero is refused |
+
+## Not fixed
+
+- Reusing a `request_id` for other rows through another gateway returns an invalid-input error but writes the shards that the first
+  request did not touch. Preventing that takes a transaction across shards. The error lists the refused rows.
+- A log node turns ready after 15 s even if its groups have no quorum, so `/readyz` alone does not permit replacing the next disk
+  while another log node is down. The monitoring page promised more.
+- On 2 cores, 4,096 shards took 11.5 s to create and 36 s to flush; ten 256-shard collections used one core while idle.
+
+At ten times the usual size, 2 million rows were imported in 9 s and exported in 22 s within 1 GiB, with every node below its limit.
