@@ -34,6 +34,29 @@ sets; the client's code is the same.
 | 20,000 rows with three attributes each | 47,000 to 54,000 | 26,000 to 34,000 | 20 to 23 us |
 | 1,000 rows | 27,000 to 34,000 | 16,000 to 21,000 | 16 to 18 us |
 
-With attributes the client uses a whole core, so it is the limit. A 1,000-row call is a single request, and its thread
-is idle during the commit; it misses the target. Splitting such calls would probably reach it, but an invalid row
-would then no longer leave a small call entirely unwritten. That was not built.
+With attributes the client uses a whole core, so it is the limit.
+
+## The latency of one request
+
+A 1,000-row call is a single 3 MB request, so the target allows it 25 ms. Timers in the client and the gateway's duration
+metric split it as follows, on the same shared, loaded machine (load average 30 to 50). The first two columns cover three
+alternating runs; the last covers two later ones.
+
+| Milliseconds per call | At first | Vectors appended to the encoded request | And raised malloc thresholds |
+|---|---|---|---|
+| Build the message | 5.6 to 5.8 | 0.6 | 0.5 to 0.6 |
+| Encode it | 5.4 to 5.6 | 4.6 to 5.0 | 0.7 |
+| Start the gRPC call | 3.0 to 3.1 | 4.4 to 4.7 | 2.3 |
+| Transfer and decoding | 4.5 to 6.6 | 4.5 to 5.3 | 4.2 to 4.4 |
+| Gateway: validate, replicate, fsync | 15.5 to 16.9 | 15.2 to 18.2 | 14.7 to 15.5 |
+| Rest of the client | 4.6 to 4.8 | 1.0 to 1.1 | 0.9 to 1.0 |
+| Total | 40 to 42 | 30 to 35 | 24 |
+
+The client took almost half. Removing two of four copies was not enough: one 3 MB copy still took 4.6 ms, which is the cost
+of page faults, not of copying. glibc returned the buffers to the kernel after each call. It keeps them once the process has
+freed one larger block, so the client allocates and frees 16 MiB when it is created. Calling `mallopt` would also override an
+application's own settings.
+
+`insert_rate.py --rows-per-call 1000 --call-count 30`, three alternating runs: 33,000 to 34,000 rows/s before and 44,000 to
+63,000 after, with 18 to 19 and 6 to 7 us of client CPU per row. The server is unchanged and now takes most of the time.
+Splitting a call would overlap its hops, but an invalid row would then no longer leave a small call entirely unwritten.

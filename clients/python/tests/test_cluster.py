@@ -205,3 +205,10 @@ def test_insert_refuses_input_that_would_store_other_vectors(client: veclog.Clie
     with pytest.raises(veclog.InvalidArgumentError, match=r"vectors\[0, 1\] is masked"):
         client.insert(collection, ["a"], np.ma.masked_equal([[1, -999]], -999))
     assert client.count(collection, consistency="strong").row_count == 0
+
+
+def test_any_memory_layout_is_stored_by_row(client: veclog.Client, collection: str) -> None:
+    matrix = np.arange(12, dtype=np.float32).reshape(3, 4)
+    for vectors in (matrix[:, ::2], np.asfortranarray(matrix[:, :2]), matrix[::-1, 2:].astype(">f4")):
+        client.insert(collection, ["a", "b", "c"], vectors)
+        assert np.array_equal(client.get(collection, ["a", "b", "c"]).vectors, vectors)

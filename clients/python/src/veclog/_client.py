@@ -156,7 +156,10 @@ class Client:
             key_list,
             request_id,
             min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // matrix.shape[1]),
-            lambda rows: conversion.build_insert_request(key_list[rows], matrix[rows], attribute_list[rows]),
+            lambda rows: (
+                conversion.build_insert_request(key_list[rows], attribute_list[rows]),
+                conversion.encode_packed_vectors(matrix[rows]),
+            ),
         )
 
     def delete(self, collection: str, keys: Iterable[str], *, request_id: str = "") -> str:
@@ -167,7 +170,7 @@ class Client:
             key_list,
             request_id,
             _MAX_REQUEST_ROW_COUNT,
-            lambda rows: api.DeleteRequest(keys=key_list[rows]),
+            lambda rows: (api.DeleteRequest(keys=key_list[rows]), ()),
         )
 
     def flush(self, collection: str) -> str:

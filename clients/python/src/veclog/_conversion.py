@@ -12,9 +12,11 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import veclog_pb2 as api
 from ._errors import InvalidArgumentError
+from ._token import append_varint
 from ._types import Attributes, Collection, Metric
 
 _MAX_EXACT_INTEGER = 1 << 53
+_LENGTH_DELIMITED_WIRE_TYPE = 2
 _WIRE_FLOAT = np.dtype("<f4")
 
 
@@ -68,11 +70,17 @@ def encode_query_vector(vector: ArrayLike) -> bytes:
     return Any(value=components).SerializeToString()
 
 
-def build_insert_request(
-    keys: Sequence[str], vectors: NDArray[np.generic], attributes: Sequence[Mapping[str, object] | None]
-) -> api.InsertRequest:
-    """Encode rows. attributes is empty or has one element for each key."""
-    request = api.InsertRequest(packed_vectors=vectors.astype(_WIRE_FLOAT, copy=False).tobytes())
+def encode_packed_vectors(vectors: NDArray[np.generic]) -> list[bytes | memoryview]:
+    """Return the encoding of InsertRequest.packed_vectors in parts. The protobuf library would copy it three times."""
+    content = np.ascontiguousarray(vectors, _WIRE_FLOAT).data
+    header = bytearray([api.InsertRequest.PACKED_VECTORS_FIELD_NUMBER << 3 | _LENGTH_DELIMITED_WIRE_TYPE])
+    append_varint(header, content.nbytes)
+    return [bytes(header), content]
+
+
+def build_insert_request(keys: Sequence[str], attributes: Sequence[Mapping[str, object] | None]) -> api.InsertRequest:
+    """Encode rows without their vectors. attributes is empty or has one element for each key."""
+    request = api.InsertRequest()
     add_row = request.rows.add
     rows = [add_row(key=key) for key in keys]
     for index, values in enumerate(attributes):

@@ -51,11 +51,11 @@ def encode_token(token: Token) -> str:
     # Shards are consecutive while the difference between a shard and its rank is constant.
     for _, ranked_shards in itertools.groupby(enumerate(sorted(token.positions)), lambda pair: pair[1] - pair[0]):
         run = [shard for _, shard in ranked_shards]
-        _append_varint(data, run[0] - next_shard)
-        _append_varint(data, len(run))
+        append_varint(data, run[0] - next_shard)
+        append_varint(data, len(run))
         for shard in run:
             delta, position = token.positions[shard] - position, token.positions[shard]
-            _append_varint(data, (delta << 1) ^ (delta >> 63))
+            append_varint(data, (delta << 1) ^ (delta >> 63))
         next_shard = run[-1] + 1
     data += _CHECKSUM.pack(google_crc32c.value(bytes(data)))
     return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
@@ -70,7 +70,8 @@ def _decode_varints(data: bytes) -> Iterator[int]:
             number, shift = 0, 0
 
 
-def _append_varint(data: bytearray, number: int) -> None:
+def append_varint(data: bytearray, number: int) -> None:
+    """Append an unsigned protobuf varint."""
     while number >= 0x80:
         data.append(number & 0x7F | 0x80)
         number >>= 7

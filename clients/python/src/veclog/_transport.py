@@ -15,6 +15,7 @@ from ._errors import UnavailableError, VeclogError, convert_error
 
 Result = TypeVar("Result")
 Response = TypeVar("Response", bound=Message)
+EncodedFields = Sequence[bytes | memoryview]
 
 _CHANNEL_OPTIONS = (
     ("grpc.max_send_message_length", 64 << 20),
@@ -129,16 +130,22 @@ class Transport:
         for gateway in self._gateways:
             gateway.channel.close()
 
-    def send_request(self, method: str, request: Message, response_class: type[Response], deadline: float) -> Response:
-        """Make one attempt, which ends by the monotonic deadline."""
+    def send_request(
+        self,
+        method: str,
+        request: Message,
+        response_class: type[Response],
+        deadline: float,
+        encoded_fields: EncodedFields = (),
+    ) -> Response:
+        """Make one attempt, which ends by the monotonic deadline. encoded_fields are appended to request."""
         if os.getpid() != self._process_id:
             raise RuntimeError("a Client cannot be used after fork; create one in each process")
         gateway = self._pick_gateway()
         if not gateway.is_connected:
             self._wait_for_connection(gateway, deadline)
-        return response_class.FromString(
-            self._run_call(gateway, f"/veclog.v1.Veclog/{method}", request.SerializeToString(), deadline)
-        )
+        encoded = b"".join([request.SerializeToString(), *encoded_fields])
+        return response_class.FromString(self._run_call(gateway, f"/veclog.v1.Veclog/{method}", encoded, deadline))
 
     def _wait_for_connection(self, gateway: _Gateway, deadline: float) -> None:
         """Connect with a probe, because a request that times out while gRPC connects cannot be known to be unsent."""

@@ -16,7 +16,7 @@ from . import veclog_pb2 as api
 from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, OverloadedError, VeclogError
 from ._session import Session
 from ._token import Token, decode_token, encode_token
-from ._transport import Transport, run_with_retries
+from ._transport import EncodedFields, Transport, run_with_retries
 
 WriteRequest = api.InsertRequest | api.DeleteRequest
 
@@ -114,6 +114,7 @@ class Writer:
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
         self._producer = _Producer()
+        _raise_malloc_thresholds()
 
     def write_rows(
         self,
@@ -121,7 +122,7 @@ class Writer:
         keys: list[str],
         request_id: str,
         rows_per_request: int,
-        build_request: Callable[[slice], WriteRequest],
+        build_request: Callable[[slice], tuple[WriteRequest, EncodedFields]],
     ) -> str:
         """Write one row for each key and return the position token. No request starts after one has failed."""
         outcome = _WriteOutcome(len(keys))
@@ -132,10 +133,10 @@ class Writer:
                 return
             rows = slice(start, start + rows_per_request)
             try:
-                request = build_request(rows)
+                request, encoded_fields = build_request(rows)
                 request.collection = collection
                 request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
-                self._send_with_retries(request, rows, outcome)
+                self._send_with_retries(request, encoded_fields, rows, outcome)
             except VeclogError as error:
                 error.message = _shift_row_index(error.message, start)
                 errors.append(error)
@@ -154,7 +155,9 @@ class Writer:
             raise outcome.annotate_error(errors[0])
         return position
 
-    def _send_with_retries(self, request: WriteRequest, rows: slice, outcome: _WriteOutcome) -> None:
+    def _send_with_retries(
+        self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome
+    ) -> None:
         method = "Insert" if isinstance(request, api.InsertRequest) else "Delete"
         start_time = time.monotonic()
         deadline = start_time + self._timeout
@@ -163,7 +166,7 @@ class Writer:
             if not request.request_id:
                 request.producer.CopyFrom(self._producer.build_header(sequence, start_time))
             try:
-                response = self._transport.send_request(method, request, api.WriteResponse, deadline)
+                response = self._transport.send_request(method, request, api.WriteResponse, deadline, encoded_fields)
             except VeclogError as error:
                 outcome.add_failure(rows, error)
                 if not outcome.is_acknowledged(rows):
@@ -178,3 +181,12 @@ class Writer:
 def _shift_row_index(message: str, offset: int) -> str:
     """Convert the index at the start of an error message from one within a request to one within the call."""
     return re.sub(r"^(rows|keys)\[(\d+)\]", lambda match: f"{match[1]}[{offset + int(match[2])}]", message)
+
+
+def _raise_malloc_thresholds() -> None:
+    """Make glibc reuse the buffers of a request instead of faulting in new pages, a quarter of a 3 MB insert's time.
+
+    glibc keeps up to twice the largest mapped block that was freed (M_MMAP_THRESHOLD in mallopt(3)).
+    This block is never touched, so it takes no memory.
+    """
+    bytes(16 << 20)
