@@ -36,8 +36,19 @@ CPU and peak resident memory are the command's own.
 | Parquet | 31,000 | 2.6 s | 176 MB | 18,000 | 6.0 s | 207 MB |
 | JSON Lines | 18,000 | 11.9 s | 137 MB | 7,700 | 13.2 s | 87 MB |
 
-Export is limited by one core. Reading the next shard while writing the last, and a cheaper spool encoding than gob,
-have not been tried.
+Export was the worst gap. It read one shard at a time, and gob encoded and decoded every float of the spool. Now eight
+shards are read at once, the first 8 MiB of each stay in memory, spooled vectors are bytes, and JSON is formatted on all
+cores. These were measured only together. The runs below have 60,000 rows with two attributes in 256 shards, on the same
+shared, loaded machine (load average 12 to 50); ranges cover three alternating runs.
+
+| Change | Rows/s before | After | CPU before | After |
+|---|---|---|---|---|
+| Arrow export | 7,600 to 8,800 | 57,000 to 83,000 | 8.0 to 8.8 s | 1.9 to 2.3 s |
+| JSON Lines import with the gateway's one-pass vector parser | 20,000 to 38,000 | 26,000 to 49,000 | 9.8 to 10.5 s | 6.4 to 6.9 s |
+| A window of eight batches, Arrow import, one run; not kept | 113,000 | 111,000 | 1.2 s | 1.3 s |
+
+Single runs exported Parquet at 45,000 rows/s and JSON Lines at 42,000. Arrow import reached its 113,000 with no change to the
+importer, so the first table measured the machine's load and the server. Parquet import (48,000) decodes on one core.
 
 ## Faults found
 
@@ -51,5 +62,8 @@ have not been tried.
 - Of 53 variants of a JSON Lines file (encodings, line ends, spellings), none was misread. Ten were rejected with the
   line and the cause: bare CR line ends, a JSON array, a comment, a code fence, a trailing comma, and non-numeric components.
 - Of 240 single-byte changes to small Parquet and Arrow files, none hung and 122 gave an error. One made arrow-go request
-  4 TB, which ends the command with the runtime's out-of-memory report; that remains. The other 117 were imported: these
+  4 TB, which ended the command with the runtime's out-of-memory report. Lengths in the schema are now checked first.
+  The other 117 were imported: these
   files carry no checksums, so a changed value cannot be detected.
+- Parquet had the same kind of fault, which one changed byte rarely shows because its lengths are varints: five bytes at
+  the start of a Snappy page allocated 4 GiB. The codec is now wrapped, and the footer's Arrow schema is checked too.

@@ -116,6 +116,7 @@ func TestUnknownOutcomeStopsImport(t *testing.T) {
 }
 
 // fakeExporter sends one row that names the shard and the call, and then fails the calls in failingCalls.
+// Only the calls for shard 1 are counted.
 type fakeExporter struct {
 	callCount    int
 	failingCalls []int
@@ -126,6 +127,9 @@ func (*fakeExporter) Count(context.Context, string, ...client.ReadOption) (clien
 }
 
 func (f *fakeExporter) ExportShard(_ context.Context, _ string, shardIndex int, handleRows rowsHandler, _ ...client.ReadOption) error {
+	if shardIndex == 0 {
+		return handleRows([]client.Row{{Key: "0", Vector: []float32{1}}})
+	}
 	f.callCount++
 	err := handleRows([]client.Row{{Key: fmt.Sprint(shardIndex), Vector: []float32{float32(f.callCount)}}})
 	if slices.Contains(f.failingCalls, f.callCount) {
@@ -137,12 +141,12 @@ func (f *fakeExporter) ExportShard(_ context.Context, _ string, shardIndex int, 
 func TestExportDiscardsRowsOfInterruptedView(t *testing.T) {
 	directory := t.TempDir()
 	path, options := filepath.Join(directory, "rows.jsonl"), ExportOptions{ReportProgress: func(Progress) {}, ReportRetry: func(error) {}}
-	rowCount, err := ExportFile(t.Context(), &fakeExporter{failingCalls: []int{2}}, testCollection, path, options)
+	rowCount, err := ExportFile(t.Context(), &fakeExporter{failingCalls: []int{1, 2}}, testCollection, path, options)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, rowCount)
 
 	// A failed export leaves the earlier file and nothing else.
-	_, err = ExportFile(t.Context(), &fakeExporter{failingCalls: []int{2, 3, 4, 5, 6}}, testCollection, path, options)
+	_, err = ExportFile(t.Context(), &fakeExporter{failingCalls: []int{1, 2, 3, 4, 5}}, testCollection, path, options)
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -150,4 +154,22 @@ func TestExportDiscardsRowsOfInterruptedView(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+func TestSpoolReplaysBatchesFromMemoryAndFile(t *testing.T) {
+	s := spool{directory: t.TempDir()}
+	for _, batchCount := range []int{3 * maxMemoryBatchCount, maxMemoryBatchCount + 1, 1} {
+		var expected, actual []client.Row
+		for index := range batchCount {
+			row := client.Row{Key: fmt.Sprint(index), Vector: []float32{float32(index), -0.1, 3}, Attributes: map[string]any{"tags": []string{"a"}, "size": 1.5}}
+			expected = append(expected, row)
+			require.NoError(t, s.appendRows([]client.Row{row}))
+		}
+		require.NoError(t, s.replayRows(func(rows []client.Row) error {
+			actual = append(actual, rows...)
+			return nil
+		}))
+		require.Equal(t, expected, actual)
+		s.discardRows()
+	}
 }

@@ -3,21 +3,19 @@ package bulk
 import (
 	"bufio"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/rowfile"
 )
 
 const (
 	maxShardAttemptCount = 5
+	maxPendingShardCount = 8
 	outputBufferSize     = 1 << 20
 )
 
@@ -30,7 +28,7 @@ type ShardExporter interface {
 // ExportOptions configures ExportFile. Both callbacks are required.
 type ExportOptions struct {
 	ReportProgress func(Progress)
-	// ReportRetry receives the error after which a shard is read again.
+	// ReportRetry receives the error after which a shard is read again. It is called concurrently.
 	ReportRetry func(error)
 }
 
@@ -52,18 +50,14 @@ func ExportFile(ctx context.Context, source ShardExporter, collection client.Col
 	if err != nil {
 		return 0, err
 	}
-	for shardIndex := range collection.ShardCount {
-		readShard := func(handleRows rowsHandler) error {
-			return source.ExportShard(ctx, collection.Name, shardIndex, handleRows, client.WithPositions(start.Position))
-		}
-		err := copyShard(ctx, filepath.Dir(path), options, readShard, func(rows []client.Row) error {
-			rowCount += int64(len(rows))
-			options.ReportProgress(Progress{rowCount, float64(rowCount) / float64(max(1, start.RowCount))})
-			return errors.Join(writer.WriteRows(rows), ctx.Err())
-		})
-		if err != nil {
-			return 0, fmt.Errorf("export shard %d: %w", shardIndex, err)
-		}
+	reader := shardReader{source, collection, start.Position, filepath.Dir(path), options.ReportRetry}
+	err = reader.readAllShards(ctx, func(rows []client.Row) error {
+		rowCount += int64(len(rows))
+		options.ReportProgress(Progress{rowCount, float64(rowCount) / float64(max(1, start.RowCount))})
+		return errors.Join(writer.WriteRows(rows), ctx.Err())
+	})
+	if err != nil {
+		return 0, err
 	}
 	if err := errors.Join(writer.Close(), output.Flush()); err != nil {
 		return 0, err
@@ -73,43 +67,70 @@ func ExportFile(ctx context.Context, source ShardExporter, collection client.Col
 
 type rowsHandler = func([]client.Row) error
 
-// copyShard passes the rows of the first complete call of readShard to writeRows. It keeps them in a temporary
-// file until then, because a shard can exceed memory and an output file cannot take back the rows of a lost view.
-func copyShard(ctx context.Context, directory string, options ExportOptions, readShard func(rowsHandler) error, writeRows rowsHandler) error {
-	spool, err := disk.CreateUnlinkedFile(directory)
-	if err != nil {
-		return err
-	}
-	defer spool.Close()
-	for attemptCount := 1; ; attemptCount++ {
-		encoder, batchCount := gob.NewEncoder(io.NewOffsetWriter(spool, 0)), 0
-		err := readShard(func(rows []client.Row) error {
-			batchCount++
-			return encoder.Encode(rows)
-		})
-		if err == nil {
-			return replayBatches(gob.NewDecoder(spool), batchCount, writeRows)
+type shardReader struct {
+	source         ShardExporter
+	collection     client.Collection
+	position       string
+	spoolDirectory string
+	reportRetry    func(error)
+}
+
+// pendingShard is a shard that is being read. Its spool belongs to the reading goroutine until done is closed.
+type pendingShard struct {
+	spool spool
+	err   error
+	done  chan struct{}
+}
+
+// readAllShards calls handleRows serially and in shard order, while it reads the following shards.
+func (r shardReader) readAllShards(ctx context.Context, handleRows rowsHandler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var pending []*pendingShard
+	defer func() {
+		cancel()
+		for _, abandoned := range pending {
+			<-abandoned.done
+			abandoned.spool.discardRows()
 		}
+	}()
+	for shardIndex := range r.collection.ShardCount {
+		for len(pending) < min(maxPendingShardCount, r.collection.ShardCount-shardIndex) {
+			pending = append(pending, r.startShard(ctx, shardIndex+len(pending)))
+		}
+		oldest := pending[0]
+		if <-oldest.done; oldest.err == nil {
+			oldest.err = oldest.spool.replayRows(handleRows)
+		}
+		if oldest.err != nil {
+			return fmt.Errorf("export shard %d: %w", shardIndex, oldest.err)
+		}
+		oldest.spool.discardRows()
+		pending = pending[1:]
+	}
+	return nil
+}
+
+func (r shardReader) startShard(ctx context.Context, shardIndex int) *pendingShard {
+	started := &pendingShard{spool: spool{directory: r.spoolDirectory}, done: make(chan struct{})}
+	go func() {
+		defer close(started.done)
+		started.err = r.readShard(ctx, shardIndex, &started.spool)
+	}()
+	return started
+}
+
+// readShard leaves the rows of the first complete view in output.
+func (r shardReader) readShard(ctx context.Context, shardIndex int, output *spool) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := r.source.ExportShard(ctx, r.collection.Name, shardIndex, output.appendRows, client.WithPositions(r.position))
 		failure, isClientError := errors.AsType[*client.Error](err)
 		if !isClientError || !failure.Retryable || attemptCount == maxShardAttemptCount {
 			return err
 		}
-		options.ReportRetry(err)
+		output.discardRows()
+		r.reportRetry(err)
 		if err := waitForRetry(ctx, failure); err != nil {
 			return err
 		}
 	}
-}
-
-func replayBatches(decoder *gob.Decoder, batchCount int, writeRows rowsHandler) error {
-	for range batchCount {
-		var rows []client.Row
-		if err := decoder.Decode(&rows); err != nil {
-			return err
-		}
-		if err := writeRows(rows); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/jsonvector"
 )
 
 // jsonParser rejects invalid UTF-8 and repeated names, which encoding/json would accept and alter.
@@ -109,6 +110,10 @@ func (p *jsonParser) readObject() (map[string]any, error) {
 }
 
 func (p *jsonParser) readVector() ([]float32, error) {
+	if components, isParsed := jsonvector.ParseArray(p.decoder.UnreadBuffer()); isParsed {
+		_, err := p.decoder.ReadValue() // Checks the syntax.
+		return components, err
+	}
 	p.components = p.components[:0]
 	err := p.readContainer('[', ']', "a list of numbers", func() error {
 		text, err := p.decoder.ReadValue()

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -101,18 +102,35 @@ func parseChunk(source inputFile, chunk []jsonLine, options ReadOptions, handleR
 	return nil
 }
 
-type jsonLinesWriter struct{ encoder *json.Encoder }
+// jsonLinesWriter formats rows on all cores, because formatting floats limits the export rate.
+type jsonLinesWriter struct {
+	output  io.Writer
+	buffers []bytes.Buffer
+}
 
 func newJSONLinesWriter(output io.Writer, _ int) (Writer, error) {
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	return jsonLinesWriter{encoder}, nil
+	return jsonLinesWriter{output, make([]bytes.Buffer, runtime.GOMAXPROCS(0))}, nil
 }
 
 func (w jsonLinesWriter) WriteRows(rows []client.Row) error {
+	var workers errgroup.Group
+	for index := range w.buffers {
+		part := rows[len(rows)*index/len(w.buffers) : len(rows)*(index+1)/len(w.buffers)]
+		workers.Go(func() error { return formatLines(&w.buffers[index], part) })
+	}
+	err := workers.Wait()
+	for index := 0; index < len(w.buffers) && err == nil; index++ {
+		_, err = w.buffers[index].WriteTo(w.output)
+	}
+	return err
+}
+
+func formatLines(output io.Writer, rows []client.Row) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
 	for _, row := range rows {
 		row.Attributes = formatAttributes(row.Attributes)
-		if err := w.encoder.Encode(row); err != nil {
+		if err := encoder.Encode(row); err != nil {
 			return err
 		}
 	}
