@@ -27,3 +27,12 @@ The obstacle is etcd: `MemberUpdate` needs a quorum, and the members can only fi
 The node records in etcd still hold the old addresses until each node registers again. A copy has the original's cluster
 ID and node names, so the identity check would accept its Raft messages. Records therefore carry an address generation,
 and a node dials none of a lower generation.
+
+## The stored data directory
+
+The archive is of a killed cluster, so opening it also runs recovery. It must hold log snapshots, so its generator waits for a
+truncation after each flush. A first version waited for the stored-entries gauge to fall, and hung once: that gauge is sampled
+periodically, so its value before the flush need not include the write. The generator now waits on a counter of truncations.
+
+We expected an archive's `request_id` to expire after five minutes, and first accepted either outcome of a resend. A 20-minute-old
+archive still recognized it, because log time stops with the cluster, so the test requires that a resend has no effect.

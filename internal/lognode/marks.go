@@ -123,5 +123,6 @@ func (g *group) truncateLog() error {
 	if err != nil {
 		return err
 	}
+	g.node.metrics.truncations.Inc()
 	return g.storage.Truncate(first.index, buildConfState(first.membership), data)
 }

@@ -5,6 +5,7 @@ import "github.com/prometheus/client_golang/prometheus"
 type metrics struct {
 	elections         prometheus.Counter
 	peerFailures      prometheus.Counter
+	truncations       prometheus.Counter
 	snapshots         prometheus.Counter
 	proposedEntries   prometheus.Counter
 	committedWrites   prometheus.Counter
@@ -39,6 +40,7 @@ func registerMetrics(n *logNode) metrics {
 	return metrics{
 		elections:         registerCounter("veclog_log_elections_total", "Elections that this node has won."),
 		peerFailures:      registerCounter("veclog_log_peer_failures_total", "Times that the failure detector marked a peer unavailable."),
+		truncations:       registerCounter("veclog_log_truncations_total", "Times that a group discarded flushed entries."),
 		snapshots:         registerCounter("veclog_log_snapshots_received_total", "Raft snapshots received from leaders."),
 		proposedEntries:   registerCounter("veclog_log_proposed_entries_total", "Raft entries with records that this node has proposed."),
 		committedWrites:   registerCounter("veclog_log_committed_writes_total", "New writes that this node has acknowledged."),
