@@ -30,3 +30,7 @@ A separate review of that change found the wait right, but the test weaker than 
 
 Since tests that pass at once may be unable to fail, three faults were put into one build of the server: no staleness
 limit, tokens ignored, and superseded rows left visible. All four tests aimed at them failed.
+
+The test of slow query nodes failed once, under the race detector on a loaded machine: 200,000 rows went in without a
+refusal. The writer had managed 4 MB/s, and the delayed links allowed about 7 MB/s, so by that arithmetic the query nodes
+were not the slower side. The test keeps its link delay, limits and checks, and now also delays each consumed record.

@@ -87,6 +87,8 @@ func TestSlowQueryNodesCauseRefusalsAndNoStaleAnswer(t *testing.T) {
 	for _, node := range cluster.SelectNodes("log") {
 		cluster.AddFaults("query", faults.Rule{Point: faults.NetworkReceive, Subject: node.Address, Action: faults.Delay, Delay: 100 * time.Millisecond})
 	}
+	// The slow links still carry 7 MB/s, which a writer on a slow machine does not reach.
+	cluster.AddFaults("query", faults.Rule{Point: "subscription.deliver", Action: faults.Delay, Delay: 500 * time.Millisecond})
 	readers := collection.StartLoad(load.Config{WriterCount: -1, ReaderCount: 2, KeyCount: 100})
 
 	keyCount := insertUntilRefused(t, collection, "max-query-lag", 200_000)

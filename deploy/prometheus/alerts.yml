@@ -89,6 +89,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} read an object that failed its checksum"
           runbook: docs/monitoring.md#veclogcorruptobject
+      - alert: VeclogDamagedCacheFile
+        expr: increase(veclog_query_damaged_files_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found a mapped file that changed after it was verified"
+          runbook: docs/monitoring.md#veclogdamagedcachefile
       - alert: VeclogCompactionBehind
         expr: veclog_flush_max_shard_segments > 128
         for: 30m

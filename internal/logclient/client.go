@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
@@ -35,6 +36,8 @@ var (
 type Client struct {
 	getSnapshot func() *metastore.Snapshot
 	connect     func(nodeName string) (*grpc.ClientConn, error)
+
+	faults *faults.Injector
 
 	leaders       leaderTable
 	retries       retryQueue
@@ -58,14 +61,15 @@ type peer struct {
 
 // New returns a client of the log nodes in the runtime's catalog.
 func New(runtime *node.Runtime) *Client {
-	return newClient(runtime.Catalog.Snapshot, runtime.Connect)
+	return newClient(runtime.Catalog.Snapshot, runtime.Connect, runtime.Faults)
 }
 
-func newClient(getSnapshot func() *metastore.Snapshot, connect func(string) (*grpc.ClientConn, error)) *Client {
+func newClient(getSnapshot func() *metastore.Snapshot, connect func(string) (*grpc.ClientConn, error), injector *faults.Injector) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{
 		getSnapshot:   getSnapshot,
 		connect:       connect,
+		faults:        injector,
 		leaders:       leaderTable{leaders: map[groupID]leader{}, changed: make(chan struct{})},
 		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}},
 		cancel:        cancel,

@@ -108,7 +108,7 @@ func startClient(t *testing.T) (client *Client, first, second *fakeLog) {
 		func() *metastore.Snapshot { return snapshot },
 		func(name string) (*grpc.ClientConn, error) {
 			return pool.Get(rpc.Identity{NodeName: name}, snapshot.Nodes[name].Address)
-		})
+		}, nil)
 	t.Cleanup(client.Close)
 	return client, first, second
 }

@@ -148,6 +148,9 @@ func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) erro
 	if firstPosition != position+1 {
 		return fmt.Errorf("record starts at position %d, expected %d", firstPosition, position+1)
 	}
+	if err := s.client.faults.Inject(context.Background(), "subscription.deliver", ""); err != nil {
+		return err
+	}
 	resumeCount := s.resumeCount.Load()
 	if s.consumer.Consume(firstPosition, decoded) {
 		s.position.Store(lastPosition)
