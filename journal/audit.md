@@ -41,6 +41,7 @@ corruptions of a real history.
 | Seed 3, 4 minutes, 2 cores | 280 | 69,219 | 0 |
 | 13 machines in 3 zones, recorder binary | Power loss, partitions, slow disks | 73,524 | 0 |
 | Seed 4, 5 minutes | 351 | 142,631 | 0 |
+| Seed 7, 10 minutes, after the fixes below (commit b20a50b) | 743 | 382,513 | 0 |
 
 The first run of seed 2 failed because a paused log node vanished without a log line, when the shell that had started the test
 in the background exited. A stopped `sleep` started the same way died of SIGHUP, so that is the likely cause. The test now logs
