@@ -129,6 +129,7 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 		unmap()
 		return nil, err
 	}
+	unmap = l.paceWriteback(cached, codeOffset+int64(codes.size), unmap)
 	return l.newMappedSegment(file, verified, codes.getRange(data[codeOffset:]), unmap), nil
 }
 
