@@ -103,7 +103,7 @@ func (c *Client) followLeaders(ctx context.Context) {
 			writes = p.appends.takeMisrouted(writes)
 		}
 		c.dispatchWrites(writes)
-		c.reconcileSubscriptions(snapshot.Dropped, peers)
+		c.reconcileSubscriptions(snapshot.Dropped)
 		select {
 		case <-changed:
 		case <-ticker.C:

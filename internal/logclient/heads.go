@@ -49,7 +49,6 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 	for changed := askLeaders(); len(unanswered) > 0; {
 		select {
 		case reply := <-replies:
-			c.subscriptions.recordHeads(collection.Id, reply.Shards, reply.Heads)
 			applyHeadsReply(reply, request, unanswered)
 		case <-changed:
 			changed = askLeaders()

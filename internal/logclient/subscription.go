@@ -1,7 +1,6 @@
 package logclient
 
 import (
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
 // Consumer receives one shard's committed records, in order and without gaps. Calls are serial, and
@@ -37,10 +35,9 @@ type Subscription struct {
 	resumeCount atomic.Uint64
 
 	// The remaining fields are written under subscriptionTable.mutex. id is 0 while peer is nil.
-	id       atomic.Uint64
-	peer     *peer
-	paused   bool
-	follower followerState
+	id     atomic.Uint64
+	peer   *peer
+	paused bool
 }
 
 type subscriptionTable struct {
@@ -49,24 +46,19 @@ type subscriptionTable struct {
 	attached map[uint64]*Subscription
 	lastID   uint64
 	config   SubscriptionConfig
-	peers    map[string]*peer
-	heads    map[shard.ID]uint64
 }
 
 // SubscriptionConfig applies to all subscriptions of a client. The zero value gives the lowest latency.
 type SubscriptionConfig struct {
 	// DeliveryInterval makes each log node send fewer, larger responses.
 	DeliveryInterval time.Duration
-	// FromFollowers subscribes to a follower instead of the leader. The caller must call ReadHeads
-	// periodically, because only a confirmed head reveals a silent follower.
-	FromFollowers bool
 }
 
 // ConfigureSubscriptions must precede the first Subscribe.
 func (c *Client) ConfigureSubscriptions(config SubscriptionConfig) {
 	c.subscriptions.mutex.Lock()
 	defer c.subscriptions.mutex.Unlock()
-	c.subscriptions.config, c.subscriptions.heads = config, map[shard.ID]uint64{}
+	c.subscriptions.config = config
 }
 
 // Subscribe delivers the records after afterPosition, which must be the last position of a record, or 0.
@@ -104,11 +96,6 @@ func (s *Subscription) reconcileLocked() {
 	if _, open := table.open[s]; open && !s.paused {
 		target = s.client.leaders.getPeer(s.group)
 	}
-	if target == nil {
-		delete(table.heads, s.getShardID())
-	} else if table.config.FromFollowers {
-		target = s.chooseFollowerLocked(target, time.Now())
-	}
 	if target == s.peer {
 		return
 	}
@@ -135,12 +122,9 @@ func (s *Subscription) detachLocked() {
 	s.peer = nil
 }
 
-func (c *Client) reconcileSubscriptions(dropped map[uint64]bool, peers map[string]*peer) {
+func (c *Client) reconcileSubscriptions(dropped map[uint64]bool) {
 	c.subscriptions.mutex.Lock()
 	defer c.subscriptions.mutex.Unlock()
-	if c.subscriptions.config.FromFollowers {
-		c.subscriptions.peers = maps.Clone(peers)
-	}
 	for s := range c.subscriptions.open {
 		if dropped[s.group.collection] {
 			c.goroutines.Go(func() { s.fail(ErrDropped) })

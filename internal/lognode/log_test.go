@@ -250,20 +250,3 @@ func TestFramedReplicationSurvivesKills(t *testing.T) {
 	c.killNode(c.nodes[1])
 	load.verifyHistory()
 }
-
-func TestSubscriptionLeavesSilentFollower(t *testing.T) {
-	c := startTestCluster(t, 3, nil)
-	c.client.ConfigureSubscriptions(logclient.SubscriptionConfig{FromFollowers: true})
-	collection := c.createCollection(1, 1)
-	c.placeGroup(collection, c.nodes...)
-	c.appendWrite(collection, newWrite(0, "a"))
-	c.clientRuntime.Faults.SetRules(faults.Rule{Point: faults.NetworkReceive, Subject: c.getAddress(c.nodes[0]), Action: faults.Hang})
-	collector := c.subscribe(collection, 0, 0)
-	c.requireKeys(collector, "a")
-
-	c.clientRuntime.Faults.SetRules()
-	c.nodes[1].runtime.Faults.SetRules(faults.Rule{Point: "wal.sync", Action: faults.Hang})
-	c.appendWrite(collection, newWrite(0, "b"))
-	c.readHeads(collection)
-	c.requireKeys(collector, "a", "b")
-}

@@ -27,10 +27,6 @@ type Config struct {
 	// ScrubRate is in bytes per second.
 	ScrubRate     node.ByteSize
 	ScrubInterval time.Duration
-	// SubscribeToFollowers takes this node's traffic off the log leaders. It is off because a follower learns
-	// of a commit later. Turn it on, with --commit-notice-delay=0 on the log nodes, if a hot group saturates
-	// its leader's network. See journal/log-message-costs.md.
-	SubscribeToFollowers bool
 	// SealSource selects where a new seal's bytes come from. Re-encoding growing rows halves the bytes that
 	// the node receives and takes about 40% less CPU than an S3 download, but about 25% more than a copy
 	// from a local directory. "auto" therefore re-encodes except with a file:// store; choose "reencode"
@@ -52,7 +48,6 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.ObjectStore, "object-store", c.ObjectStore, "URL of the object store that holds sealed segments")
 	flags.Var(&c.GrowingMemoryLimit, "growing-memory-limit",
 		"memory for growing rows, beyond which they are spilled to disk; capped at a quarter of --memory-limit")
-	flags.BoolVar(&c.SubscribeToFollowers, "subscribe-to-followers", c.SubscribeToFollowers, "read the log from followers instead of leaders")
 	flags.StringVar(&c.SealSource, "seal-source", c.SealSource,
 		"source of new seals: download, reencode (from growing rows, verified by checksum), or auto (reencode unless the store is file://)")
 	flags.BoolVar(&c.MapLocalObjects, "map-local-objects", c.MapLocalObjects,

@@ -46,7 +46,6 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	logClient := logclient.New(runtime)
 	defer logClient.Close()
-	logClient.ConfigureSubscriptions(logclient.SubscriptionConfig{FromFollowers: config.SubscribeToFollowers})
 
 	cache := diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit)
 	cache.MapsLocalObjects.Store(config.MapLocalObjects && config.isDirectoryStore())
