@@ -39,10 +39,6 @@ type Config struct {
 	FileSize          node.ByteSize
 	BufferedWrites    bool
 	CommitInterval    time.Duration
-	// FramedReplication sends Raft messages over plain TCP instead of gRPC, which saves a copy and a goroutine
-	// wake-up on each side. It is off because it listens on a second, random port. Turn it on where CPU is
-	// scarce and no firewall separates the log nodes. See journal/log-message-costs.md.
-	FramedReplication bool
 	// FileSystem holds the WAL. Nil selects the operating system's.
 	FileSystem wal.FileSystem
 }
@@ -68,7 +64,6 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.FailureTimeout, "failure-timeout", c.FailureTimeout, "time without a probe response after which a log peer counts as failed")
 	flags.DurationVar(&c.PeerGracePeriod, "peer-grace-period", c.PeerGracePeriod, "time for which a starting node waits for absent peers to confirm that its disk is current")
 	flags.DurationVar(&c.CommitNoticeDelay, "commit-notice-delay", c.CommitNoticeDelay, "time for which a leader waits for another append to carry a commit to its followers")
-	flags.BoolVar(&c.FramedReplication, "framed-replication", c.FramedReplication, "exchange Raft messages over plain TCP on a second, random port")
 	flags.Var(&c.MaxBacklog, "max-backlog", "unflushed bytes on this node at which writes are refused")
 	flags.Var(&c.MaxShardBacklog, "max-shard-backlog", "unflushed bytes of one shard at which its writes are refused")
 	flags.Var(&c.MaxQueued, "max-queued", "uncommitted bytes at which writes are refused (0: derived from the memory limit)")

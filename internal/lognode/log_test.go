@@ -240,13 +240,3 @@ func TestDropEndsSubscriptionsAndAppends(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, logpb.Code_CODE_DROPPED, response.Failures[0].Code)
 }
-
-func TestFramedReplicationSurvivesKills(t *testing.T) {
-	c := startTestCluster(t, 3, func(config *Config) { config.FramedReplication = true })
-	load := c.startWorkload(c.createCollection(4, 2))
-	c.killNode(c.nodes[0])
-	load.waitForProgress()
-	c.startNode(c.nodes[0])
-	c.killNode(c.nodes[1])
-	load.verifyHistory()
-}

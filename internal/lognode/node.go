@@ -36,9 +36,6 @@ type logNode struct {
 	metrics   metrics
 	admission *admissionControl
 
-	// framePort is set before started is closed. It is 0 without Config.FramedReplication.
-	framePort uint32
-
 	// stopping is set when the node begins to hand over.
 	stopping atomic.Bool
 	// slowDiskUntil is the uptime until which the disk counts as slow.
@@ -104,12 +101,6 @@ func newLogNode(runtime *node.Runtime, config *Config) *logNode {
 }
 
 func (n *logNode) serve(ctx context.Context) error {
-	if n.config.FramedReplication {
-		var err error
-		if n.framePort, err = n.listenForFrames(); err != nil {
-			return err
-		}
-	}
 	n.admission = newAdmissionControl(n)
 	n.metrics = registerMetrics(n)
 	for _, storage := range n.store.ListGroups() {

@@ -76,14 +76,14 @@ func (p *peer) sendMessages(ctx context.Context, client peerpb.PeerClient) error
 	p.mutex.Lock()
 	p.cancelReplication = cancel
 	p.mutex.Unlock()
-	openStream, ended := openGRPCStream, make(chan error, 1)
-	if p.node.config.FramedReplication {
-		openStream = p.openFramedStream
-	}
-	send, err := openStream(ctx, client, ended)
+	call, err := client.Replicate(ctx)
 	if err != nil {
 		return err
 	}
+	// Without a pending receive, only the next send would notice a broken stream, and lose its messages.
+	ended := make(chan error, 1)
+	go func() { ended <- call.RecvMsg(&peerpb.ReplicateResponse{}) }()
+	send := func(frame *codec.PayloadMessage) error { return call.SendMsg(frame) }
 	for {
 		select {
 		case <-p.messagesQueued:
@@ -96,17 +96,6 @@ func (p *peer) sendMessages(ctx context.Context, client peerpb.PeerClient) error
 			}
 		}
 	}
-}
-
-// openGRPCStream opens a stream that lasts until ctx ends. If it breaks earlier, ended receives the error.
-func openGRPCStream(ctx context.Context, client peerpb.PeerClient, ended chan<- error) (frameSender, error) {
-	call, err := client.Replicate(ctx)
-	if err != nil {
-		return nil, err
-	}
-	// Without a pending receive, only the next send would notice a broken stream, and lose its messages.
-	go func() { ended <- call.RecvMsg(&peerpb.ReplicateResponse{}) }()
-	return func(frame *codec.PayloadMessage) error { return call.SendMsg(frame) }, nil
 }
 
 // resetReplication discards the connection and the queued messages of a peer that has become unavailable.
@@ -189,16 +178,13 @@ type messageReceiver struct {
 	snapshot []byte
 }
 
-func newMessageReceiver(n *logNode) *messageReceiver {
-	return &messageReceiver{node: n, messages: newDispatcher(n.workers, func(m *receivedMessage) { n.getWorker(m.groupID).deliverMessage(m) })}
-}
-
 // Replicate implements peerpb.PeerServer.
 func (s *peerServer) Replicate(call peerpb.Peer_ReplicateServer) error {
 	if err := s.node.waitUntilStarted(call.Context()); err != nil {
 		return err
 	}
-	receiver := newMessageReceiver(s.node)
+	receiver := &messageReceiver{node: s.node}
+	receiver.messages = newDispatcher(s.node.workers, func(m *receivedMessage) { s.node.getWorker(m.groupID).deliverMessage(m) })
 	handle := func(batch *peerpb.MessageBatch) error { return receiver.dispatchBatch(call.Context(), batch) }
 	return serveStream(s.node, call.Recv, handle, nil, nil)
 }

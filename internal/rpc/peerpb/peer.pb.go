@@ -137,86 +137,6 @@ func (*ReplicateResponse) Descriptor() ([]byte, []int) {
 	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{1}
 }
 
-type GetFramePortRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetFramePortRequest) Reset() {
-	*x = GetFramePortRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetFramePortRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetFramePortRequest) ProtoMessage() {}
-
-func (x *GetFramePortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetFramePortRequest.ProtoReflect.Descriptor instead.
-func (*GetFramePortRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{2}
-}
-
-type GetFramePortResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Port          uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetFramePortResponse) Reset() {
-	*x = GetFramePortResponse{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetFramePortResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetFramePortResponse) ProtoMessage() {}
-
-func (x *GetFramePortResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetFramePortResponse.ProtoReflect.Descriptor instead.
-func (*GetFramePortResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *GetFramePortResponse) GetPort() uint32 {
-	if x != nil {
-		return x.Port
-	}
-	return 0
-}
-
 // Message is a raftpb.Message with its group. Unlike raftpb, it decodes without an allocation per field.
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -239,7 +159,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +171,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +184,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Message) GetCollectionId() uint64 {
@@ -369,7 +289,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +301,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +314,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -431,7 +351,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +363,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +376,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProbeRequest) GetSender() string {
@@ -505,7 +425,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +437,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +450,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProbeResponse) GetTerms() []uint64 {
@@ -577,7 +497,7 @@ type GetSyncCounterRequest struct {
 
 func (x *GetSyncCounterRequest) Reset() {
 	*x = GetSyncCounterRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +509,7 @@ func (x *GetSyncCounterRequest) String() string {
 func (*GetSyncCounterRequest) ProtoMessage() {}
 
 func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +522,7 @@ func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSyncCounterRequest.ProtoReflect.Descriptor instead.
 func (*GetSyncCounterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetSyncCounterRequest) GetNode() string {
@@ -621,7 +541,7 @@ type DescribeReplicasRequest struct {
 
 func (x *DescribeReplicasRequest) Reset() {
 	*x = DescribeReplicasRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +553,7 @@ func (x *DescribeReplicasRequest) String() string {
 func (*DescribeReplicasRequest) ProtoMessage() {}
 
 func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +566,7 @@ func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
@@ -665,7 +585,7 @@ type DescribeReplicasResponse struct {
 
 func (x *DescribeReplicasResponse) Reset() {
 	*x = DescribeReplicasResponse{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +597,7 @@ func (x *DescribeReplicasResponse) String() string {
 func (*DescribeReplicasResponse) ProtoMessage() {}
 
 func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +610,7 @@ func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
@@ -720,7 +640,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +652,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +665,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaDescription) GetGroup() uint32 {
@@ -827,7 +747,7 @@ type FreezeCollectionRequest struct {
 
 func (x *FreezeCollectionRequest) Reset() {
 	*x = FreezeCollectionRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +759,7 @@ func (x *FreezeCollectionRequest) String() string {
 func (*FreezeCollectionRequest) ProtoMessage() {}
 
 func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +772,7 @@ func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
@@ -870,7 +790,7 @@ type FreezeCollectionResponse struct {
 
 func (x *FreezeCollectionResponse) Reset() {
 	*x = FreezeCollectionResponse{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +802,7 @@ func (x *FreezeCollectionResponse) String() string {
 func (*FreezeCollectionResponse) ProtoMessage() {}
 
 func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +815,7 @@ func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 type ReadFrozenLogRequest struct {
@@ -910,7 +830,7 @@ type ReadFrozenLogRequest struct {
 
 func (x *ReadFrozenLogRequest) Reset() {
 	*x = ReadFrozenLogRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +842,7 @@ func (x *ReadFrozenLogRequest) String() string {
 func (*ReadFrozenLogRequest) ProtoMessage() {}
 
 func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +855,7 @@ func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
@@ -969,7 +889,7 @@ type FrozenRecord struct {
 
 func (x *FrozenRecord) Reset() {
 	*x = FrozenRecord{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +901,7 @@ func (x *FrozenRecord) String() string {
 func (*FrozenRecord) ProtoMessage() {}
 
 func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +914,7 @@ func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
 func (*FrozenRecord) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FrozenRecord) GetFirstPosition() uint64 {
@@ -1023,10 +943,7 @@ const file_internal_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\fsync_counter\x18\x04 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\vsyncCounter\x12\x1d\n" +
 	"\n" +
 	"entry_data\x18\x05 \x03(\fR\tentryData\"\x13\n" +
-	"\x11ReplicateResponse\"\x15\n" +
-	"\x13GetFramePortRequest\"*\n" +
-	"\x14GetFramePortResponse\x12\x12\n" +
-	"\x04port\x18\x01 \x01(\rR\x04port\"\xdd\x02\n" +
+	"\x11ReplicateResponse\"\xdd\x02\n" +
 	"\aMessage\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -1091,10 +1008,9 @@ const file_internal_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x0eafter_position\x18\x03 \x01(\x04R\rafterPosition\"M\n" +
 	"\fFrozenRecord\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\xf6\x04\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\x9b\x04\n" +
 	"\x04Peer\x12N\n" +
-	"\tReplicate\x12\x1c.veclog.logpeer.MessageBatch\x1a!.veclog.logpeer.ReplicateResponse(\x01\x12Y\n" +
-	"\fGetFramePort\x12#.veclog.logpeer.GetFramePortRequest\x1a$.veclog.logpeer.GetFramePortResponse\x12H\n" +
+	"\tReplicate\x12\x1c.veclog.logpeer.MessageBatch\x1a!.veclog.logpeer.ReplicateResponse(\x01\x12H\n" +
 	"\x05Probe\x12\x1c.veclog.logpeer.ProbeRequest\x1a\x1d.veclog.logpeer.ProbeResponse(\x010\x01\x12T\n" +
 	"\x0eGetSyncCounter\x12%.veclog.logpeer.GetSyncCounterRequest\x1a\x1b.veclog.logpeer.SyncCounter\x12e\n" +
 	"\x10DescribeReplicas\x12'.veclog.logpeer.DescribeReplicasRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12e\n" +
@@ -1113,52 +1029,48 @@ func file_internal_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_rpc_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),             // 0: veclog.logpeer.MessageBatch
 	(*ReplicateResponse)(nil),        // 1: veclog.logpeer.ReplicateResponse
-	(*GetFramePortRequest)(nil),      // 2: veclog.logpeer.GetFramePortRequest
-	(*GetFramePortResponse)(nil),     // 3: veclog.logpeer.GetFramePortResponse
-	(*Message)(nil),                  // 4: veclog.logpeer.Message
-	(*Entry)(nil),                    // 5: veclog.logpeer.Entry
-	(*ProbeRequest)(nil),             // 6: veclog.logpeer.ProbeRequest
-	(*ProbeResponse)(nil),            // 7: veclog.logpeer.ProbeResponse
-	(*GetSyncCounterRequest)(nil),    // 8: veclog.logpeer.GetSyncCounterRequest
-	(*DescribeReplicasRequest)(nil),  // 9: veclog.logpeer.DescribeReplicasRequest
-	(*DescribeReplicasResponse)(nil), // 10: veclog.logpeer.DescribeReplicasResponse
-	(*ReplicaDescription)(nil),       // 11: veclog.logpeer.ReplicaDescription
-	(*FreezeCollectionRequest)(nil),  // 12: veclog.logpeer.FreezeCollectionRequest
-	(*FreezeCollectionResponse)(nil), // 13: veclog.logpeer.FreezeCollectionResponse
-	(*ReadFrozenLogRequest)(nil),     // 14: veclog.logpeer.ReadFrozenLogRequest
-	(*FrozenRecord)(nil),             // 15: veclog.logpeer.FrozenRecord
-	(*SyncCounter)(nil),              // 16: veclog.logpeer.SyncCounter
-	(*metapb.LogDisk)(nil),           // 17: veclog.meta.LogDisk
-	(*Membership)(nil),               // 18: veclog.logpeer.Membership
+	(*Message)(nil),                  // 2: veclog.logpeer.Message
+	(*Entry)(nil),                    // 3: veclog.logpeer.Entry
+	(*ProbeRequest)(nil),             // 4: veclog.logpeer.ProbeRequest
+	(*ProbeResponse)(nil),            // 5: veclog.logpeer.ProbeResponse
+	(*GetSyncCounterRequest)(nil),    // 6: veclog.logpeer.GetSyncCounterRequest
+	(*DescribeReplicasRequest)(nil),  // 7: veclog.logpeer.DescribeReplicasRequest
+	(*DescribeReplicasResponse)(nil), // 8: veclog.logpeer.DescribeReplicasResponse
+	(*ReplicaDescription)(nil),       // 9: veclog.logpeer.ReplicaDescription
+	(*FreezeCollectionRequest)(nil),  // 10: veclog.logpeer.FreezeCollectionRequest
+	(*FreezeCollectionResponse)(nil), // 11: veclog.logpeer.FreezeCollectionResponse
+	(*ReadFrozenLogRequest)(nil),     // 12: veclog.logpeer.ReadFrozenLogRequest
+	(*FrozenRecord)(nil),             // 13: veclog.logpeer.FrozenRecord
+	(*SyncCounter)(nil),              // 14: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),           // 15: veclog.meta.LogDisk
+	(*Membership)(nil),               // 16: veclog.logpeer.Membership
 }
 var file_internal_rpc_peerpb_peer_proto_depIdxs = []int32{
-	4,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	16, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
-	5,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	17, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
-	11, // 4: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
-	18, // 5: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
-	18, // 6: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
+	14, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	3,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
+	15, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	9,  // 4: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	16, // 5: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	16, // 6: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
 	0,  // 7: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	2,  // 8: veclog.logpeer.Peer.GetFramePort:input_type -> veclog.logpeer.GetFramePortRequest
-	6,  // 9: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	8,  // 10: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
-	9,  // 11: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	12, // 12: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	14, // 13: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 14: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	3,  // 15: veclog.logpeer.Peer.GetFramePort:output_type -> veclog.logpeer.GetFramePortResponse
-	7,  // 16: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	16, // 17: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	10, // 18: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	13, // 19: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	15, // 20: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	4,  // 8: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	6,  // 9: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	7,  // 10: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	10, // 11: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	12, // 12: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 13: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 14: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	14, // 15: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	8,  // 16: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	11, // 17: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	13, // 18: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1176,7 +1088,7 @@ func file_internal_rpc_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_peerpb_peer_proto_rawDesc), len(file_internal_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

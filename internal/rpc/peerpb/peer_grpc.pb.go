@@ -20,7 +20,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Peer_Replicate_FullMethodName        = "/veclog.logpeer.Peer/Replicate"
-	Peer_GetFramePort_FullMethodName     = "/veclog.logpeer.Peer/GetFramePort"
 	Peer_Probe_FullMethodName            = "/veclog.logpeer.Peer/Probe"
 	Peer_GetSyncCounter_FullMethodName   = "/veclog.logpeer.Peer/GetSyncCounter"
 	Peer_DescribeReplicas_FullMethodName = "/veclog.logpeer.Peer/DescribeReplicas"
@@ -37,8 +36,6 @@ const (
 type PeerClient interface {
 	// Carries the Raft messages of all groups, in order. Messages are lost when the stream breaks.
 	Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[MessageBatch, ReplicateResponse], error)
-	// Returns the port that accepts the same batches in plain frames, or 0.
-	GetFramePort(ctx context.Context, in *GetFramePortRequest, opts ...grpc.CallOption) (*GetFramePortResponse, error)
 	// Answers every request, in order. It serves failure detection and leadership confirmation.
 	Probe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ProbeRequest, ProbeResponse], error)
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
@@ -70,16 +67,6 @@ func (c *peerClient) Replicate(ctx context.Context, opts ...grpc.CallOption) (gr
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_ReplicateClient = grpc.ClientStreamingClient[MessageBatch, ReplicateResponse]
-
-func (c *peerClient) GetFramePort(ctx context.Context, in *GetFramePortRequest, opts ...grpc.CallOption) (*GetFramePortResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(GetFramePortResponse)
-	err := c.cc.Invoke(ctx, Peer_GetFramePort_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
 
 func (c *peerClient) Probe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ProbeRequest, ProbeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -152,8 +139,6 @@ type Peer_ReadFrozenLogClient = grpc.ServerStreamingClient[FrozenRecord]
 type PeerServer interface {
 	// Carries the Raft messages of all groups, in order. Messages are lost when the stream breaks.
 	Replicate(grpc.ClientStreamingServer[MessageBatch, ReplicateResponse]) error
-	// Returns the port that accepts the same batches in plain frames, or 0.
-	GetFramePort(context.Context, *GetFramePortRequest) (*GetFramePortResponse, error)
 	// Answers every request, in order. It serves failure detection and leadership confirmation.
 	Probe(grpc.BidiStreamingServer[ProbeRequest, ProbeResponse]) error
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
@@ -175,9 +160,6 @@ type UnimplementedPeerServer struct{}
 
 func (UnimplementedPeerServer) Replicate(grpc.ClientStreamingServer[MessageBatch, ReplicateResponse]) error {
 	return status.Error(codes.Unimplemented, "method Replicate not implemented")
-}
-func (UnimplementedPeerServer) GetFramePort(context.Context, *GetFramePortRequest) (*GetFramePortResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetFramePort not implemented")
 }
 func (UnimplementedPeerServer) Probe(grpc.BidiStreamingServer[ProbeRequest, ProbeResponse]) error {
 	return status.Error(codes.Unimplemented, "method Probe not implemented")
@@ -221,24 +203,6 @@ func _Peer_Replicate_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_ReplicateServer = grpc.ClientStreamingServer[MessageBatch, ReplicateResponse]
-
-func _Peer_GetFramePort_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetFramePortRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(PeerServer).GetFramePort(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Peer_GetFramePort_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).GetFramePort(ctx, req.(*GetFramePortRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
 
 func _Peer_Probe_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(PeerServer).Probe(&grpc.GenericServerStream[ProbeRequest, ProbeResponse]{ServerStream: stream})
@@ -319,10 +283,6 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "veclog.logpeer.Peer",
 	HandlerType: (*PeerServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "GetFramePort",
-			Handler:    _Peer_GetFramePort_Handler,
-		},
 		{
 			MethodName: "GetSyncCounter",
 			Handler:    _Peer_GetSyncCounter_Handler,
