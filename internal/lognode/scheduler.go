@@ -88,11 +88,18 @@ func (s *scheduler) wakeHelper(force bool) {
 	}
 }
 
-// runOnCaller saves a wake-up by running at most one round on the calling goroutine.
+// runOnCaller saves a wake-up by running at most one round on the calling goroutine. Under heavy load it
+// wakes a helper instead, because the caller's stream receives nothing during the round.
 func (s *scheduler) runOnCaller() {
-	if s.addRunner(false) && s.runRound() {
+	if s.addRunner(false) && (s.isHeavilyLoaded() || s.runRound()) {
 		s.grants <- struct{}{}
 	}
+}
+
+func (s *scheduler) isHeavilyLoaded() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.scheduledCost >= maxRoundCost/2
 }
 
 // runRound runs some ready workers, and reports whether the caller's right to run rounds continues.
