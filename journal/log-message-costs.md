@@ -37,9 +37,54 @@ At similar latencies, one worker looks about 15% cheaper than four, because each
 incoming frame. The other differences are too small for these runs to establish. No setting comes near 1.5 cores at this
 latency.
 
-## Trade-offs behind switches
+## One goroutine until the load needs more
 
-- **Framed TCP** (`--framed-replication`) removes gRPC's writer and reader goroutines and one copy on each side. It needs a second
-  port, which network fault rules do not cover.
-- **Subscriptions on followers** (`--subscribe-to-followers`) save nothing while leaders are spread evenly, since every node
-  then serves the same share either way, and they need immediate commit notices. They can help only a hot group.
+A fixed single worker would cap a node at one core. The groups stay partitioned among four workers, but a scheduler runs all
+ready workers in one round, with one output, while their average cost is under 0.5 ms. A light round runs on the goroutine
+that received the message, and streams are woken once at the end of a round.
+
+`peak`, 12 groups, 8 s, three alternating pairs on a shared machine (load average 12 to 14). "After" also has the watch fix
+below and unrelated commits of the same half hour, so the scheduler's own gain is not isolated.
+
+| | Log cores | Gateway cores | Meta cores | Acknowledgement p99 |
+|---|---|---|---|---|
+| Before | 5.91, 6.13, 5.93 | 1.93, 2.05, 1.95 | 0.83, 0.85, 0.85 | 9.9, 11.6, 10.0 ms |
+| After | 4.30, 4.34, 4.44 | 1.72, 1.71, 1.76 | 0.66, 0.70, 0.68 | 10.6, 11.7, 9.5 ms |
+
+The first version ran every round on the receiving goroutine, whose stream then stood still. With 300,000 rows/s in 100-row
+requests (5 s runs), two pairs suggested a doubled median latency (8.5 and 10.9 ms before, 17.0 and 26.6 ms after). Three more
+rounds did not reproduce that, but running only light rounds on the caller was the fastest in each:
+
+| Version | Median acknowledgement | Log cores |
+|---|---|---|
+| Four fixed workers | 26.2, 11.8, 8.1 ms | 5.67, 7.49, 8.11 |
+| Every round on the caller | 18.4, 8.6, 7.7 ms | 5.04, 5.81, 5.94 |
+| **Only light rounds on the caller** | 9.2, 7.3, 7.6 ms | 5.58, 5.58, 5.64 |
+
+## The meta nodes were being polled
+
+Their profile showed range reads that nothing should make. A watch compared each event's etcd cluster ID with that of its
+listing, but the listing was nested in a transaction and its header had no cluster ID. Every event ended the watch, and each
+log and query node listed all manifests again, up to 20 times a second. Results stayed correct, so no test noticed (fixed in
+5022d9f). The largest remaining item, 15% of the earlier profile, is the file in which meta nodes store each other's sync counters.
+
+## Removed alternatives
+
+`peak`, 12 groups, 10 s, three alternating rounds (shared, loaded machine); log cores at the median latency:
+
+| Design | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| **gRPC, subscriptions on leaders** | 3.59 at 11.2 ms | 3.96 at 10.9 ms | 4.34 at 6.3 ms |
+| Framed TCP for replication (8aa9e54) | 2.81 at 16.8 ms | 3.18 at 12.2 ms | 3.95 at 7.1 ms |
+| Subscriptions on followers (7c14664) | 3.28 at 15.4 ms | 4.20 at 8.8 ms | 4.46 at 5.2 ms |
+
+- **Framed TCP** used less CPU in each round, but also ran at a higher latency; one pair on a quiet machine gave 3.99 against
+  4.22 cores. That does not pay for a second port outside the identity checks and the network fault rules.
+- **Subscriptions on followers** save nothing while leaders are spread evenly, since every node serves the same share either
+  way, and they need immediate commit notices.
+
+## What is left
+
+The target of 4 cores for the whole write path is missed: log, gateway, flush and meta nodes use about 7.3. Not tried: sending
+each entry at once to only one follower and in batches to the other (estimated 20% of log CPU, at a cost in tail latency), and
+a delivery interval for query nodes, which would add to the time until a row is findable.
