@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// Ports come from below the ephemeral range (32768 and up on Linux, 49152 on macOS). Otherwise any outgoing
-// connection could take the port of a node that is restarting.
+// Ports come from below the ephemeral range (by default 32768 and up on Linux, 49152 on macOS). Otherwise any
+// outgoing connection could take the port of a node that is restarting.
 const (
 	firstBlockPort = 10240
 	portBlockSize  = 64
@@ -75,15 +75,33 @@ func (a *portAllocator) allocatePorts(portCount int, usedPorts []int) ([]int, er
 }
 
 func (a *portAllocator) lockNewBlock() error {
+	// Other systems have no such file.
+	ephemeralRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	blocks := listPortBlocks(string(ephemeralRange))
 	for _, allowReserved := range []bool{false, true} {
-		for _, index := range rand.Perm(portBlockCount) {
-			block := firstBlockPort + index*portBlockSize
+		for _, block := range blocks {
 			if (allowReserved || !isReserved(block)) && a.lockBlock(block) == nil {
 				return nil
 			}
 		}
 	}
 	return fmt.Errorf("none of the %d port blocks from port %d is free", portBlockCount, firstBlockPort)
+}
+
+// listPortBlocks returns each block's first port in random order, but the blocks that overlap
+// ephemeralRange ("FIRST LAST", or empty) after the others.
+func listPortBlocks(ephemeralRange string) []int {
+	var firstPort, lastPort int
+	_, _ = fmt.Sscan(ephemeralRange, &firstPort, &lastPort)
+	var disjoint, overlapping []int
+	for _, index := range rand.Perm(portBlockCount) {
+		if block := firstBlockPort + index*portBlockSize; block+portBlockSize <= firstPort || block > lastPort {
+			disjoint = append(disjoint, block)
+		} else {
+			overlapping = append(overlapping, block)
+		}
+	}
+	return append(disjoint, overlapping...)
 }
 
 func (a *portAllocator) lockBlock(block int) error {

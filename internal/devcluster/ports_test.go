@@ -25,3 +25,11 @@ func TestConcurrentAllocatorsReturnDisjointPortsBelowTheEphemeralRange(t *testin
 	require.Len(t, ports, len(allocations)*2*portBlockSize)
 	require.Less(t, slices.Max(ports), 32768)
 }
+
+func TestBlocksBelowAWideEphemeralRangeComeFirst(t *testing.T) {
+	blocks := listPortBlocks("16384\t65535\n")
+	require.ElementsMatch(t, listPortBlocks(""), blocks)
+	for _, block := range blocks[:(16384-firstBlockPort)/portBlockSize] {
+		require.LessOrEqual(t, block+portBlockSize, 16384)
+	}
+}
