@@ -49,7 +49,6 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 
 	cache := diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit)
 	cache.MapsLocalObjects.Store(config.MapLocalObjects && config.isDirectoryStore())
-	cache.MaxDirtyBytes = int64(runtime.MemoryLimit) / 20 // Half of Linux's default vm.dirty_background_ratio.
 	n := newQueryNode(runtime.Name, config, runtime.Metrics, &dependencies{
 		logger:    runtime.Logger,
 		log:       logClientReader{logClient},

@@ -32,8 +32,6 @@ type Cache struct {
 	// MapsLocalObjects makes loads map large objects in place. The cache clears it once it finds that the
 	// store is not on its own file system.
 	MapsLocalObjects atomic.Bool
-	// MaxDirtyBytes limits the files whose writeback is left to the kernel. Set it before the first call.
-	MaxDirtyBytes int64
 
 	directory string
 	objects   objectstore.Store
@@ -45,8 +43,6 @@ type Cache struct {
 	// memoryBytes counts the segments that are in memory because they could not be written or mapped.
 	memoryBytes    atomic.Int64
 	maxMemoryBytes int64
-	// dirtyBytes is the size of the mapped files that count against MaxDirtyBytes.
-	dirtyBytes atomic.Int64
 	// scrubTargets is a set of *scrubTarget.
 	scrubTargets sync.Map
 }

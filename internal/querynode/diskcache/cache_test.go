@@ -36,7 +36,7 @@ func uploadSeals(t *testing.T, count int) (objects objectstore.Store, entries []
 func TestMappingLimitFallsBackOnMemory(t *testing.T) {
 	objects, entries := uploadSeals(t, 5)
 	cache := New(t.TempDir(), objects, nil, entries[3].Size+int64(testSpace.GetCodeSize(1)))
-	cache.maxMappingCount, cache.MaxDirtyBytes = 4, 2*entries[0].Size
+	cache.maxMappingCount = 4
 	var freeFunctions []func()
 	for _, entry := range entries[:4] {
 		loaded, err := cache.LoadSegment(t.Context(), testShardID, testSpace, entry)
@@ -45,8 +45,6 @@ func TestMappingLimitFallsBackOnMemory(t *testing.T) {
 		freeFunctions = append(freeFunctions, loaded.Release)
 	}
 	require.EqualValues(t, 3, cache.GetMappingCount())
-	require.Positive(t, cache.dirtyBytes.Load())
-	require.LessOrEqual(t, cache.dirtyBytes.Load(), cache.MaxDirtyBytes)
 	_, err := cache.LoadSegment(t.Context(), testShardID, testSpace, entries[4])
 	require.ErrorContains(t, err, "vm.max_map_count")
 
@@ -62,7 +60,6 @@ func TestMappingLimitFallsBackOnMemory(t *testing.T) {
 	}
 	require.Zero(t, cache.GetMemoryBytes())
 	require.Eventually(t, func() bool { return cache.GetMappingCount() == 0 }, 30*time.Second, time.Millisecond)
-	require.Zero(t, cache.dirtyBytes.Load())
 }
 
 func TestOnlyLocalErrorsFallBackOnMemory(t *testing.T) {

@@ -129,7 +129,6 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 		unmap()
 		return nil, err
 	}
-	unmap = l.paceWriteback(cached, codeOffset+int64(codes.size), unmap)
 	return l.newMappedSegment(file, verified, codes.getRange(data[codeOffset:]), unmap), nil
 }
 
