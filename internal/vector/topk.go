@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +21,7 @@ type collector struct {
 	thresholdBits atomic.Uint32
 
 	mutex sync.Mutex
-	// hits is unordered. Appending touches one cache line, whereas a heap would move several between cores.
+	// hits becomes a binary heap, with the worst hit first, when it reaches TopK elements.
 	hits []Hit
 }
 
@@ -60,41 +59,38 @@ func (c *collector) isWorse(left, right *Hit) bool {
 func (c *collector) addHits(hits []Hit) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hits = append(c.hits, hits...); len(c.hits) > c.TopK+c.TopK/4 {
-		c.partitionHits(c.TopK - 1)
-		c.hits = c.hits[:c.TopK]
-		c.thresholdBits.Store(math.Float32bits(c.hits[c.TopK-1].Distance))
+	for _, hit := range hits {
+		if len(c.hits) < c.TopK {
+			if c.hits = append(c.hits, hit); len(c.hits) == c.TopK {
+				for index := c.TopK/2 - 1; index >= 0; index-- {
+					c.siftDown(index, c.hits[index])
+				}
+			}
+		} else if c.isWorse(&c.hits[0], &hit) {
+			c.siftDown(0, hit)
+		}
+	}
+	if len(c.hits) == c.TopK {
+		c.thresholdBits.Store(math.Float32bits(c.hits[0].Distance))
 	}
 }
 
-// partitionHits moves the hit of the given rank to that index, after all better hits (quickselect).
-func (c *collector) partitionHits(rank int) {
-	hits := c.hits
-	for low, high := 0, len(hits)-1; low < high; {
-		pivot, left, right := hits[low+rand.IntN(high-low+1)], low, high
-		for left <= right {
-			for c.isWorse(&pivot, &hits[left]) {
-				left++
-			}
-			for c.isWorse(&hits[right], &pivot) {
-				right--
-			}
-			if left <= right {
-				hits[left], hits[right] = hits[right], hits[left]
-				left, right = left+1, right-1
-			}
+// siftDown replaces the heap element at index with hit.
+func (c *collector) siftDown(index int, hit Hit) {
+	for child := 2*index + 1; child < len(c.hits); index, child = child, 2*child+1 {
+		if child+1 < len(c.hits) && c.isWorse(&c.hits[child+1], &c.hits[child]) {
+			child++
 		}
-		if right < rank {
-			low = left
+		if !c.isWorse(&c.hits[child], &hit) {
+			break
 		}
-		if rank < left {
-			high = right
-		}
+		c.hits[index] = c.hits[child]
 	}
+	c.hits[index] = hit
 }
 
 // sortHits returns the result. No hit may be added afterwards.
 func (c *collector) sortHits() []Hit {
 	slices.SortFunc(c.hits, c.compareHits)
-	return c.hits[:min(len(c.hits), c.TopK)]
+	return c.hits
 }
