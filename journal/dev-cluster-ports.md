@@ -36,3 +36,8 @@ periodically, so its value before the flush need not include the write. The gene
 
 We expected an archive's `request_id` to expire after five minutes, and first accepted either outcome of a resend. A 20-minute-old
 archive still recognized it, because log time stops with the cluster, so the test requires that a resend has no effect.
+
+## A wider ephemeral range
+
+We assumed that Linux's ephemeral ports start at 32768. On other test machines they started lower, and most starts of 100 nodes
+failed with "address already in use". The allocator now reads the range and prefers blocks outside it; 12 of 12 starts then succeeded.

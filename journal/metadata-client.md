@@ -18,7 +18,10 @@ Only the last was built. A broken watch always lists again, so compaction needs 
 The three meta nodes of an idle 11-node cluster used 133, 145 and 135 ticks of CPU in 6 s when each probe also read
 the member list and each renewal the liveness key. Reading those only after a catalog change, and every 3 s, gave
 98, 110 and 97 (alternating runs; the two changes were not timed apart). The remaining 0.17 core is half thread
-wakeups and system calls. Longer probe and renewal intervals would lower it, but need a longer lease.
+wakeups and system calls. We first thought that longer intervals would need a longer lease. They do not: a renewal shows that the
+endpoint reaches the leader, so a node now renews once a second and probes only when a renewal is 250 ms late. With gRPC's
+bandwidth pings off as well, 0.18 core became 0.11 (one run each on a shared, loaded machine; not timed apart). The cost is that leaving a paused
+member takes up to 1.5 s instead of 0.75 s.
 
 ## Sync without progress notifications
 
