@@ -79,9 +79,13 @@ func newBalancer(config Config) (*balancer, error) {
 		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, stub: stub})
 	}
 	if len(config.Addresses) > 1 {
+		endpointsByAddress := map[string][]*endpoint{}
 		for _, e := range b.endpoints {
 			e.generation.Store(newGeneration())
-			b.monitors.Go(func() { b.monitorEndpoint(ctx, e) })
+			endpointsByAddress[e.address] = append(endpointsByAddress[e.address], e)
+		}
+		for _, endpoints := range endpointsByAddress {
+			b.monitors.Go(func() { b.monitorGateway(ctx, endpoints) })
 		}
 	}
 	return b, nil
@@ -117,26 +121,61 @@ func (b *balancer) pickEndpoint(failedAddress string) *endpoint {
 	return fallback
 }
 
-func (b *balancer) monitorEndpoint(ctx context.Context, e *endpoint) {
+// monitorGateway sends one probe at a time, however many connections the gateway has.
+func (b *balancer) monitorGateway(ctx context.Context, endpoints []*endpoint) {
 	for {
-		earlierAttemptCount := &e.activeCounts[(e.tickCount.Add(1)-1)%2]
+		for _, e := range endpoints {
+			e.tickCount.Add(1)
+		}
 		if wait.Sleep(ctx, monitorInterval) != nil {
 			return
 		}
-		if e.isResponsive() && earlierAttemptCount.Load() == 0 {
-			continue
-		}
-		responseCount := e.responseCount.Load()
-		isServing, err := e.sendProbe(ctx, b.probeTimeout)
-		if err != nil && e.responseCount.Load() != responseCount {
-			// The probe is queued behind calls that are making progress.
-			continue
-		}
-		e.unresponsive.Store(!isServing)
-		if !isServing && b.probeAlternative(ctx, e.address) {
-			b.abandonGateway(e.address)
+		e := chooseEndpoint(endpoints, (*endpoint).needsProbe)
+		for e != nil && b.checkEndpoint(ctx, e, endpoints) {
+			e = chooseEndpoint(endpoints, func(e *endpoint) bool { return !e.isResponsive() })
 		}
 	}
+}
+
+// checkEndpoint probes e, one of a gateway's endpoints, and moves attempts away if that fails.
+func (b *balancer) checkEndpoint(ctx context.Context, e *endpoint, endpoints []*endpoint) (isServing bool) {
+	ownResponseCount, gatewayResponseCount := e.responseCount.Load(), countResponses(endpoints)
+	isServing, err := e.sendProbe(ctx, b.probeTimeout)
+	if err != nil && e.responseCount.Load() != ownResponseCount {
+		// The probe is queued behind calls that are making progress.
+		return false
+	}
+	isOnlyConnectionSilent := err != nil && countResponses(endpoints) != gatewayResponseCount
+	e.unresponsive.Store(!isServing)
+	if isServing || !b.probeAlternative(ctx, e.address) {
+		return isServing
+	}
+	if isOnlyConnectionSilent {
+		endpoints = []*endpoint{e}
+	}
+	for _, abandoned := range endpoints {
+		abandoned.unresponsive.Store(true)
+		abandoned.generation.Swap(newGeneration()).cancel()
+	}
+	return false
+}
+
+// chooseEndpoint returns the first match from a random index on, or nil.
+func chooseEndpoint(endpoints []*endpoint, matches func(*endpoint) bool) *endpoint {
+	start := rand.IntN(len(endpoints))
+	for offset := range endpoints {
+		if e := endpoints[(start+offset)%len(endpoints)]; matches(e) {
+			return e
+		}
+	}
+	return nil
+}
+
+func countResponses(endpoints []*endpoint) (responseCount uint64) {
+	for _, e := range endpoints {
+		responseCount += e.responseCount.Load()
+	}
+	return responseCount
 }
 
 // probeAlternative reports whether a gateway other than address is serving now. Without this check, a
@@ -151,14 +190,9 @@ func (b *balancer) probeAlternative(ctx context.Context, address string) bool {
 	return isServing
 }
 
-// abandonGateway cancels the attempts on every connection to address.
-func (b *balancer) abandonGateway(address string) {
-	for _, e := range b.endpoints {
-		if e.address == address {
-			e.unresponsive.Store(true)
-			e.generation.Swap(newGeneration()).cancel()
-		}
-	}
+// needsProbe reports whether e is unresponsive or has an attempt from before the last tick.
+func (e *endpoint) needsProbe() bool {
+	return !e.isResponsive() || e.activeCounts[(e.tickCount.Load()-1)%2].Load() > 0
 }
 
 func (e *endpoint) isResponsive() bool { return !e.unresponsive.Load() }

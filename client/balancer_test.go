@@ -4,11 +4,14 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -113,4 +116,39 @@ func TestAPIKeyIsSentOnlyOverLoopbackOrTLS(t *testing.T) {
 	// New does not resolve or connect.
 	_, err = New(Config{Addresses: []string{"gateway.invalid:7401"}, APIKey: "secret"})
 	require.ErrorContains(t, err, "requires TLS")
+}
+
+func TestProbeRateDoesNotGrowWithTheConnectionCount(t *testing.T) {
+	const connectionCount = 20
+	var probeCount atomic.Int64
+	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+		if _, isProbe := request.(*grpc_health_v1.HealthCheckRequest); isProbe {
+			probeCount.Add(1)
+			return next(ctx, request)
+		}
+		return &veclogv1.CountResponse{}, wait.Sleep(ctx, 10*monitorInterval)
+	}))
+	veclogv1.RegisterVeclogServer(server, veclogv1.UnimplementedVeclogServer{})
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	t.Cleanup(server.Stop)
+	var addresses []string
+	for range 2 {
+		listener := listenOnLoopback(t)
+		addresses = append(addresses, listener.Addr().String())
+		go func() { _ = server.Serve(listener) }()
+	}
+
+	startTime := time.Now()
+	c := newTestClient(t, Config{Addresses: addresses, ConnectionsPerGateway: connectionCount, ProbeTimeout: time.Minute})
+	results := make(chan error, len(addresses)*connectionCount)
+	for range cap(results) {
+		go func() {
+			_, err := c.Count(t.Context(), "photos")
+			results <- err
+		}()
+	}
+	for range cap(results) {
+		require.NoError(t, <-results)
+	}
+	require.LessOrEqual(t, int(probeCount.Load()), len(addresses)*int(time.Since(startTime)/monitorInterval))
 }
