@@ -45,7 +45,8 @@ Sharing a pass between 32 queries is worth 13x at 64 dimensions and 5x at 768.
 |---|---|---|
 | A nil check to split the block | Spills returned | The compiler proved it away |
 | Queries stored already broadcast | 1.07x at 64-d, 0.65x at 768-d (interleaved) | 48 KiB per four queries overflows the L1 cache. The compiler does not fuse a load with a broadcast |
-| A second bound after half of the components (commit `41cb2b4`, removed by `3fe7c69`) | On 256 clusters: 0.78x at 64-d, and 1.00x at 768-d in batches; 0.79x for a lone query (interleaved) | We expected 1.5x to 2x. One surviving pair of 128 forces the second half. For lone queries the likely cause is that skipping half of each panel defeats the hardware prefetcher |
+| A second bound after half of the components (commit `41cb2b4`, removed by `3fe7c69`) | On clustered data, 0.78x to 1.00x on the loaded machine. We distrusted that and repeated it on an idle one with 30 workers: 1.00x to 1.15x for a lone query, 0.74x to 1.10x in batches (all interleaved) | We expected 1.5x to 2x. Counters show that it ends 84% to 94% of the 768-d panels early, yet the time barely falls. We suspect that the skipped halves are prefetched anyway. Storing the halves apart is untried |
+| A hit buffer with quickselect instead of the shared heap (commit `862be00`, removed by `8695ad4`) | At `top_k` 1,000, 1,714 to 2,242 against 1,942 to 2,108; slower at 100 (16 vCPUs, batch 32, three alternating runs) | The heap is 32% of the profile at `top_k` 1,000, but a buffer's threshold lags, so more rows are rescored |
 
 ## Data that defeats the bound
 
@@ -64,3 +65,20 @@ profile in `search`. Quantizing that tail once per batch of six or more queries 
 
 Random data leaves Cauchy-Schwarz loose, so a test also aims queries along each row's quantization error,
 where it is tight. With the bound's weight cut to 0.4, that test and the oracle property test both fail.
+
+## The missed targets
+
+[Performance](../docs/performance.md#search) has the end-to-end figures. Three targets are missed.
+
+- **`search-only` at 2x Faiss.** The scanner alone is 2.2x Faiss at batch 32. End to end, the gateway takes 3.6
+  of the 16 cores, about 440 µs a search, in a flat profile of three gRPC calls. In the query nodes,
+  the integer kernel takes 45% of the samples, the bound 14%, rescoring 12% and gRPC about 8%. Sending a
+  gateway's concurrent searches to each query node in one frame would free most of those cores; it is not built.
+- **`search` p99 of 50 ms.** The load is 12 to 15 billion pairs a second, counting superseded rows. All 32 vCPUs together
+  scan 18 billion, and the write path and the generator need about ten of them. The machine is therefore saturated,
+  and batches grow until they keep up. One scan at a time per node instead of two saved 1.6 cores and did not
+  lower p99 (487 to 564 ms against 362 to 527 ms). The kernel's own limit is about 400 vector operations per 128 pairs
+  on four ports: an estimated 3.2 billion pairs/s per physical core at 2.5 GHz, against 1.9 measured on one vCPU.
+- **Large `top_k`.** A query rescores about `k ln(n/k)` rows on each node, each a cache miss followed by a locked heap update,
+  whereas Faiss already has every float score. At 1,000 the scanner alone reaches half of Faiss. The end-to-end figure is lower
+  still with the servers under half busy; the checker spends 4 ms a search under contended locks, so it is probably the limit.
