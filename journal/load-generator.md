@@ -41,6 +41,9 @@ the largest entries were system calls and scheduling for 20,000 unary calls a se
 - `chaos --shard-count 12 --rows-per-s 500 --duration 140s --fault-duration 2s` with seeds 11 to 14, confined to four
   cores, injected 1,212 faults drawn from all 16 kinds. There was no violation, and no write or search of the open-loop
   load failed. The longest fault, recovery included, was an old disk on a log node (6.9 s).
+- Seeds 31 to 34, with 24 shards and 1,000 rows/s for 170 s, injected 1,354 faults. Two runs were clean and two were aborted by
+  the injector, before their final check: a log node exited on an injected disk error, as it must, at the instant at which it
+  was killed, and the kill reported that exit status. The injector now accepts status 1 there, and nothing else.
 
 ## Billions of rows
 

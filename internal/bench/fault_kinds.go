@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
 	"time"
 
@@ -131,7 +132,12 @@ func injectRule(rule faults.Rule) func(fault, context.Context) error {
 func injectFatalRule(rule faults.Rule) func(fault, context.Context) error {
 	return func(f fault, ctx context.Context) error {
 		f.cluster.toleratedExitCounts.Store(f.node.Name, f.node.UnexpectedExitCount+1)
-		if err := errors.Join(injectRule(rule)(f, ctx), f.local.KillNode(f.node.Name)); err != nil {
+		ruleErr, killErr := injectRule(rule)(f, ctx), f.local.KillNode(f.node.Name)
+		// The expected exit, with status 1, can coincide with the kill. A panic has status 2.
+		if exit, ok := errors.AsType[*exec.ExitError](killErr); ok && exit.ExitCode() == 1 {
+			killErr = nil
+		}
+		if err := errors.Join(ruleErr, killErr); err != nil {
 			return err
 		}
 		stopped, err := f.local.GetNode(f.node.Name)

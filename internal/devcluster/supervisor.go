@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"syscall"
 	"time"
 )
@@ -98,7 +99,7 @@ func (c *Cluster) terminateNode(name string, signal syscall.Signal, timeout time
 		return fmt.Errorf("node %s did not exit within %s and was killed", name, timeout)
 	}
 	if target.state.ExitCode() > 0 {
-		return fmt.Errorf("node %s ended with %s", name, target.state)
+		return fmt.Errorf("node %s ended with %w", name, &exec.ExitError{ProcessState: target.state})
 	}
 	return nil
 }
