@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"strings"
@@ -92,6 +93,15 @@ func TestSlowQueryNodesCauseRefusalsAndNoStaleAnswer(t *testing.T) {
 	readers := collection.StartLoad(load.Config{WriterCount: -1, ReaderCount: 2, KeyCount: 100})
 
 	keyCount := insertUntilRefused(t, collection, "max-query-lag", 200_000)
+	// The readers may all be waiting in strong reads. These reads may fail, but may not be stale.
+	for range 10 {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		if err := collection.Session.Count(ctx, load.Bounded); err != nil {
+			requireRetryable(t, err)
+		}
+		<-ctx.Done()
+		cancel()
+	}
 
 	cluster.ClearFaults("query-0")
 	collection.InsertKeys(keyCount, keyCount+2000) // One replica that keeps up is enough.

@@ -42,6 +42,7 @@ func TestPeerDetectsOldDisk(t *testing.T) {
 		other.runtime.Faults.SetRules()
 	}
 	c.waitUntilReady(n)
+	require.EqualValues(t, 2, c.getMetric(n, "veclog_log_disk_generation"))
 	require.Positive(t, c.getMetric(n, "veclog_log_backlog_bytes"))
 }
 
