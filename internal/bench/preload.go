@@ -26,7 +26,7 @@ func (c *Config) registerVerifyFlags(flags *pflag.FlagSet) {
 
 func (c *Config) registerPreloadFlags(flags *pflag.FlagSet) {
 	c.registerVerifyFlags(flags)
-	flags.IntVar(&c.PartCount, "parts", c.PartCount, "number of generators; with more than one, run `veclog bench verify` afterwards")
+	flags.IntVar(&c.PartCount, "parts", c.PartCount, "number of generators; with more than one, run the verify workload afterwards")
 	flags.IntVar(&c.PartIndex, "part", 0, "index of this generator, from 0")
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 )
@@ -20,4 +21,14 @@ func TestApplyEnvironmentYieldsToFlagsAndNamesABadVariable(t *testing.T) {
 
 	t.Setenv("VECLOG_LOG_REPLICAS", "three")
 	require.ErrorContains(t, applyEnvironment(flags), `VECLOG_LOG_REPLICAS: invalid argument "three"`)
+}
+
+// pflag prints the first backquoted text of a usage string as the name of the flag's value.
+func TestFlagValueNamesAreSingleWords(t *testing.T) {
+	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		commands[0].LocalFlags().VisitAll(func(flag *pflag.Flag) {
+			valueName, _ := pflag.UnquoteUsage(flag)
+			require.NotContains(t, valueName, " ", "%s --%s", commands[0].CommandPath(), flag.Name)
+		})
+	}
 }

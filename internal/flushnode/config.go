@@ -37,7 +37,7 @@ func DefaultConfig() Config {
 
 // RegisterFlags binds every field to a flag.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&c.ObjectStore, "object-store", c.ObjectStore, "URL of the cluster's object store")
+	flags.StringVar(&c.ObjectStore, "object-store", c.ObjectStore, "URL of the cluster's object store (required)")
 	flags.Var(&c.BufferLimit, "buffer-limit", "memory for write buffers, capped at a quarter of --memory-limit; at the limit the node stops reading the log")
 	flags.Var(&c.SealSize, "seal-size", "size at which a shard's write buffer seals early, capped at a quarter of --buffer-limit")
 	flags.IntVar(&c.UploadConcurrency, "upload-concurrency", c.UploadConcurrency, "maximum number of concurrent seal uploads")

@@ -45,7 +45,7 @@ func DefaultConfig() Config {
 
 // RegisterFlags adds a flag for each field, with the current value as its default.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&c.ObjectStore, "object-store", c.ObjectStore, "URL of the object store that holds sealed segments")
+	flags.StringVar(&c.ObjectStore, "object-store", c.ObjectStore, "URL of the cluster's object store (required)")
 	flags.Var(&c.GrowingMemoryLimit, "growing-memory-limit",
 		"memory for growing rows, beyond which they are spilled to disk; capped at a quarter of --memory-limit")
 	flags.StringVar(&c.SealSource, "seal-source", c.SealSource,
