@@ -45,7 +45,7 @@ corruptions of a real history.
 
 The first run of seed 2 failed because a paused log node vanished without a log line, when the shell that had started the test
 in the background exited. A stopped `sleep` started the same way died of SIGHUP, so that is the likely cause. The test now logs
-how each restarted node ended, and the same seed passed in a session of its own.
+how each restarted node ended, and the same seed passed under `setsid`.
 
 ## Findings
 
@@ -55,8 +55,8 @@ No finding lost an acknowledged row. Single bad requests were refused well; the 
 |---|---|---|
 | A refused 10,000-row insert reached plain Python gRPC as `INTERNAL`, because its row lists exceeded the trailer limit. The manual had this as a caveat | 24 of 32 concurrent inserts | A large error omits the lists for libraries with that limit. All 29 refusals of a rerun were `RESOURCE_EXHAUSTED` |
 | Reads reserved 512 bytes a row, whatever the rows held | 24 searches with 56 MB results: gateway 3,724 MiB (limit 472), query node 1,940 MiB (limit 1,260) | A query node refuses to exceed the reservation, and the gateway repeats with a larger one or refuses: 453 and 214 MiB. That small gateway now refuses 23 of the 24, not 7 |
-| No limit counted a response that its client did not read (from the code) | | A concurrent change counts unsent bytes. An attempt that relied on gRPC freeing the buffer never recovered, because grpc-go does not free those of a closed connection |
-| gRPC requests were buffered whole before admission | 32 inserts of 61 MB: gateway 1,473 MiB | A concurrent change charges bytes as they arrive: 472 MiB. Refusing slow arrivals above a live-heap threshold gave 453 MiB, and was dropped as less exact |
+| No limit counted a response that its client did not read (from the code) | | Unsent bytes are counted. An attempt that relied on gRPC freeing the buffer never recovered, because grpc-go does not free those of a closed connection |
+| gRPC requests were buffered whole before admission | 32 inserts of 61 MB: gateway 1,473 MiB | Bytes are charged as they arrive: 472 MiB. Refusing slow arrivals above a live-heap threshold gave 453 MiB, and was dropped as less exact |
 | Compiling a filter had no cost limit | 254 bytes of `.map(x,{x:x})` and one other nested type took over a minute; a 15 KB regular expression allocated 6.5 GB | Checks before the type checker: at most 70 ms and 25 MB for eight such inputs. Map keys and patterns must now be literals |
 | An interpreted filter held its batch and scan slot until its deadline, and ran on after its caller left (from the code) | | Such searches have their own queue and workers, and stop with their caller. A plain search beside four of them takes under 10 ms |
 | A restarted gateway forgot its served positions, so for 900 ms a lagging replica could return an older state (from the code; no run showed it) | | Its reads are strong for the first second |

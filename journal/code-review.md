@@ -14,7 +14,7 @@ Each named test failed before its fix, except where the table says otherwise.
 | **Acknowledged rows unreachable** | Log nodes that started once without their volumes registered empty disks. At the next start they quarantined the real disks, which `recover` does not read | The record of a disk names the one that it replaced. That one is reinstated if its sync counter is current and no peer has replicated to its successor | `TestDisksAreReinstatedAfterAStartWithoutThem` |
 | **Acknowledged rows lost** | Log nodes that returned during a long `recover` were neither frozen nor read, and the replacement then dropped their replicas | The recovery asks the absent nodes again after the copy, and fails if one holds replicas | `TestRecoverKeepsTheWritesOfNodesThatReturnMeanwhile` |
 | No leader with two of three replicas | A change of only the commit index is not written. After a move on an idle group, restarted replicas went back to four voters, one of which had deleted itself | Applying a membership change syncs the commit index | `TestMovedGroupElectsAfterRestartWithoutItsLeader` |
-| The same | One member's word was enough for a removed replica to delete itself | Every voter must have applied the removal | `TestRemovedReplicaStaysUntil...`, a unit test of the new rule; the race was not reproduced |
+| The same | One member's word was enough for a removed replica to delete itself | Every voter must have applied the removal | `TestRemovedReplicaStaysUntilEveryVoterHasAppliedItsRemoval`, a unit test of the new rule; the race was not reproduced |
 | A new or recovered collection never has a quorum | A new disk refused to found any collection that existed, even one without a placement. A collection was also placed on dead nodes, which then returned empty | Only collections placed before the node registered count. Placement waits for a live majority | `TestNewDisksFoundACollectionThatWasNotYetPlaced`, and the second half of the next test |
 | `restore` fails after `recover` | Only a shard's owner wrote manifest copies, but any flush node deletes the replaced collection | The recovery writes the copies and the schema before it publishes | `TestRecoverWhileTheLostNodesAreDown` |
 | A name is reserved forever | A drop waited for a majority of log nodes that had been drained and removed | Those count as confirmed | `TestDropFreesTheNameAfterItsLogNodesAreRemoved` |

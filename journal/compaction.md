@@ -87,7 +87,7 @@ two minutes (an estimate), and its shard would pass 32 segments until it ends. A
 
 ## Garbage collection
 
-The starting design deletes "objects that the owner retired", which suggests a list. Outputs are numbered, so one number replaces it:
+The first plan was a list of the objects that the shard's owner has retired. Outputs are numbered, so one number replaces it:
 an output of this epoch that is absent from manifest M, and was not in progress when M was read, is retired or abandoned. The rule
 also finds an abandoned upload that lands late. Waiting for the grace period *between* reading M and deleting removes the need for
 timestamps, and a cycle costs one PUT and one LIST per shard and minute.

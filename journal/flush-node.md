@@ -32,7 +32,7 @@ The second copy is about 1% of a core at 123 MB/s (an estimate, at 10 GB/s).
 **The next upload waits for the previous commit.** Pipelining would save one etcd round trip per seal. Without it, every
 seal in the bucket starts at a position that was once the checkpoint, so adoption is one step.
 
-## Cases that the starting design did not cover
+## Cases found during implementation
 
 - *A corrupt object has the seal's name.* Adoption skips it, but on an idle shard the new owner produces the same range,
   conflicts, and could never finish. Deleting the object is unsafe: if this owner is deposed, its delayed delete

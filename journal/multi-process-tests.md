@@ -1,6 +1,6 @@
 # Multi-process tests of the promises
 
-The tests of the five promises and of the HTTP interface were written from the interface specification, separately from
+The tests of the five promises and of the HTTP interface were written against the public API, separately from
 the server. They use public calls, signals, metrics and fault rules, and read sealed files with a plain Arrow reader.
 
 ## Tests that could pass for the wrong reason

@@ -23,7 +23,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-// K3
 func TestDeletesDuringSlowUploadsLoadsAndCompactions(t *testing.T) {
 	t.Parallel()
 	for name, createBucket := range map[string]func(testing.TB) string{
@@ -79,7 +78,7 @@ func TestDeletedRowsAndDroppedCollectionsLeaveTheObjectStore(t *testing.T) {
 	harness.WaitUntil(t, "only cluster.json and create-probe remain", func() bool { return len(listStoredObjects(t, cluster)) == 2 })
 }
 
-// G1. VECLOG_TEST_HANDOFFS=92000 runs an hour of production's handoffs.
+// VECLOG_TEST_HANDOFFS=92000 runs an hour of production's handoffs.
 func TestResourcesLevelOffOverManyHandoffs(t *testing.T) {
 	t.Parallel()
 	const shardCount, targetSegmentCount, sampleCount = 16, 8, 4

@@ -70,7 +70,6 @@ func listStoredObjects(t *testing.T, cluster *harness.Cluster) (paths []string) 
 	return paths
 }
 
-// R2
 func TestFailedUploadsWhileShardsMove(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, buildEagerCompactionConfig())
@@ -115,7 +114,6 @@ func TestFailedUploadsWhileShardsMove(t *testing.T) {
 	verifyFromObjectStore(cluster, collection)
 }
 
-// R3
 func TestPausedFlushOwnerResumesAfterTakeover(t *testing.T) {
 	t.Parallel()
 	for _, point := range []string{objectstore.FaultPut, shardowner.FaultBeforeCommit, objectstore.FaultList} {
@@ -150,7 +148,6 @@ func TestPausedFlushOwnerResumesAfterTakeover(t *testing.T) {
 	}
 }
 
-// M3
 func TestReplayOfABacklogLargerThanTheBufferLimit(t *testing.T) {
 	t.Parallel()
 	const bufferLimit, dimension, rowCount = 1 << 20, 64, 40_000
@@ -192,7 +189,6 @@ func TestFlushNodeSealsItsBuffersOnSIGTERM(t *testing.T) {
 	collection.WaitUntilSealed()
 }
 
-// G2
 func TestUsedObjectStoreIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
