@@ -1,0 +1,36 @@
+# Scale-out and 2 billion rows
+
+[Capacity](../docs/capacity.md) has the figures. This entry has what went wrong.
+
+## One slow machine
+
+| Guess about the latency spikes | Test | Result |
+|---|---|---|
+| A new virtual machine touches memory slowly (238 MB/s, against 871 the second time) | Touch it all first | Both trials that followed were our worst. We stopped doing it |
+| TCP retransmission timeouts | Kernel counters | At most two a minute on each server: no |
+| Particular machines are bad | Move the log nodes off three with 2 cores of steal time | Another log machine then showed it. It follows disk writes, on some hosts |
+
+The slowest leader sets the rate of all. Replacing one such log machine took 18 machines from 44,000 to 99,000 rows/s. In the large load,
+one node had 13 MB queued and the others at most 1; draining it under load took about 20 s and raised the rate from 1.3 to 2.6 million rows/s.
+
+The slow-disk rule did not help there. It compares a leader's disk with its followers', and we believe that these
+machines stall as a whole. The coordinator could move leaderships away from a node whose queue stays far above its peers'. That is not built, and
+is the most valuable next step for scale-out.
+
+The scaling ratios are weak evidence: each is one 15 s trial, and the two smaller sizes were not driven to failure.
+
+## From 200 million to 2 billion rows
+
+| Item | Predicted from the smaller run | Result |
+|---|---|---|
+| Segments | 280 bytes a row: 560 GB | 566 GB |
+| Compaction writes | 330 GB | 542 GB. The load took longer, so there were more seals |
+| Load time | 7 minutes, at 300 MB/s out of each log machine | 13 minutes. 17 log machines were no faster than 11; we did not find the limit |
+| Query memory | 15 GB for five shards, in 16 GiB | 16 GB resident, mostly mapped files |
+| Object storage | 56 machines, 1.1 TB | Enough only with a vacuum every 30 s |
+
+Compaction fell behind at 65 times the production row rate: shards reached 40 segments, against a goal of 32.
+
+At the end of the load, one SeaweedFS volume server filled its disk and ran out of memory. Seals failed until we restarted it
+about two minutes later, and the loader's final flush call timed out. Query nodes kept serving the unsealed rows: `verify` passed
+during the outage. Sealing caught up within 30 s of the restart.
