@@ -18,7 +18,7 @@ message and the attribute encoding. All figures are single runs on a shared, loa
 | Limits on names, dimension, shards, rows, `top_k`, requests, responses and filters; malformed JSON, protobuf, files and flags | Once: about 100 HTTP and 120 gRPC requests, 65 commands, 500 damaged files, 22 Python calls |
 | Every buffer has a limit | Peak anonymous memory of each node under `veclog dev --memory-limit 6GiB`; commands under `prlimit --data` |
 
-Not checked here: latency targets, TLS and API keys, S3, drain, recover, restore and the purge deadline.
+A [second pass](#second-pass) covers TLS, API keys, drain and restore. Not checked: latency, S3, recover and the purge deadline.
 
 ## The checker
 
@@ -42,6 +42,7 @@ corruptions of a real history.
 | 13 machines in 3 zones, recorder binary | Power loss, partitions, slow disks | 73,524 | 0 |
 | Seed 4, 5 minutes | 351 | 142,631 | 0 |
 | Seed 7, 10 minutes, after the fixes below (commit b20a50b) | 743 | 382,513 | 0 |
+| Seed 21, 8 minutes, after the second pass (commit 54bf493) | 612 | 278,770 | 0 |
 
 The first run of seed 2 failed because a paused log node vanished without a log line, when the shell that had started the test
 in the background exited. A stopped `sleep` started the same way died of SIGHUP, so that is the likely cause. The test now logs
@@ -73,3 +74,41 @@ No finding lost an acknowledged row. Single bad requests were refused well; the 
 - On 2 cores, 4,096 shards took 11.5 s to create and 36 s to flush; ten 256-shard collections used one core while idle.
 
 At ten times the usual size, 2 million rows were imported in 9 s and exported in 22 s within 1 GiB, with every node below its limit.
+
+## Second pass
+
+These checks were made separately from the code and from the first audit, following the manual on `veclog dev` clusters with TLS.
+
+| Checked | Result |
+|---|---|
+| No key and each of the three levels: 11 commands, 9 curl requests, 3 Python calls; a wrong key with the commands and curl | As documented |
+| Renewing certificates, adding a key and revoking one, without a restart | As documented |
+| Import of `.npy` and pandas Parquet; export to three formats and import again | The same 9,999 rows each time |
+| Draining a node of each role, and `--cancel`; draining one of three log nodes, or the last gateway | The same rows; refused |
+| Restore into a new cluster; again without and with `--resume` | The same rows; refused; the same rows |
+| `explain` of a growing, a sealed, a deleted and an unknown key | As documented |
+| A `request_id` reused on another gateway for rows of other shards | Succeeds undetected. The API page now says so |
+
+`--help` printed a command as the type of `--parts`, which is fixed. `veclog status` does not show that a node is drained, which is
+only documented.
+
+### Changed fault tests
+
+**`TestSlowQueryNodesCauseRefusalsAndNoStaleAnswer` (b68dff2): as strict as before, and now stricter.** The change kept every limit and
+assertion. Its reason holds: on one contended core the original inserted 200,000 rows in two minutes without a refusal, twice.
+But neither version detected a stale answer. Both end the fault at the first refusal, and their two readers can be waiting in strong
+reads. The test now sends ten counts without a position while both replicas lag.
+
+| Server | Original | b68dff2 | Now |
+|---|---|---|---|
+| Staleness limit of 1 hour | Passed both runs that reached a refusal | Passed 4 of 4 | Failed 4 of 4, with a wrong count |
+| Query lag limit times 1,000 | Not run | Not run | Failed 1 of 1, without a refusal |
+| Unmodified | Not run | Not run | Passed 3 of 3 |
+
+**`TestPeerDetectsOldDisk` (d34fa1e, d9215a1): as strict about detection.** The peers are still cut off from the meta node until the disk check
+ends, and without the comparison with a peer's counter the test fails 6 of 6 runs. The rebuild now has the meta node, which starting a
+node requires anyway. The change no longer checked the disk generation after the rebuild; that assertion is restored.
+
+**The injector of `veclog bench chaos` (bcbd17b): as strict as before.** It accepts status 1 only from the node with an injected disk
+error, whose exit a moment earlier was already accepted. No check of an answer changed. One earlier gap remains: an exit before the
+kill is accepted with any status, so `chaos` would not report a panic of that node during that fault.
