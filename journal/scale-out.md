@@ -34,3 +34,13 @@ Compaction fell behind at 65 times the production row rate: shards reached 40 se
 At the end of the load, one SeaweedFS volume server filled its disk and ran out of memory. Seals failed until we restarted it
 about two minutes later, and the loader's final flush call timed out. Query nodes kept serving the unsealed rows: `verify` passed
 during the outage. Sealing caught up within 30 s of the restart.
+
+## Ten minutes at full size
+
+The acknowledgement p99 missed 1.5 times the empty cluster's because of one generator and gateway machine (2.3 times); the other seven
+were at 1.0 to 1.4. We did not find out why. One generator's report was too large to copy back, so the merged percentiles omit it; its p99 was 24 ms
+at both sizes. All eight read back their 21 million keys without a violation.
+
+Compaction wrote 342 GB in the first eight minutes, for 5 GB of new rows, and the fullest shard still had 37 segments. We do not know how much of
+that was the load's backlog. If it is the steady state of 2 GB shards, the merge policy needs work; a longer run should settle that first.
+The 41 segments at the end include the generators' final flush calls.
