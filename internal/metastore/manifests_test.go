@@ -89,14 +89,18 @@ func TestWatchManifestsDeliversTheListingAndThenCommits(t *testing.T) {
 func TestWatchManifestsDoesNotListAgainAfterCommit(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
-	const shardCount = 4
-	delivered := make(chan uint32, shardCount*shardCount)
+	const shardCount = 8
+	delivered, repeatCount := make(chan uint32, shardCount*shardCount), 0
 	go server.Store.WatchManifests(t.Context(), func(id shard.ID, _ manifest.Manifest) { delivered <- id.Index })
 	for index := range uint32(shardCount) {
 		id := shard.ID{Collection: 1, Index: index}
 		current, err := server.Store.FenceShard(t.Context(), id, "flush-0")
 		require.NoError(t, err)
 		require.NoError(t, server.Store.CommitManifest(t.Context(), id, appendSeal(current, 1)))
-		require.Equal(t, index, <-delivered)
+		for <-delivered != index {
+			repeatCount++
+		}
 	}
+	// One reconnection may repeat every manifest. A listing after each commit would repeat at least 21.
+	require.Less(t, repeatCount, shardCount)
 }
