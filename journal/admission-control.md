@@ -50,6 +50,18 @@ Simulated at 3 times the capacity, with the capacity varying by a third (`TestGo
 | Reacts at 60%, decay 3% | 99 / 79 / 86 / 82% | 0.7 s |
 | Reacts at 70%, decay 5% (chosen) | 99 / 99 / 94 / 98% | 1.2 s |
 
+On real clusters the evidence is mixed:
+
+| Run | With shedding | Without |
+|---|---|---|
+| Servers on 4 CPUs of a shared, loaded machine, 240,000 rows/s offered, one run each | 190,000 rows/s, acknowledgement p99 1.5 s, refusal p99 263 ms | 40,000 rows/s, p99 16 s, 58 elections; the servers used only 2.4 cores |
+| An idle 32-core VM, 2.1 million rows/s offered for 10 s | 552,000 (first run on the VM) and 802,000 rows/s, refusal p99 7.6 and 6.6 s | 757,000 rows/s, no refusal |
+
+The target of 50 ms for a refusal is missed, and at that rate shedding shows no gain. A goroutine dump found about 1,200
+requests inside the gateway, while the generator allows 16,384: the queue forms ahead of the admission check, in the generator or
+the transport. We guessed that four connections were the limit, but 32 gave the same 7.1 s. Not tried: a generator
+on another machine, refusing from the request's headers, and throttling in the client.
+
 ## A bug that the fault tests found
 
 The power-loss test hung once in about 500 runs. We did not capture that run, but reading the client

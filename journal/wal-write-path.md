@@ -72,5 +72,5 @@ Asynchronous prefetch was our first design and was strictly worse: it filled the
 the syncs. The synchronous read paces itself, and was chosen although one reader gets 40% less.
 
 Direct writes also mean that a backlog is never in the page cache. After a 60 s stall, three log nodes
-on one disk would read 22 GB while the flush writes as much. So a new file that is not zeroed, which is
-what a quickly growing log uses, is written through the page cache. By the first table that costs 0.1 ms.
+on one disk would read 22 GB while the flush writes as much. So once a log has grown quickly for 20 s, its new
+files are written through the page cache. By the first table that costs 0.1 ms; its gain was not measured by itself.

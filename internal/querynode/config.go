@@ -33,7 +33,7 @@ type Config struct {
 	// if that directory is on a network file system. See journal/seal-source.md.
 	SealSource string
 	// MapLocalObjects maps the large segments of a file:// store on the node's own file system, instead
-	// of copying them.
+	// of copying them. See journal/disk-bandwidth.md.
 	MapLocalObjects bool
 }
 
