@@ -45,3 +45,12 @@ acknowledged row, inexact search and a replica 1.5 s behind.
   compares vectors bit for bit.
 - Monotonic reads are checked per key, not across the keys of a shard.
 - A write with an unknown outcome stays in memory for the rest of the run.
+
+## A starved checker does not recover
+
+The first 30-minute `peak` run over 1 million keys shared its machine with tests at load 100. After nine minutes the
+generator fell behind, and it stayed behind once the machine was idle again: it reached 31 GB, 27,889 requests failed or
+were never sent, and we stopped it before the final check. The online checks had found no violation, and the servers' memory
+and lag were flat. A quarter of the generator's time was in `listCandidatesLocked`. A slow read keeps every later version
+unsettled, a Zipf-hot key then has a long version list, and walking it under the checker's lock makes the next read slower
+still. That is not fixed. Give a long run cores of its own.
