@@ -71,6 +71,17 @@ loaded machine, one run each):
 
 Not answering heartbeats at all would be simpler, but a stall of both followers' disks would then depose the leader.
 
+## A handover that gave up at once
+
+`TestStoppingNodeTransfersLeadership` failed once in CI, under the race detector: the node exited while it still led its group.
+The handover ended as soon as no transfer was running and none could start *at that instant*. A successor had to be caught up, to have
+answered a probe, and to have no WAL write older than 100 ms; on a busy machine, both followers can briefly fail that. The cost was an
+ordinary election instead of a transfer.
+
+The handover now waits, within its 3 s, while any other voter is available, and takes an unfit successor if there is no fit one.
+Waiting alone would add 3 s to every stop of a whole cluster, so probes now tell that a peer is stopping too.
+`TestStoppingNodeWaitsForASuccessor` hangs both followers' disks across the signal, and fails on the old code. The original test is unchanged.
+
 ## Catch-up reads
 
 Raft reads a lagging follower's entries inside `Step`. After a restart, every group of a worker would read 512 KiB in the

@@ -10,8 +10,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/wal"
 )
 
 var modelNodes = []string{"a", "b", "c", "d", "e", "f"}
@@ -156,6 +158,26 @@ func TestStoppingNodeTransfersLeadership(t *testing.T) {
 	c.placeGroup(collection, c.nodes[1], c.nodes[2], c.nodes[0])
 	leader := c.nodes[1]
 	leader.cancel()
+	c.waitUntil("the node leads no group", func() bool { return c.getMetric(leader, "veclog_log_led_groups") == 0 })
+	load.verifyHistory()
+}
+
+func TestStoppingNodeWaitsForASuccessor(t *testing.T) {
+	c := startTestCluster(t, 3, nil)
+	collection := c.createCollection(1, 1)
+	load := c.startWorkload(collection)
+	leader, followers := c.nodes[0], c.nodes[1:]
+	c.placeGroup(collection, c.nodes...)
+	for _, follower := range followers {
+		follower.runtime.Faults.SetRules(faults.Rule{Point: wal.FaultPointSync, Action: faults.Hang})
+	}
+	// The followers fall behind and stop accepting leadership, until some time into the handover.
+	time.Sleep(5 * tickInterval)
+	leader.cancel()
+	time.Sleep(tickInterval)
+	for _, follower := range followers {
+		follower.runtime.Faults.SetRules()
+	}
 	c.waitUntil("the node leads no group", func() bool { return c.getMetric(leader, "veclog_log_led_groups") == 0 })
 	load.verifyHistory()
 }

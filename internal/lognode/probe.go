@@ -147,6 +147,7 @@ func (p *peer) handleProbeResponse(response *peerpb.ProbeResponse) {
 		p.disk.Store(response.Disk)
 	}
 	p.diskHeadroom.Store(response.DiskHeadroomBytes)
+	p.stopping.Store(response.Stopping)
 	if response.AcceptsLeadership {
 		p.fitSince.CompareAndSwap(0, int64(p.node.getUptime()))
 	} else {
@@ -192,6 +193,7 @@ func (s *peerServer) Probe(call peerpb.Peer_ProbeServer) error {
 			ReachesSender:     s.node.getPeer(request.Sender).reachable.Load(),
 			DiskHeadroomBytes: s.node.admission.getDiskHeadroom(),
 			AcceptsLeadership: s.node.acceptsLeadership(),
+			Stopping:          s.node.stopping.Load(),
 			Disk:              unsentDisk,
 		}
 		unsentDisk = nil

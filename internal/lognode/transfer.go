@@ -1,7 +1,6 @@
 package lognode
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -18,8 +17,6 @@ const (
 	// minSuccessorFitDuration is the same for the successor of a leader with a slow or full disk. If all
 	// disks are slow, each node seems healthy only for a moment after each write.
 	minSuccessorFitDuration = time.Second
-	// handOverTimeout bounds the transfers of a shutdown.
-	handOverTimeout = 3 * time.Second
 
 	// A leader's disk is slow relative to its followers' if they commit entries a tick before it has stored
 	// them. Each such tick adds slowDiskPenalty to a score, and each other tick subtracts 1.
@@ -113,6 +110,10 @@ func (g *group) startTransfer(members []memberStatus) bool {
 		return fitDuration
 	}
 	successor := chooseSuccessor(members, desiredNodes, unfit || !slices.Contains(desiredNodes, g.node.name), getFitDuration)
+	if successor == raft.None && g.node.stopping.Load() {
+		// An unfit or departing leader is better than none.
+		successor = chooseSuccessor(members, g.listRemainingVoters(), true, func(string) time.Duration { return minFitDuration })
+	}
 	// A replica ignores the request to campaign until it has applied the last membership change.
 	if successor == raft.None || (g.proposals.membershipIndex > g.election.expectedMatch && !unfit) {
 		return false
@@ -127,22 +128,5 @@ func (g *group) transferLeadership(successor uint64) {
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		g.raft.TransferLeader(successor)
 		g.markDirty()
-	}
-}
-
-// handOver transfers every leadership that has a successor, and waits for the transfers.
-func (n *logNode) handOver() {
-	n.stopping.Store(true)
-	n.runtime.SetReady(false)
-	ctx, cancel := context.WithTimeout(n.ctx, handOverTimeout)
-	defer cancel()
-	for {
-		transferring, err := collectFromGroups(ctx, n, func(g *group) (struct{}, bool) {
-			return struct{}{}, g.isServing() && (g.transfer.remainingTicks > 0 || g.startTransfer(g.listMembers()))
-		})
-		if err != nil || len(transferring) == 0 {
-			return
-		}
-		time.Sleep(tickInterval / 10)
 	}
 }

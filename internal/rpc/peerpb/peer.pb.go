@@ -417,6 +417,8 @@ type ProbeResponse struct {
 	AcceptsLeadership bool `protobuf:"varint,3,opt,name=accepts_leadership,json=acceptsLeadership,proto3" json:"accepts_leadership,omitempty"`
 	// The responder's disk. Only a stream's first response has it.
 	Disk *metapb.LogDisk `protobuf:"bytes,4,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Whether the responder is shutting down.
+	Stopping bool `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The responder's free disk space less its reserve.
 	DiskHeadroomBytes int64 `protobuf:"zigzag64,10,opt,name=disk_headroom_bytes,json=diskHeadroomBytes,proto3" json:"disk_headroom_bytes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -479,6 +481,13 @@ func (x *ProbeResponse) GetDisk() *metapb.LogDisk {
 		return x.Disk
 	}
 	return nil
+}
+
+func (x *ProbeResponse) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
 }
 
 func (x *ProbeResponse) GetDiskHeadroomBytes() int64 {
@@ -969,12 +978,13 @@ const file_internal_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
-	"replicaIds\"\xd5\x01\n" +
+	"replicaIds\"\xf1\x01\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender\x12-\n" +
 	"\x12accepts_leadership\x18\x03 \x01(\bR\x11acceptsLeadership\x12(\n" +
-	"\x04disk\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\x04disk\x12.\n" +
+	"\x04disk\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\x04disk\x12\x1a\n" +
+	"\bstopping\x18\x05 \x01(\bR\bstopping\x12.\n" +
 	"\x13disk_headroom_bytes\x18\n" +
 	" \x01(\x12R\x11diskHeadroomBytes\"+\n" +
 	"\x15GetSyncCounterRequest\x12\x12\n" +

@@ -174,6 +174,7 @@ func (m *ProbeResponse) CloneVT() *ProbeResponse {
 	r := new(ProbeResponse)
 	r.ReachesSender = m.ReachesSender
 	r.AcceptsLeadership = m.AcceptsLeadership
+	r.Stopping = m.Stopping
 	r.DiskHeadroomBytes = m.DiskHeadroomBytes
 	if rhs := m.Terms; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -602,6 +603,9 @@ func (this *ProbeResponse) EqualVT(that *ProbeResponse) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Disk, that.Disk) {
+		return false
+	}
+	if this.Stopping != that.Stopping {
 		return false
 	}
 	if this.DiskHeadroomBytes != that.DiskHeadroomBytes {
@@ -1237,6 +1241,16 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.DiskHeadroomBytes)<<1)^uint64((m.DiskHeadroomBytes>>63))))
 		i--
 		dAtA[i] = 0x50
+	}
+	if m.Stopping {
+		i--
+		if m.Stopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Disk != nil {
 		if vtmsg, ok := interface{}(m.Disk).(interface {
@@ -1898,6 +1912,9 @@ func (m *ProbeResponse) SizeVT() (n int) {
 			l = proto.Size(m.Disk)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Stopping {
+		n += 2
 	}
 	if m.DiskHeadroomBytes != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.DiskHeadroomBytes))
@@ -3234,6 +3251,26 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskHeadroomBytes", wireType)
@@ -5384,6 +5421,26 @@ func (m *ProbeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskHeadroomBytes", wireType)
