@@ -38,6 +38,7 @@ func TestBenchInjectsFaultsAndFindsNoViolation(t *testing.T) {
 			require.Positive(t, report.FaultCount)
 			require.Positive(t, report.AcknowledgedRowCount)
 			require.Positive(t, report.CheckedKeyCount)
+			require.Positive(t, report.ApplyLatency.Count)
 			require.Positive(t, *report.ServerCPUSeconds)
 		})
 	}

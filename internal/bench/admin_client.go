@@ -33,16 +33,16 @@ func newAdminClient(tlsConfig *tls.Config, apiKey string) adminClient {
 	return adminClient{tlsConfig, apiKey, scheme, &http.Client{Transport: transport}}
 }
 
-// scrapeMetrics returns nil if the node does not answer.
-func (a adminClient) scrapeMetrics(ctx context.Context, adminAddress string) map[string]float64 {
+// scrapeNode returns the zero value if the node does not answer.
+func (a adminClient) scrapeNode(ctx context.Context, adminAddress string) NodeSample {
 	body, err := a.fetchPath(ctx, adminAddress, "/metrics")
 	if err != nil {
-		return nil
+		return NodeSample{}
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
 	if err != nil {
-		return nil
+		return NodeSample{}
 	}
 	values := map[string]float64{}
 	for name, family := range families {
@@ -56,7 +56,13 @@ func (a adminClient) scrapeMetrics(ctx context.Context, adminAddress string) map
 			}
 		}
 	}
-	return values
+	sample := NodeSample{Metrics: values, applyBuckets: map[float64]float64{}}
+	for _, metric := range families[applyLatencyMetric].GetMetric() {
+		for _, bucket := range metric.GetHistogram().GetBucket() {
+			sample.applyBuckets[bucket.GetUpperBound()] += float64(bucket.GetCumulativeCount())
+		}
+	}
+	return sample
 }
 
 func (a adminClient) fetchPath(ctx context.Context, adminAddress, path string) ([]byte, error) {

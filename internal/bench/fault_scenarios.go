@@ -59,7 +59,7 @@ func (r *faultRunner) findBusiestNode(ctx context.Context, role string) (devclus
 		}
 	}
 	for _, node := range r.local.Nodes(metapb.RoleMeta) {
-		weights[node.Name] = int(r.cluster.scrapeMetrics(ctx, node.AdminAddress)[coordinatorMetric])
+		weights[node.Name] = int(r.cluster.scrapeNode(ctx, node.AdminAddress).Metrics[coordinatorMetric])
 	}
 	return slices.MaxFunc(r.local.Nodes(role), func(a, b devcluster.Node) int { return weights[a.Name] - weights[b.Name] }), nil
 }

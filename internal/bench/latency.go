@@ -1,6 +1,9 @@
 package bench
 
 import (
+	"maps"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +28,24 @@ func newHistogram() *hdrhistogram.Histogram {
 func summarizeHistogram(histogram *hdrhistogram.Histogram) Latency {
 	getMilliseconds := func(percentile float64) float64 { return float64(histogram.ValueAtPercentile(percentile)) / 1000 }
 	return Latency{histogram.TotalCount(), getMilliseconds(50), getMilliseconds(99), getMilliseconds(99.9), getMilliseconds(100)}
+}
+
+// summarizeBuckets takes a Prometheus histogram's cumulative counts by upper bound in seconds. It spreads the samples
+// of a bucket evenly over its range; those of the unbounded bucket count as its lower bound.
+func summarizeBuckets(cumulativeCounts map[float64]float64) Latency {
+	recorder := newLatencyRecorder()
+	var lowerBound, previousCount float64
+	for _, upperBound := range slices.Sorted(maps.Keys(cumulativeCounts)) {
+		count, width := cumulativeCounts[upperBound]-previousCount, upperBound-lowerBound
+		if math.IsInf(width, 1) {
+			width = 0
+		}
+		for rank := 1.0; rank <= count; rank++ {
+			recorder.recordLatency(time.Duration((lowerBound + width*rank/count) * float64(time.Second)))
+		}
+		lowerBound, previousCount = upperBound, cumulativeCounts[upperBound]
+	}
+	return recorder.endInterval()
 }
 
 // latencyRecorder accumulates latencies for the whole trial and for the current sampling interval.

@@ -89,7 +89,7 @@ func (r *Report) addReport(other *Report) {
 	r.MaxSegmentsPerShard = max(r.MaxSegmentsPerShard, other.MaxSegmentsPerShard)
 	r.FirstRequestError, r.Error = cmp.Or(r.FirstRequestError, other.FirstRequestError), cmp.Or(r.Error, other.Error)
 	if r.ServerCPUSeconds == nil {
-		r.ServerCPUSeconds, r.Roles = other.ServerCPUSeconds, other.Roles
+		r.ServerCPUSeconds, r.Roles, r.ApplyLatency = other.ServerCPUSeconds, other.Roles, other.ApplyLatency
 		r.HandoffCount, r.SealCount, r.ElectionCount = other.HandoffCount, other.SealCount, other.ElectionCount
 	}
 }

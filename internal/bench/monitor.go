@@ -2,19 +2,19 @@ package bench
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"syscall"
 	"time"
 )
 
 const (
-	cpuMetric         = "process_cpu_seconds_total"
-	startTimeMetric   = "process_start_time_seconds"
-	handoffMetric     = "veclog_query_handoffs_total"
-	sealMetric        = "veclog_flush_seals_total"
-	electionMetric    = "veclog_log_elections_total"
-	coordinatorMetric = "veclog_coordinator_active"
+	cpuMetric          = "process_cpu_seconds_total"
+	startTimeMetric    = "process_start_time_seconds"
+	handoffMetric      = "veclog_query_handoffs_total"
+	sealMetric         = "veclog_flush_seals_total"
+	electionMetric     = "veclog_log_elections_total"
+	coordinatorMetric  = "veclog_coordinator_active"
+	applyLatencyMetric = "veclog_log_apply_latency_seconds"
 	// scrapeTimeout keeps a paused node from delaying the next sample.
 	scrapeTimeout = sampleInterval * 8 / 10
 )
@@ -25,6 +25,8 @@ type NodeSample struct {
 	AnonymousBytes uint64 `json:"anonymous_bytes,omitempty"`
 	// Metrics holds the veclog_ and process_ counters and gauges, each summed over its labels.
 	Metrics map[string]float64 `json:"metrics,omitempty"`
+	// applyBuckets maps the upper bounds of applyLatencyMetric to their cumulative counts.
+	applyBuckets map[float64]float64
 }
 
 // RoleUsage is the resource use of one role. CPU time is summed over its nodes; memory is that of the largest.
@@ -36,9 +38,10 @@ type RoleUsage struct {
 
 // nodeUsage accumulates the samples of one node across its restarts.
 type nodeUsage struct {
-	role                          string
-	lastMetrics, increases        map[string]float64
-	firstAnonymous, peakAnonymous uint64
+	role                             string
+	lastMetrics, increases           map[string]float64
+	lastApplyBuckets, applyIncreases map[float64]float64
+	firstAnonymous, peakAnonymous    uint64
 }
 
 func (u *nodeUsage) addSample(sample NodeSample) {
@@ -52,13 +55,18 @@ func (u *nodeUsage) addSample(sample NodeSample) {
 	if u.lastMetrics != nil {
 		// The start time derives from the boot time, which a clock adjustment can shift by a second.
 		if sample.Metrics[startTimeMetric] > u.lastMetrics[startTimeMetric]+1.5 || sample.Metrics[cpuMetric] < u.lastMetrics[cpuMetric] {
-			clear(u.lastMetrics)
+			u.lastMetrics, u.lastApplyBuckets = nil, nil
 		}
-		for name, value := range sample.Metrics {
-			u.increases[name] += value - u.lastMetrics[name]
-		}
+		addDifferences(u.increases, sample.Metrics, u.lastMetrics)
+		addDifferences(u.applyIncreases, sample.applyBuckets, u.lastApplyBuckets)
 	}
-	u.lastMetrics = maps.Clone(sample.Metrics)
+	u.lastMetrics, u.lastApplyBuckets = sample.Metrics, sample.applyBuckets
+}
+
+func addDifferences[Key comparable](sums, current, previous map[Key]float64) {
+	for key, value := range current {
+		sums[key] += value - previous[key]
+	}
 }
 
 // monitor measures the nodes from its creation on. It is not safe for concurrent use.
@@ -81,7 +89,8 @@ func (m *monitor) sampleNodes(ctx context.Context) map[string]NodeSample {
 	var group sync.WaitGroup
 	for _, node := range m.cluster.listNodes() {
 		group.Go(func() {
-			sample := NodeSample{node.Role, readProcessStatus(node.PID).RssAnon, m.cluster.scrapeMetrics(ctx, node.AdminAddress)}
+			sample := m.cluster.scrapeNode(ctx, node.AdminAddress)
+			sample.Role, sample.AnonymousBytes = node.Role, readProcessStatus(node.PID).RssAnon
 			mutex.Lock()
 			defer mutex.Unlock()
 			samples[node.Name] = sample
@@ -90,7 +99,7 @@ func (m *monitor) sampleNodes(ctx context.Context) map[string]NodeSample {
 	group.Wait()
 	for name, sample := range samples {
 		if m.usages[name] == nil {
-			m.usages[name] = &nodeUsage{role: sample.Role, increases: map[string]float64{}}
+			m.usages[name] = &nodeUsage{role: sample.Role, increases: map[string]float64{}, applyIncreases: map[float64]float64{}}
 		}
 		m.usages[name].addSample(sample)
 	}
@@ -103,6 +112,15 @@ func (m *monitor) getIncrease(metric string) (sum float64) {
 		sum += usage.increases[metric]
 	}
 	return sum
+}
+
+// getApplyLatency summarizes the samples of all log nodes.
+func (m *monitor) getApplyLatency() Latency {
+	buckets := map[float64]float64{}
+	for _, usage := range m.usages {
+		addDifferences(buckets, usage.applyIncreases, nil)
+	}
+	return summarizeBuckets(buckets)
 }
 
 func (m *monitor) getRoleUsages() map[string]RoleUsage {

@@ -23,6 +23,7 @@ type Report struct {
 	AckLatency
 	FindableLatency
 	SearchLatency
+	ApplyLatency
 	RefusalP99Ms        float64 `json:"refusal_p99_ms"`
 	FlushMs             float64 `json:"flush_ms"`
 	UnflushedRowCount   uint64  `json:"unflushed_row_count"`
@@ -80,6 +81,15 @@ type SearchLatency struct {
 	Max   float64 `json:"search_max_ms"`
 }
 
+// ApplyLatency is a Latency with flat JSON names.
+type ApplyLatency struct {
+	Count int64   `json:"apply_count"`
+	P50   float64 `json:"apply_p50_ms"`
+	P99   float64 `json:"apply_p99_ms"`
+	P999  float64 `json:"apply_p999_ms"`
+	Max   float64 `json:"apply_max_ms"`
+}
+
 func (r *trial) buildReport() *Report {
 	g, config := r.generator, r.config
 	report := &Report{
@@ -88,6 +98,7 @@ func (r *trial) buildReport() *Report {
 		AckLatency:      AckLatency(summarizeHistogram(g.ack.total)),
 		FindableLatency: FindableLatency(summarizeHistogram(g.findable.total)),
 		SearchLatency:   SearchLatency(summarizeHistogram(g.search.total)),
+		ApplyLatency:    ApplyLatency(r.monitor.getApplyLatency()),
 		Roles:           r.monitor.getRoleUsages(), samples: r.samples,
 		RefusalP99Ms: g.refusal.endInterval().P99, FaultCount: len(r.faults), Faults: attributeDelays(r.faults, r.samples),
 	}
@@ -129,6 +140,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "searches/s\t%.0f completed%s; failed %d; probes missed %d\n",
 		r.SearchesPerS, formatOfferedRate(r.OfferedSearchesPerS), r.FailedSearchCount, r.FindableMissCount)
 	writeLatency(table, "acknowledged", Latency(r.AckLatency))
+	writeLatency(table, "commit to applied", Latency(r.ApplyLatency))
 	writeLatency(table, "findable", Latency(r.FindableLatency))
 	writeLatency(table, "search", Latency(r.SearchLatency))
 	if r.CeilingRowsPerS > 0 {

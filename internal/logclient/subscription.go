@@ -52,6 +52,8 @@ type subscriptionTable struct {
 type SubscriptionConfig struct {
 	// DeliveryInterval makes each log node send fewer, larger responses.
 	DeliveryInterval time.Duration
+	// ConfirmsApplies lets the log nodes measure the time from a commit to the return of Consume.
+	ConfirmsApplies bool
 }
 
 // ConfigureSubscriptions must precede the first Subscribe.

@@ -13,6 +13,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
+const maxUnsentConfirmations = 1024
+
 // subscriptionStream carries all subscriptions that one log node serves.
 type subscriptionStream struct {
 	peer      *peer
@@ -72,6 +74,7 @@ func (s *subscriptionStream) sendRequests(ctx context.Context, stream logpb.Log_
 		table.mutex.Lock()
 		request := s.request
 		request.DeliveryIntervalUs = uint32(table.config.DeliveryInterval.Microseconds())
+		request.ConfirmsApplies = table.config.ConfirmsApplies
 		s.request = new(logpb.SubscribeRequest)
 		table.mutex.Unlock()
 		if err := stream.Send(request); err != nil {
@@ -98,9 +101,23 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 			}
 		}
 		clear(subscriptions)
+		if response.CommitTimeNs != 0 {
+			s.confirmApply(response.CommitTimeNs)
+		}
 		for _, end := range response.Ends {
 			table.handleEnd(end)
 		}
+	}
+}
+
+// confirmApply returns a sampled response's commit time to the log node.
+func (s *subscriptionStream) confirmApply(commitTime int64) {
+	table := &s.peer.client.subscriptions
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if len(s.request.AppliedCommitTimesNs) < maxUnsentConfirmations {
+		s.request.AppliedCommitTimesNs = append(s.request.AppliedCommitTimesNs, commitTime)
+		s.queued.Notify()
 	}
 }
 

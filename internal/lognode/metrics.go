@@ -14,6 +14,7 @@ type metrics struct {
 	sentMessages      prometheus.Counter
 	ledGroups         prometheus.Gauge
 	replicas          prometheus.Gauge
+	applyLatency      prometheus.Histogram
 }
 
 func registerMetrics(n *logNode) metrics {
@@ -49,5 +50,10 @@ func registerMetrics(n *logNode) metrics {
 		replicas:          factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_replicas", Help: "Raft group replicas on this node."}),
 		sentMessages:      registerCounter("veclog_log_sent_messages_total", "Raft messages queued for peers."),
 		ledGroups:         factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_led_groups", Help: "Raft groups that this node leads."}),
+		applyLatency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "veclog_log_apply_latency_seconds",
+			Help:    "Sampled time from a record's commit to a query node's confirmation that it has applied the record.",
+			Buckets: prometheus.ExponentialBuckets(100e-6, 1.3, 45),
+		}),
 	}
 }

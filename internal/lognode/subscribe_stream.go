@@ -40,6 +40,7 @@ type subscribeStream struct {
 	response          *logpb.SubscribeResponse
 	unsentBytes       int
 	lastResponseBytes int
+	applySampler      applySampler
 }
 
 // Subscribe implements logpb.LogServer.
@@ -68,6 +69,7 @@ func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
 
 func (s *logServer) updateSubscriptions(ctx context.Context, request *logpb.SubscribeRequest, stream *subscribeStream, starts *dispatcher[*subscription]) error {
 	stream.deliveryInterval.Store(int64(time.Duration(request.DeliveryIntervalUs) * time.Microsecond))
+	s.node.observeApplyLatencies(stream, request)
 	for _, start := range request.Starts {
 		g := s.node.getCollection(start.CollectionId).getGroupOfShard(start.Shard)
 		if g == nil {
@@ -142,6 +144,9 @@ func (s *subscribeStream) offerRecord(sub *subscription, r *positionedRecord) bo
 	}
 	if output := sub.group.worker.output; s.unsentBytes == 0 {
 		output.wakeups = append(output.wakeups, s.wakeup)
+	}
+	if s.response.CommitTimeNs == 0 {
+		s.response.CommitTimeNs = s.applySampler.sampleCommitTime(sub.group.worker)
 	}
 	s.addRecordLocked(sub, r)
 	return true

@@ -45,6 +45,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	logClient := logclient.New(runtime)
+	logClient.ConfigureSubscriptions(logclient.SubscriptionConfig{ConfirmsApplies: true})
 	defer logClient.Close()
 
 	cache := diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit)

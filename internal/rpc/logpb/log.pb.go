@@ -439,8 +439,12 @@ type SubscribeRequest struct {
 	CanceledSubscriptionIds []uint64 `protobuf:"varint,2,rep,packed,name=canceled_subscription_ids,json=canceledSubscriptionIds,proto3" json:"canceled_subscription_ids,omitempty"`
 	// The time for which the stream collects records after each response, unless it is behind.
 	DeliveryIntervalUs uint32 `protobuf:"varint,3,opt,name=delivery_interval_us,json=deliveryIntervalUs,proto3" json:"delivery_interval_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Asks for SubscribeResponse.commit_time_ns.
+	ConfirmsApplies bool `protobuf:"varint,10,opt,name=confirms_applies,json=confirmsApplies,proto3" json:"confirms_applies,omitempty"`
+	// The commit_time_ns values of responses whose records the client has consumed.
+	AppliedCommitTimesNs []int64 `protobuf:"varint,11,rep,packed,name=applied_commit_times_ns,json=appliedCommitTimesNs,proto3" json:"applied_commit_times_ns,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -492,6 +496,20 @@ func (x *SubscribeRequest) GetDeliveryIntervalUs() uint32 {
 		return x.DeliveryIntervalUs
 	}
 	return 0
+}
+
+func (x *SubscribeRequest) GetConfirmsApplies() bool {
+	if x != nil {
+		return x.ConfirmsApplies
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetAppliedCommitTimesNs() []int64 {
+	if x != nil {
+		return x.AppliedCommitTimesNs
+	}
+	return nil
 }
 
 type SubscriptionStart struct {
@@ -571,7 +589,9 @@ type SubscribeResponse struct {
 	FirstPositions  []uint64 `protobuf:"varint,2,rep,packed,name=first_positions,json=firstPositions,proto3" json:"first_positions,omitempty"`
 	Records         [][]byte `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	// Applied after records.
-	Ends          []*SubscriptionEnd `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
+	Ends []*SubscriptionEnd `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
+	// In a sample of the responses, the log node's monotonic time at the commit of one of the records.
+	CommitTimeNs  int64 `protobuf:"varint,10,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +652,13 @@ func (x *SubscribeResponse) GetEnds() []*SubscriptionEnd {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *SubscribeResponse) GetCommitTimeNs() int64 {
+	if x != nil {
+		return x.CommitTimeNs
+	}
+	return 0
 }
 
 type SubscriptionEnd struct {
@@ -845,21 +872,26 @@ const file_internal_rpc_logpb_log_proto_rawDesc = "" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_delay_ms\x18\x04 \x01(\rR\fretryDelayMs\"\xb7\x01\n" +
+	"\x0eretry_delay_ms\x18\x04 \x01(\rR\fretryDelayMs\"\x99\x02\n" +
 	"\x10SubscribeRequest\x125\n" +
 	"\x06starts\x18\x01 \x03(\v2\x1d.veclog.log.SubscriptionStartR\x06starts\x12:\n" +
 	"\x19canceled_subscription_ids\x18\x02 \x03(\x04R\x17canceledSubscriptionIds\x120\n" +
-	"\x14delivery_interval_us\x18\x03 \x01(\rR\x12deliveryIntervalUs\"\x9e\x01\n" +
+	"\x14delivery_interval_us\x18\x03 \x01(\rR\x12deliveryIntervalUs\x12)\n" +
+	"\x10confirms_applies\x18\n" +
+	" \x01(\bR\x0fconfirmsApplies\x125\n" +
+	"\x17applied_commit_times_ns\x18\v \x03(\x03R\x14appliedCommitTimesNs\"\x9e\x01\n" +
 	"\x11SubscriptionStart\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12%\n" +
-	"\x0eafter_position\x18\x04 \x01(\x04R\rafterPosition\"\xb2\x01\n" +
+	"\x0eafter_position\x18\x04 \x01(\x04R\rafterPosition\"\xd8\x01\n" +
 	"\x11SubscribeResponse\x12)\n" +
 	"\x10subscription_ids\x18\x01 \x03(\x04R\x0fsubscriptionIds\x12'\n" +
 	"\x0ffirst_positions\x18\x02 \x03(\x04R\x0efirstPositions\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x12/\n" +
-	"\x04ends\x18\x04 \x03(\v2\x1b.veclog.log.SubscriptionEndR\x04ends\"`\n" +
+	"\x04ends\x18\x04 \x03(\v2\x1b.veclog.log.SubscriptionEndR\x04ends\x12$\n" +
+	"\x0ecommit_time_ns\x18\n" +
+	" \x01(\x03R\fcommitTimeNs\"`\n" +
 	"\x0fSubscriptionEnd\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xa3\x01\n" +

@@ -174,6 +174,7 @@ func (m *SubscribeRequest) CloneVT() *SubscribeRequest {
 	}
 	r := new(SubscribeRequest)
 	r.DeliveryIntervalUs = m.DeliveryIntervalUs
+	r.ConfirmsApplies = m.ConfirmsApplies
 	if rhs := m.Starts; rhs != nil {
 		tmpContainer := make([]*SubscriptionStart, len(rhs))
 		for k, v := range rhs {
@@ -185,6 +186,11 @@ func (m *SubscribeRequest) CloneVT() *SubscribeRequest {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.CanceledSubscriptionIds = tmpContainer
+	}
+	if rhs := m.AppliedCommitTimesNs; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AppliedCommitTimesNs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -222,6 +228,7 @@ func (m *SubscribeResponse) CloneVT() *SubscribeResponse {
 		return (*SubscribeResponse)(nil)
 	}
 	r := new(SubscribeResponse)
+	r.CommitTimeNs = m.CommitTimeNs
 	if rhs := m.SubscriptionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -574,6 +581,18 @@ func (this *SubscribeRequest) EqualVT(that *SubscribeRequest) bool {
 	if this.DeliveryIntervalUs != that.DeliveryIntervalUs {
 		return false
 	}
+	if this.ConfirmsApplies != that.ConfirmsApplies {
+		return false
+	}
+	if len(this.AppliedCommitTimesNs) != len(that.AppliedCommitTimesNs) {
+		return false
+	}
+	for i, vx := range this.AppliedCommitTimesNs {
+		vy := that.AppliedCommitTimesNs[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -661,6 +680,9 @@ func (this *SubscribeResponse) EqualVT(that *SubscribeResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.CommitTimeNs != that.CommitTimeNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1168,19 +1190,15 @@ func (m *SubscribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DeliveryIntervalUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryIntervalUs))
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.CanceledSubscriptionIds) > 0 {
+	if len(m.AppliedCommitTimesNs) > 0 {
 		var pksize2 int
-		for _, num := range m.CanceledSubscriptionIds {
+		for _, num := range m.AppliedCommitTimesNs {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.CanceledSubscriptionIds {
+		for _, num1 := range m.AppliedCommitTimesNs {
+			num := uint64(num1)
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1190,6 +1208,41 @@ func (m *SubscribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.ConfirmsApplies {
+		i--
+		if m.ConfirmsApplies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.DeliveryIntervalUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryIntervalUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.CanceledSubscriptionIds) > 0 {
+		var pksize4 int
+		for _, num := range m.CanceledSubscriptionIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.CanceledSubscriptionIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1291,6 +1344,11 @@ func (m *SubscribeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeNs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Ends) > 0 {
 		for iNdEx := len(m.Ends) - 1; iNdEx >= 0; iNdEx-- {
@@ -1744,6 +1802,16 @@ func (m *SubscribeRequest) SizeVT() (n int) {
 	if m.DeliveryIntervalUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryIntervalUs))
 	}
+	if m.ConfirmsApplies {
+		n += 2
+	}
+	if len(m.AppliedCommitTimesNs) > 0 {
+		l = 0
+		for _, e := range m.AppliedCommitTimesNs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1801,6 +1869,9 @@ func (m *SubscribeResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommitTimeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2902,6 +2973,102 @@ func (m *SubscribeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsApplies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsApplies = bool(v != 0)
+		case 11:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.AppliedCommitTimesNs = append(m.AppliedCommitTimesNs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.AppliedCommitTimesNs) == 0 {
+					m.AppliedCommitTimesNs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.AppliedCommitTimesNs = append(m.AppliedCommitTimesNs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedCommitTimesNs", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3289,6 +3456,25 @@ func (m *SubscribeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTimeNs", wireType)
+			}
+			m.CommitTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4986,6 +5172,102 @@ func (m *SubscribeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsApplies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsApplies = bool(v != 0)
+		case 11:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.AppliedCommitTimesNs = append(m.AppliedCommitTimesNs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.AppliedCommitTimesNs) == 0 {
+					m.AppliedCommitTimesNs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.AppliedCommitTimesNs = append(m.AppliedCommitTimesNs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedCommitTimesNs", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5372,6 +5654,25 @@ func (m *SubscribeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTimeNs", wireType)
+			}
+			m.CommitTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
