@@ -53,4 +53,16 @@ generator fell behind, and it stayed behind once the machine was idle again: it 
 were never sent, and we stopped it before the final check. The online checks had found no violation, and the servers' memory
 and lag were flat. A quarter of the generator's time was in `listCandidatesLocked`. A slow read keeps every later version
 unsettled, a Zipf-hot key then has a long version list, and walking it under the checker's lock makes the next read slower
-still. That is not fixed. Give a long run cores of its own.
+still.
+
+Two changes remove that feedback. Figures are ranges of three alternating runs.
+
+| Change | Benchmark | Before | After |
+|---|---|---|---|
+| A key's acknowledged versions have a list of their own, in acknowledgement order. A read stops at the first one acknowledged before a required version was sent: the rest were forbidden anyway | `BenchmarkReadBesideSlowRead`, 100 s of retained history | 14-17 ms | 0.28-0.38 ms |
+| 64 partitions by key, each with a mutex. Sequences and shard heads are atomic | `BenchmarkWrite`, 16 vCPUs | 354-420 ns a row | 196-212 ns |
+| | The same, one vCPU | 315-457 ns | 389-554 ns |
+
+The first version did not scale at all. This one stops at 5 million rows a second, probably on the shared shard heads
+(not profiled), which is far above any cluster on the same machine. A key now takes 32 bytes and an unsettled row 72.
+A count is bounded one partition at a time, which is sound because each key's permitted versions are independent.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -69,10 +70,14 @@ type Checker struct {
 	*Dataset
 	config Config
 
-	mutex sync.Mutex
-	history
+	partitions [partitionCount]partition
+	// lastSequence is that of the last row passed to BeginWrite.
+	keyCount, lastSequence atomic.Uint64
 	// shardHeads holds the highest acknowledged position of each shard.
-	shardHeads []uint64
+	shardHeads []atomic.Uint64
+
+	// requestMutex guards the two lists below. It is held for constant time, and never with a partition's mutex.
+	requestMutex sync.Mutex
 	// endedWrites holds the writes whose acknowledged versions are not settled, in order of completion.
 	endedWrites []*Write
 	// activeReads holds *Read values in start order.
@@ -89,7 +94,7 @@ func New(config Config) *Checker {
 		start := time.Now()
 		config.Clock = func() time.Duration { return time.Since(start) }
 	}
-	return &Checker{Dataset: NewDataset(config), config: config, shardHeads: make([]uint64, config.ShardCount)}
+	return &Checker{Dataset: NewDataset(config), config: config, shardHeads: make([]atomic.Uint64, config.ShardCount)}
 }
 
 // GetViolations returns the first violations and the count of all.
@@ -110,8 +115,17 @@ func (c *Checker) ReportViolation(kind Kind, format string, arguments ...any) {
 }
 
 // GetKeyCount returns one more than the highest key index written.
-func (c *Checker) GetKeyCount() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.keyCount
+func (c *Checker) GetKeyCount() uint64 { return c.keyCount.Load() }
+
+// lockPartition returns the partition of key, whose mutex the caller must unlock.
+func (c *Checker) lockPartition(key uint64) *partition {
+	p := &c.partitions[key/keyRunLength%partitionCount]
+	p.mutex.Lock()
+	return p
+}
+
+func storeMaximum(maximum *atomic.Uint64, value uint64) {
+	for current := maximum.Load(); current < value && !maximum.CompareAndSwap(current, value); {
+		current = maximum.Load()
+	}
 }

@@ -3,6 +3,8 @@ package checker
 import (
 	"math"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,6 +130,61 @@ func TestSlowReadRetainsHistory(t *testing.T) {
 	require.Empty(t, getKinds(f.Checker))
 }
 
+func TestRetainedVersionsAreForbiddenToLaterReads(t *testing.T) {
+	f := newFixture()
+	defer f.BeginRead(ReadOptions{}).End()
+	unknown, overtaken := f.insertKey(Outcome{UnknownRows: []int{0}}), f.beginInsert()
+	var writes []*Write
+	for position := range uint64(100) {
+		writes = append(writes, f.insertKey(acknowledgeAt(position+1)))
+	}
+	overtaken.End(acknowledgeAt(101))
+	f.settleAll()
+	for _, write := range writes {
+		require.False(t, f.isPermitted(ReadOptions{}, write))
+	}
+	require.True(t, f.isPermitted(ReadOptions{}, overtaken))
+	require.True(t, f.isPermitted(ReadOptions{}, unknown))
+}
+
+// A mutex makes the store linearizable, while the checker's own calls race.
+func TestConcurrentClientsOfCorrectStoreCauseNoViolation(t *testing.T) {
+	var ticks atomic.Int64
+	c := New(Config{Dimension: 4, ShardCount: 1, Clock: func() time.Duration { return time.Duration(ticks.Add(1)) * 10 * time.Millisecond }})
+	var mutex sync.Mutex
+	var head uint64
+	stored := map[uint64][]Row{}
+	var clients sync.WaitGroup
+	for seed := range uint64(8) {
+		clients.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 2000 {
+				keys := []uint64{random.Uint64N(4) * keyRunLength, random.Uint64N(200)}
+				write := c.BeginWrite(keys, false)
+				mutex.Lock()
+				for index, key := range keys {
+					stored[key] = []Row{{write.Keys[index], c.NewVector(key, write.firstSequence+uint64(index))}}
+				}
+				head += uint64(len(keys))
+				outcome := acknowledgeAt(head)
+				mutex.Unlock()
+				write.End(outcome)
+
+				read := c.BeginRead(ReadOptions{Latest: true, Monotonic: true})
+				mutex.Lock()
+				rows, rowCount := stored[keys[0]], len(stored)
+				mutex.Unlock()
+				read.CheckGet(keys[:1], rows)
+				read.CheckCount(uint64(rowCount))
+				read.End()
+			}
+		})
+	}
+	clients.Wait()
+	violations, _ := c.GetViolations()
+	require.Empty(t, violations)
+}
+
 func TestMemoryFollowsKeysAndNotHistory(t *testing.T) {
 	f := newFixture()
 	for index := range uint64(100_000) {
@@ -138,7 +195,7 @@ func TestMemoryFollowsKeysAndNotHistory(t *testing.T) {
 		}
 		f.BeginWrite([]uint64{index % 50}, false).End(outcome)
 	}
-	require.Less(t, f.lastIndex, uint32(1200))
+	require.Less(t, f.partitions[0].lastIndex+f.partitions[1].lastIndex, uint32(1200))
 	require.Empty(t, getKinds(f.Checker))
 }
 
@@ -163,27 +220,43 @@ func getKinds(c *Checker) map[Kind]bool {
 	return kinds
 }
 
-// BenchmarkWrite measures recording, vector generation and settling at a simulated 1 million rows/s.
+// BenchmarkWrite measures recording, vector generation and settling on all processors, at a simulated 1 million rows/s.
 func BenchmarkWrite(b *testing.B) {
-	var now time.Duration
-	c := New(Config{Dimension: 64, ShardCount: 256, Clock: func() time.Duration { return now }})
-	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, 1<<20)
-	keys, vector, nextKey := make([]uint64, 100), make([]float32, 64), uint64(0)
-	for b.Loop() {
-		now += 100 * time.Microsecond
-		for index := range keys {
-			keys[index], nextKey = nextKey, nextKey+1
-			if index%10 == 0 {
-				keys[index] = zipf.Uint64()
+	const rowCount = 100
+	var keyCount atomic.Uint64
+	c := New(Config{Dimension: 64, ShardCount: 256, Clock: func() time.Duration { return time.Duration(keyCount.Load()) * time.Microsecond }})
+	b.RunParallel(func(iterations *testing.PB) {
+		zipf := rand.NewZipf(rand.New(rand.NewPCG(1, keyCount.Load())), 1.1, 1, 1<<20)
+		keys, vector := make([]uint64, rowCount), make([]float32, 64)
+		for iterations.Next() {
+			endKey := keyCount.Add(rowCount)
+			for index := range keys {
+				if keys[index] = endKey - rowCount + uint64(index); index%10 == 0 {
+					keys[index] = zipf.Uint64()
+				}
 			}
+			write := c.BeginWrite(keys, false)
+			for index := range keys {
+				write.FillVector(vector, index)
+			}
+			write.End(acknowledgeAt(keyCount.Add(1)))
 		}
-		write := c.BeginWrite(keys, false)
-		for index := range keys {
-			write.FillVector(vector, index)
-		}
-		write.End(acknowledgeAt(nextKey))
+	})
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
+}
+
+// BenchmarkReadBesideSlowRead checks a key of which a slow read retains 100 s of history.
+func BenchmarkReadBesideSlowRead(b *testing.B) {
+	f := newFixture()
+	defer f.BeginRead(ReadOptions{}).End()
+	var last *Write
+	for position := range uint64(100_000) {
+		f.now += time.Millisecond
+		last = f.insertKey(acknowledgeAt(position + 1))
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(nextKey), "ns/row")
+	for b.Loop() {
+		require.True(b, f.isPermitted(ReadOptions{}, last))
+	}
 }
 
 func TestPlantedNeighborsAreNearest(t *testing.T) {

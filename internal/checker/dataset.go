@@ -84,16 +84,19 @@ func (d *Dataset) FillVector(output []float32, key, sequence uint64) {
 // fillNoise fills output with odd 16-bit integers and returns the sum of their squares.
 func fillNoise(output []float32, state uint64) float64 {
 	var squareSum int64
-	var randomBits uint64
-	for index := range output {
-		if index%4 == 0 {
-			state += 0x9e3779b97f4a7c15
-			randomBits = mixBits(state)
+	for ; len(output) > 0; output = output[min(4, len(output)):] {
+		state += 0x9e3779b97f4a7c15
+		randomBits := mixBits(state) | 0x0001_0001_0001_0001
+		a, b, c, d := int64(int16(randomBits)), int64(int16(randomBits>>16)), int64(int16(randomBits>>32)), int64(randomBits)>>48
+		if len(output) >= 4 {
+			output[0], output[1], output[2], output[3] = float32(a), float32(b), float32(c), float32(d)
+			squareSum += a*a + b*b + c*c + d*d
+			continue
 		}
-		value := int64(int16(randomBits) | 1)
-		randomBits >>= 16
-		output[index] = float32(value)
-		squareSum += value * value
+		for index, value := range []int64{a, b, c}[:len(output)] {
+			output[index] = float32(value)
+			squareSum += value * value
+		}
 	}
 	return float64(squareSum)
 }
@@ -150,11 +153,17 @@ func mixBits(value uint64) uint64 {
 }
 
 func computeDotProduct(first, second []float32) float64 {
-	var sum float64
-	for index, value := range first {
-		sum += float64(value) * float64(second[index])
+	var sum0, sum1, sum2, sum3 float64
+	for ; len(first) >= 4 && len(second) >= 4; first, second = first[4:], second[4:] {
+		sum0 += float64(first[0]) * float64(second[0])
+		sum1 += float64(first[1]) * float64(second[1])
+		sum2 += float64(first[2]) * float64(second[2])
+		sum3 += float64(first[3]) * float64(second[3])
 	}
-	return sum
+	for index, value := range first {
+		sum0 += float64(value) * float64(second[index])
+	}
+	return sum0 + sum1 + sum2 + sum3
 }
 
 func normalizeVector(vector []float32) {

@@ -4,14 +4,18 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
 const (
 	never = time.Duration(math.MaxInt64)
-	// replacedSampleSize is the number of replaced versions remembered as search targets.
-	replacedSampleSize = 1 << 16
-	pageSize           = 1 << 14
+	// Runs of keyRunLength consecutive keys rotate over partitionCount partitions.
+	partitionCount = 64
+	keyRunLength   = 32
+	// replacedSampleSize is the number of replaced versions that a partition remembers as search targets.
+	replacedSampleSize = 1 << 10
+	pageSize           = 1 << 10
 )
 
 // version is one row of one write request.
@@ -22,11 +26,13 @@ type version struct {
 	// position is that of the request's last row in the key's shard if hasPosition, and a lower bound otherwise.
 	position uint64
 	// committedBy is the last sequence sent when the version was first known to be committed, or math.MaxUint64.
-	committedBy    uint64
+	committedBy uint64
+	// acknowledgedBy is the last sequence sent when the version was acknowledged. It is then at least committedBy.
+	acknowledgedBy uint64
 	acknowledgedAt time.Duration
 	// observedAt is the time at which a monotonic read first returned the version.
 	observedAt time.Duration
-	// index, previous and next link the unsettled versions of a key. Index 0 is unused.
+	// index, previous and next link the version into one of the lists of its keyState. Index 0 is unused.
 	index, previous, next uint32
 	hasPosition, deleted  bool
 }
@@ -59,11 +65,21 @@ func (v version) String() string {
 	return fmt.Sprintf("{%s %d, %s}", operation, v.sequence, state)
 }
 
-// keyState is the settled version of a key and the head of its list of unsettled versions.
+// keyState is the settled version of a key and the heads of its two lists of unsettled versions.
 type keyState struct {
 	sequence, position uint64
-	firstUnsettled     uint32
-	live               bool
+	// acknowledgedBy never increases along the list at firstAcknowledged.
+	firstPending, firstAcknowledged uint32
+	live                            bool
+}
+
+func (s *keyState) hasUnsettled() bool { return s.firstPending|s.firstAcknowledged != 0 }
+
+func (s *keyState) getListHead(v *version) *uint32 {
+	if v.acknowledgedAt == never {
+		return &s.firstPending
+	}
+	return &s.firstAcknowledged
 }
 
 func (s *keyState) getVersion(key uint64) version {
@@ -80,11 +96,11 @@ func (a *pagedArray[T]) getElement(index uint64) *T {
 	return &(*a)[index/pageSize][index%pageSize]
 }
 
-// history stores the versions of all keys without Go pointers. It is not safe for concurrent use.
-type history struct {
-	keys                       pagedArray[keyState]
-	keyCount, settledLiveCount uint64
-	lastSequence               uint64
+// partition stores the versions of a share of the keys without Go pointers. Its methods require its mutex.
+type partition struct {
+	mutex            sync.Mutex
+	keys             pagedArray[keyState]
+	settledLiveCount uint64
 	// A free element of versions has sequence 0.
 	versions    pagedArray[version]
 	lastIndex   uint32
@@ -98,95 +114,112 @@ type history struct {
 
 type versionID struct{ key, sequence uint64 }
 
-func (h *history) getVersion(index uint32) *version { return h.versions.getElement(uint64(index)) }
+func (p *partition) getVersion(index uint32) *version { return p.versions.getElement(uint64(index)) }
+
+func (p *partition) getState(key uint64) *keyState {
+	return p.keys.getElement(key/(keyRunLength*partitionCount)*keyRunLength + key%keyRunLength)
+}
 
 // addVersion records a row that is about to be sent. Its position will exceed shardHead.
-func (h *history) addVersion(key uint64, deleted bool, shardHead uint64) uint32 {
+func (p *partition) addVersion(id versionID, deleted bool, shardHead uint64) uint32 {
 	var index uint32
-	if last := len(h.freeIndexes) - 1; last >= 0 {
-		index, h.freeIndexes = h.freeIndexes[last], h.freeIndexes[:last]
+	if last := len(p.freeIndexes) - 1; last >= 0 {
+		index, p.freeIndexes = p.freeIndexes[last], p.freeIndexes[:last]
 	} else {
-		h.lastIndex++
-		index = h.lastIndex
+		p.lastIndex++
+		index = p.lastIndex
 	}
-	h.lastSequence++
-	h.keyCount = max(h.keyCount, key+1)
-	state := h.keys.getElement(key)
-	*h.getVersion(index) = version{
-		key: key, sequence: h.lastSequence, position: max(shardHead, state.position) + 1, deleted: deleted,
-		committedBy: math.MaxUint64, acknowledgedAt: never, observedAt: never, index: index, next: state.firstUnsettled,
+	v := p.getVersion(index)
+	*v = version{
+		key: id.key, sequence: id.sequence, position: max(shardHead, p.getState(id.key).position) + 1, deleted: deleted,
+		committedBy: math.MaxUint64, acknowledgedAt: never, observedAt: never, index: index,
 	}
-	if state.firstUnsettled != 0 {
-		h.getVersion(state.firstUnsettled).previous = index
-	}
-	state.firstUnsettled = index
+	p.linkVersion(v)
 	return index
 }
 
-func (h *history) removeVersion(v *version) {
+func (p *partition) acknowledgeVersion(v *version, now time.Duration, lastSequence uint64) {
+	p.unlinkVersion(v)
+	v.acknowledgedAt, v.acknowledgedBy, v.committedBy = now, lastSequence, min(v.committedBy, lastSequence)
+	p.linkVersion(v)
+}
+
+func (p *partition) linkVersion(v *version) {
+	head := p.getState(v.key).getListHead(v)
+	v.previous, v.next, *head = 0, *head, v.index
+	if v.next != 0 {
+		p.getVersion(v.next).previous = v.index
+	}
+}
+
+func (p *partition) unlinkVersion(v *version) {
 	if v.previous != 0 {
-		h.getVersion(v.previous).next = v.next
+		p.getVersion(v.previous).next = v.next
 	} else {
-		h.keys.getElement(v.key).firstUnsettled = v.next
+		*p.getState(v.key).getListHead(v) = v.next
 	}
 	if v.next != 0 {
-		h.getVersion(v.next).previous = v.previous
+		p.getVersion(v.next).previous = v.previous
 	}
-	h.freeIndexes = append(h.freeIndexes, v.index)
+}
+
+func (p *partition) removeVersion(v *version) {
+	p.unlinkVersion(v)
+	p.freeIndexes = append(p.freeIndexes, v.index)
 	v.sequence = 0
 }
 
 // settleVersion frees an acknowledged version that every present and future read must see.
-func (h *history) settleVersion(v *version) {
-	state := h.keys.getElement(v.key)
+func (p *partition) settleVersion(v *version) {
+	state := p.getState(v.key)
 	settled := state.getVersion(v.key)
 	isLater := settled.precedes(v)
-	if !v.hasPosition && (!isLater || v.previous != 0 || v.next != 0) {
-		if h.unordered == nil {
-			h.unordered = map[uint64][]uint32{}
+	if !v.hasPosition && (!isLater || v.previous != 0 || v.next != 0 || state.firstPending != 0) {
+		if p.unordered == nil {
+			p.unordered = map[uint64][]uint32{}
 		}
-		h.unordered[v.key] = append(h.unordered[v.key], v.index)
-		h.pruneUnordered(v)
+		p.unordered[v.key] = append(p.unordered[v.key], v.index)
+		p.pruneUnordered(v)
 		return
 	}
 	if isLater {
 		if state.live {
-			h.settledLiveCount--
-			h.recordReplaced(versionID{v.key, state.sequence})
+			p.settledLiveCount--
+			p.recordReplaced(versionID{v.key, state.sequence})
 		}
 		if !v.deleted {
-			h.settledLiveCount++
+			p.settledLiveCount++
 		}
 		state.sequence, state.position, state.live = v.sequence, v.position, !v.deleted
 	}
-	h.pruneUnordered(v)
-	h.removeVersion(v)
+	p.pruneUnordered(v)
+	p.removeVersion(v)
 }
 
 // pruneUnordered frees the unordered versions that precede a version that every read must see.
-func (h *history) pruneUnordered(required *version) {
-	indexes, ok := h.unordered[required.key]
+func (p *partition) pruneUnordered(required *version) {
+	indexes, ok := p.unordered[required.key]
 	if !ok {
 		return
 	}
-	h.unordered[required.key] = slices.DeleteFunc(indexes, func(index uint32) bool {
-		v := h.getVersion(index)
+	p.unordered[required.key] = slices.DeleteFunc(indexes, func(index uint32) bool {
+		v := p.getVersion(index)
 		if !v.precedes(required) {
 			return false
 		}
-		h.removeVersion(v)
+		p.removeVersion(v)
 		return true
 	})
-	if len(h.unordered[required.key]) == 0 {
-		delete(h.unordered, required.key)
+	if len(p.unordered[required.key]) == 0 {
+		delete(p.unordered, required.key)
 	}
 }
 
-func (h *history) recordReplaced(id versionID) {
-	if len(h.replaced) < replacedSampleSize {
-		h.replaced = append(h.replaced, id)
+func (p *partition) recordReplaced(id versionID) {
+	if len(p.replaced) < replacedSampleSize {
+		p.replaced = append(p.replaced, id)
 	} else {
-		h.replaced[h.replacedCount%replacedSampleSize] = id
+		p.replaced[p.replacedCount%replacedSampleSize] = id
 	}
-	h.replacedCount++
+	p.replacedCount++
 }

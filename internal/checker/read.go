@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"slices"
@@ -36,8 +37,8 @@ type Row struct {
 
 // BeginRead records a request before its tokens are chosen and it is sent. The caller must call End.
 func (c *Checker) BeginRead(options ReadOptions) *Read {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
 	r := &Read{checker: c, options: options, startedAt: c.config.Clock()}
 	r.element = c.activeReads.PushBack(r)
 	return r
@@ -45,8 +46,8 @@ func (c *Checker) BeginRead(options ReadOptions) *Read {
 
 // End releases the history that the read retains.
 func (r *Read) End() {
-	r.checker.mutex.Lock()
-	defer r.checker.mutex.Unlock()
+	r.checker.requestMutex.Lock()
+	defer r.checker.requestMutex.Unlock()
 	r.checker.activeReads.Remove(r.element)
 }
 
@@ -66,44 +67,55 @@ func (r *Read) requires(v *version) bool {
 	return r.options.Monotonic && v.observedAt < r.startedAt
 }
 
-// listCandidatesLocked returns the versions of key that the read may see, reusing buffer.
-func (r *Read) listCandidatesLocked(buffer []version, key uint64) []version {
-	c := r.checker
+// beginCheck excludes the versions sent from now on, which the response cannot hold.
+func (r *Read) beginCheck() {
 	if r.lastSequence == 0 {
-		r.lastSequence = c.lastSequence
+		r.lastSequence = r.checker.lastSequence.Load()
 	}
-	var state keyState
-	if key < c.keyCount {
-		state = *c.keys.getElement(key)
+}
+
+// requiredVersions summarizes the versions of a key that a read requires. A version that precedes any of them
+// precedes one of these two.
+type requiredVersions struct{ highestPosition, highestSequence *version }
+
+func (r *requiredVersions) addVersion(v *version) {
+	if highest := r.highestPosition; v.position > highest.position || v.position == highest.position && v.sequence > highest.sequence {
+		r.highestPosition = v
 	}
-	candidates := append(buffer[:0], state.getVersion(key))
-	// A version that precedes any required version precedes one of these two.
-	highestPosition, highestSequence := candidates[0], candidates[0]
-	for index := state.firstUnsettled; index != 0; index = c.getVersion(index).next {
-		v := c.getVersion(index)
-		if v.sequence > r.lastSequence {
-			continue
-		}
-		candidates = append(candidates, *v)
-		if !r.requires(v) {
-			continue
-		}
-		if v.position > highestPosition.position || v.position == highestPosition.position && v.sequence > highestPosition.sequence {
-			highestPosition = *v
-		}
-		if v.sequence > highestSequence.sequence {
-			highestSequence = *v
+	if v.sequence > r.highestSequence.sequence {
+		r.highestSequence = v
+	}
+}
+
+// listCandidatesLocked returns the versions of key that the read may see, reusing buffer. Its cost does not
+// depend on the older versions that slower reads retain.
+func (r *Read) listCandidatesLocked(p *partition, buffer []version, key uint64) []version {
+	state := p.getState(key)
+	settled := state.getVersion(key)
+	candidates, required := append(buffer[:0], settled), requiredVersions{&settled, &settled}
+	for _, index := range [...]uint32{state.firstPending, state.firstAcknowledged} {
+		for index != 0 {
+			v := p.getVersion(index)
+			if v.acknowledgedAt != never && v.acknowledgedBy < required.highestSequence.sequence {
+				break // The rest of the list was acknowledged before a required version was sent.
+			}
+			if index = v.next; v.sequence > r.lastSequence {
+				continue
+			}
+			if candidates = append(candidates, *v); r.requires(v) {
+				required.addVersion(v)
+			}
 		}
 	}
 	return slices.DeleteFunc(candidates, func(v version) bool {
-		return v.precedes(&highestPosition) || v.precedes(&highestSequence)
+		return v.precedes(required.highestPosition) || v.precedes(required.highestSequence)
 	})
 }
 
 func (r *Read) listCandidates(buffer []version, key uint64) []version {
-	r.checker.mutex.Lock()
-	defer r.checker.mutex.Unlock()
-	return r.listCandidatesLocked(buffer, key)
+	p := r.checker.lockPartition(key)
+	defer p.mutex.Unlock()
+	return r.listCandidatesLocked(p, buffer, key)
 }
 
 // observeVersion reports whether any candidate matches the response. A unique match is known to be committed.
@@ -119,10 +131,10 @@ func (r *Read) observeVersion(candidates []version, matches func(*version) bool)
 	}
 	if match != nil && match.index != 0 {
 		c := r.checker
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if v := c.getVersion(match.index); v.sequence == match.sequence {
-			v.committedBy = min(v.committedBy, c.lastSequence)
+		p := c.lockPartition(match.key)
+		defer p.mutex.Unlock()
+		if v := p.getVersion(match.index); v.sequence == match.sequence {
+			v.committedBy = min(v.committedBy, c.lastSequence.Load())
 			if r.options.Monotonic {
 				v.observedAt = min(v.observedAt, c.config.Clock())
 			}
@@ -135,9 +147,11 @@ func (r *Read) observeVersion(candidates []version, matches func(*version) bool)
 func (r *Read) CheckGet(keys []uint64, rows []Row) {
 	c := r.checker
 	expected := make([]float32, c.dimension)
-	candidateLists := r.listCandidatesOfKeys(keys)
+	var candidates []version
+	r.beginCheck()
 	for index, name := range c.FormatKeys(keys) {
-		key, candidates := keys[index], candidateLists[index]
+		key := keys[index]
+		candidates = r.listCandidates(candidates, key)
 		if len(rows) == 0 || rows[0].Key != name {
 			if !r.observeVersion(candidates, func(v *version) bool { return v.deleted }) {
 				r.reportKey(MissingRow, key, "absent from a get", candidates)
@@ -163,33 +177,36 @@ func (c *Checker) reportUnexpectedRows(rows []Row) {
 	}
 }
 
-// listCandidatesOfKeys locks once for all keys, so that large concurrent gets do not contend.
-func (r *Read) listCandidatesOfKeys(keys []uint64) [][]version {
-	lists, storage := make([][]version, len(keys)), make([]version, len(keys))
-	r.checker.mutex.Lock()
-	defer r.checker.mutex.Unlock()
-	for index, key := range keys {
-		lists[index] = r.listCandidatesLocked(storage[index:index:index+1], key)
-	}
-	return lists
-}
-
-// CheckCount checks the response to a count. It blocks writes for a time proportional to the unsettled versions.
+// CheckCount checks the response to a count, in a time proportional to the unsettled versions.
 func (r *Read) CheckCount(rowCount uint64) {
 	c := r.checker
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	minimum, maximum := c.settledLiveCount, c.settledLiveCount
+	r.beginCheck()
+	var minimum, maximum uint64
+	for index := range c.partitions {
+		partitionMinimum, partitionMaximum := r.boundRowCount(&c.partitions[index])
+		minimum, maximum = minimum+partitionMinimum, maximum+partitionMaximum
+	}
+	if rowCount < minimum || rowCount > maximum && !c.config.SharedCollection {
+		c.ReportViolation(WrongCount, "row_count is %d, expected %d to %d; %v", rowCount, minimum, maximum, r)
+	}
+}
+
+// boundRowCount returns the range of the number of live keys of p that the read may see.
+func (r *Read) boundRowCount(p *partition) (minimum, maximum uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	minimum, maximum = p.settledLiveCount, p.settledLiveCount
 	var candidates []version
-	for index := uint32(1); index <= c.lastIndex; index++ {
-		first := c.getVersion(index)
-		if first.sequence == 0 || first.previous != 0 {
+	for index := uint32(1); index <= p.lastIndex; index++ {
+		first := p.getVersion(index)
+		state := p.getState(first.key)
+		if index != cmp.Or(state.firstPending, state.firstAcknowledged) {
 			continue
 		}
-		if c.keys.getElement(first.key).live {
+		if state.live {
 			minimum, maximum = minimum-1, maximum-1
 		}
-		candidates = r.listCandidatesLocked(candidates, first.key)
+		candidates = r.listCandidatesLocked(p, candidates, first.key)
 		if !slices.ContainsFunc(candidates, func(v version) bool { return v.deleted }) {
 			minimum++
 		}
@@ -197,9 +214,7 @@ func (r *Read) CheckCount(rowCount uint64) {
 			maximum++
 		}
 	}
-	if rowCount < minimum || rowCount > maximum && !c.config.SharedCollection {
-		c.ReportViolation(WrongCount, "row_count is %d, expected %d to %d; %v", rowCount, minimum, maximum, r)
-	}
+	return minimum, maximum
 }
 
 func (r *Read) reportKey(kind Kind, key uint64, problem string, candidates []version) {

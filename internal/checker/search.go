@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -33,22 +34,23 @@ func (c *Checker) NewQuery(random *rand.Rand, topK int) Query {
 
 func (c *Checker) chooseTarget(random *rand.Rand) versionID {
 	const recentKeyCount = 1 << 19
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.keyCount == 0 {
+	keyCount, choice := c.GetKeyCount(), random.IntN(3)
+	if keyCount == 0 {
 		return versionID{}
 	}
-	keyRange := c.keyCount
-	switch choice := random.IntN(3); {
-	case choice == 0 && len(c.replaced) > 0:
-		return c.replaced[random.IntN(len(c.replaced))]
-	case choice == 1:
+	keyRange := keyCount
+	if choice == 1 {
 		keyRange = min(keyRange, recentKeyCount)
 	}
-	key := c.keyCount - 1 - random.Uint64N(keyRange)
-	state := c.keys.getElement(key)
-	if state.firstUnsettled != 0 {
-		return versionID{key, c.getVersion(state.firstUnsettled).sequence}
+	key := keyCount - 1 - random.Uint64N(keyRange)
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	if choice == 0 && len(p.replaced) > 0 {
+		return p.replaced[random.IntN(len(p.replaced))]
+	}
+	state := p.getState(key)
+	if state.hasUnsettled() {
+		return versionID{key, p.getVersion(cmp.Or(state.firstPending, state.firstAcknowledged)).sequence}
 	}
 	return versionID{key, state.sequence}
 }
@@ -59,15 +61,18 @@ type searchCheck struct {
 	query   Query
 	hitKeys map[uint64]bool
 	// A visible row nearer than cutoff must be among the hits.
-	cutoff     float64
-	vector     []float32
-	candidates []version
+	cutoff float64
+	// nearClusters is set in an exact check. It marks the clusters that can hold a row nearer than cutoff.
+	nearClusters *[clusterCount]bool
+	vector       []float32
+	candidates   []version
 }
 
 // CheckSearch checks the order, uniqueness, versions and completeness of hits.
 func (r *Read) CheckSearch(query Query, hits []Hit) {
 	c := r.checker
 	s := searchCheck{Read: r, query: query, hitKeys: make(map[uint64]bool, len(hits)), cutoff: math.Inf(1), vector: make([]float32, c.dimension)}
+	r.beginCheck()
 	c.checkHitList(query.TopK, hits)
 	for _, hit := range hits {
 		s.checkHit(hit)
@@ -125,7 +130,9 @@ func (s *searchCheck) checkAbsence(key uint64) {
 		return
 	}
 	s.candidates = s.listCandidates(s.candidates, key)
-	if !s.observeVersion(s.candidates, func(v *version) bool { return !s.isEligible(v) || s.computeDistance(v) >= s.cutoff }) {
+	if !s.observeVersion(s.candidates, func(v *version) bool {
+		return !s.isEligible(v) || !s.isClusterNear(v.key, v.sequence) || s.computeDistance(v) >= s.cutoff
+	}) {
 		s.reportKey(MissingRow, key, fmt.Sprintf("absent from a search that covers distances below %g", s.cutoff), s.candidates)
 	}
 }
@@ -133,20 +140,25 @@ func (s *searchCheck) checkAbsence(key uint64) {
 // checkAllAbsences skips only settled keys that are deleted or whose whole cluster is beyond the cutoff.
 func (s *searchCheck) checkAllAbsences() {
 	c := s.checker
-	isNear := c.findNearClusters(s.query.Vector, s.cutoff)
-	keyCount := c.GetKeyCount()
-	page := new([pageSize]keyState)
-	for firstKey := uint64(0); firstKey < keyCount; firstKey += pageSize {
-		c.mutex.Lock()
-		*page = *c.keys[firstKey/pageSize]
-		c.mutex.Unlock()
-		for offset := range page {
-			state, key := &page[offset], firstKey+uint64(offset)
-			if state.firstUnsettled != 0 || state.live && isNear[c.hashVersion(key, state.sequence)%clusterCount] {
+	s.nearClusters = new(c.findNearClusters(s.query.Vector, s.cutoff))
+	var states [keyRunLength]keyState
+	for firstKey, keyCount := uint64(0), c.GetKeyCount(); firstKey < keyCount; firstKey += keyRunLength {
+		p := c.lockPartition(firstKey)
+		for offset := range states {
+			states[offset] = *p.getState(firstKey + uint64(offset))
+		}
+		p.mutex.Unlock()
+		for offset := range states {
+			state, key := &states[offset], firstKey+uint64(offset)
+			if state.hasUnsettled() || state.live && s.isClusterNear(key, state.sequence) {
 				s.checkAbsence(key)
 			}
 		}
 	}
+}
+
+func (s *searchCheck) isClusterNear(key, sequence uint64) bool {
+	return s.nearClusters == nil || s.nearClusters[s.checker.hashVersion(key, sequence)%clusterCount]
 }
 
 func (s *searchCheck) isEligible(v *version) bool {

@@ -39,16 +39,16 @@ type Outcome struct {
 // BeginWrite records a request before it is sent. Memory use is proportional to the highest key index.
 func (c *Checker) BeginWrite(keys []uint64, isDelete bool) *Write {
 	w := &Write{checker: c, Keys: c.FormatKeys(keys), rows: make([]writtenRow, len(keys))}
+	w.firstSequence = c.lastSequence.Add(uint64(len(keys))) - uint64(len(keys)) + 1
+	var keyCount uint64
 	for index, key := range keys {
-		w.rows[index] = writtenRow{key: key, shard: c.routeKey(w.Keys[index])}
+		shard := c.routeKey(w.Keys[index])
+		p := c.lockPartition(key)
+		versionIndex := p.addVersion(versionID{key, w.firstSequence + uint64(index)}, isDelete, c.shardHeads[shard].Load())
+		p.mutex.Unlock()
+		w.rows[index], keyCount = writtenRow{key, shard, versionIndex}, max(keyCount, key+1)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	w.firstSequence = c.lastSequence + 1
-	for index := range w.rows {
-		row := &w.rows[index]
-		row.versionIndex = c.addVersion(row.key, isDelete, c.shardHeads[row.shard])
-	}
+	storeMaximum(&c.keyCount, keyCount)
 	return w
 }
 
@@ -87,8 +87,6 @@ func (w *Write) GetAttributes(rowIndex int) map[string]any {
 // End records the outcome. It is called once.
 func (w *Write) End(outcome Outcome) {
 	c := w.checker
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	w.endedAt = c.config.Clock()
 	for _, index := range outcome.UnknownRows {
 		w.rows[index].versionIndex = 0
@@ -97,28 +95,38 @@ func (w *Write) End(outcome Outcome) {
 		c.refuseRow(&w.rows[index])
 	}
 	for _, row := range w.rows {
-		if row.versionIndex == 0 {
-			continue
-		}
-		v := c.getVersion(row.versionIndex)
-		v.acknowledgedAt, v.committedBy = w.endedAt, min(v.committedBy, c.lastSequence)
-		if outcome.GetPosition != nil {
-			c.assignPosition(v, row.shard, outcome.GetPosition(row.shard))
+		if row.versionIndex != 0 {
+			w.acknowledgeRow(row, outcome)
 		}
 	}
-	c.endedWrites = append(c.endedWrites, w)
-	c.settleWrites(w.endedAt)
+	var buffer [maxSettledWritesPerEnd]*Write
+	for _, old := range c.exchangeEndedWrites(w, buffer[:0]) {
+		old.settleRows()
+	}
+}
+
+func (w *Write) acknowledgeRow(row writtenRow, outcome Outcome) {
+	c := w.checker
+	p := c.lockPartition(row.key)
+	defer p.mutex.Unlock()
+	v := p.getVersion(row.versionIndex)
+	if outcome.GetPosition != nil {
+		c.assignPosition(v, row.shard, outcome.GetPosition(row.shard))
+	}
+	p.acknowledgeVersion(v, w.endedAt, c.lastSequence.Load())
 }
 
 func (c *Checker) refuseRow(row *writtenRow) {
 	if row.versionIndex == 0 {
 		return
 	}
-	v := c.getVersion(row.versionIndex)
+	p := c.lockPartition(row.key)
+	defer p.mutex.Unlock()
+	v := p.getVersion(row.versionIndex)
 	if v.committedBy != math.MaxUint64 {
 		c.ReportViolation(RefusedRow, "%s: version %v was returned by a read and then refused", c.describeKey(v.key), *v)
 	}
-	c.removeVersion(v)
+	p.removeVersion(v)
 	row.versionIndex = 0
 }
 
@@ -129,27 +137,35 @@ func (c *Checker) assignPosition(v *version, shard uint32, position uint64) {
 		return
 	}
 	v.position, v.hasPosition = position, true
-	c.shardHeads[shard] = max(c.shardHeads[shard], position)
+	storeMaximum(&c.shardHeads[shard], position)
 }
 
-// settleWrites settles a bounded number of writes, so that the end of a slow read causes no long pause.
-func (c *Checker) settleWrites(now time.Duration) {
-	const maxWritesPerCall = 8
-	earliestStart := now
+// maxSettledWritesPerEnd keeps the end of a slow read from causing a long pause in one write.
+const maxSettledWritesPerEnd = 8
+
+// exchangeEndedWrites queues ended, and moves to buffer the oldest writes that every present and future read must see.
+func (c *Checker) exchangeEndedWrites(ended *Write, buffer []*Write) []*Write {
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
+	c.endedWrites = append(c.endedWrites, ended)
+	earliestStart := ended.endedAt
 	if oldest := c.activeReads.Front(); oldest != nil {
 		earliestStart = oldest.Value.(*Read).startedAt
 	}
-	for range min(maxWritesPerCall, len(c.endedWrites)) {
-		w := c.endedWrites[0]
-		if w.endedAt >= earliestStart-FreshnessBound {
-			return
-		}
-		for _, row := range w.rows {
-			if row.versionIndex != 0 {
-				c.settleVersion(c.getVersion(row.versionIndex))
-			}
-		}
+	for len(buffer) < cap(buffer) && len(c.endedWrites) > 0 && c.endedWrites[0].endedAt < earliestStart-FreshnessBound {
+		buffer = append(buffer, c.endedWrites[0])
 		c.endedWrites[0] = nil
 		c.endedWrites = c.endedWrites[1:]
+	}
+	return buffer
+}
+
+func (w *Write) settleRows() {
+	for _, row := range w.rows {
+		if row.versionIndex != 0 {
+			p := w.checker.lockPartition(row.key)
+			p.settleVersion(p.getVersion(row.versionIndex))
+			p.mutex.Unlock()
+		}
 	}
 }
