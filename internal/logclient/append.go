@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/clock"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
@@ -38,7 +39,7 @@ func (e *AppendError) Error() string { return e.Message }
 // appendCall collects the results of one Append.
 type appendCall struct {
 	collection *metapb.Collection
-	startTime  time.Time
+	startTime  clock.Instant
 	pending    []pendingWrite
 	results    []AppendResult
 	onDone     func([]AppendResult)
@@ -90,7 +91,7 @@ func (c *Client) StartAppend(collection *metapb.Collection, writes []Write, onDo
 
 func newAppendCall(collection *metapb.Collection, writes []Write, onDone func([]AppendResult)) *appendCall {
 	call := &appendCall{
-		collection: collection, startTime: time.Now(), onDone: onDone, remainingCount: len(writes),
+		collection: collection, startTime: clock.Now(), onDone: onDone, remainingCount: len(writes),
 		pending: make([]pendingWrite, len(writes)), results: make([]AppendResult, len(writes)),
 	}
 	for index := range writes {

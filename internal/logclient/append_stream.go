@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/clock"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
@@ -158,7 +159,7 @@ func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64) *
 	if cap(e.buffer) > 2*targetFrameSize {
 		*e = frameEncoder{}
 	}
-	collection, request, now := batch[0].call.collection, &e.request, time.Now()
+	collection, request, now := batch[0].call.collection, &e.request, clock.Now()
 	request.CollectionId, request.FirstWriteId = collection.Id, firstWriteID
 	request.Shards, request.Records, e.buffer = request.Shards[:0], request.Records[:0], e.buffer[:0]
 	for index, pending := range batch {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/clock"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -50,6 +51,14 @@ type fixture struct {
 	node           *queryNode
 	isReady        atomic.Bool
 	stopNode       func()
+	// suspendedTime is how far the wall clock has advanced without the monotonic clock.
+	suspendedTime atomic.Int64
+}
+
+func (f *fixture) readClocks() clock.Instant {
+	now := clock.Now()
+	now.Wall += time.Duration(f.suspendedTime.Load())
+	return now
 }
 
 // newFixture places every shard on the node, but does not start it.
@@ -85,11 +94,12 @@ func (f *fixture) placeShards(placements ...*metapb.ShardPlacement) {
 func (f *fixture) startNode() *fixture {
 	memory := newMemoryBudget(f.memoryLimit, int64(f.config.GrowingMemoryLimit))
 	n := newQueryNode(testNodeName, f.config, promauto.With(nil), &dependencies{
-		logger:    slog.New(slog.NewTextHandler(f.t.Output(), nil)),
-		log:       f.log,
-		manifests: f.meta.Store,
-		cache:     diskcache.New(f.cacheDirectory, f.objects, &f.faults, memory.segmentLimit),
-		memory:    memory,
+		readClocks: f.readClocks,
+		logger:     slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		log:        f.log,
+		manifests:  f.meta.Store,
+		cache:      diskcache.New(f.cacheDirectory, f.objects, &f.faults, memory.segmentLimit),
+		memory:     memory,
 	})
 	ctx, cancel := context.WithCancel(f.t.Context())
 	done := make(chan struct{})

@@ -17,8 +17,8 @@ const (
 	maxStaleness = 900 * time.Millisecond
 )
 
-// readClock returns the monotonic time since the node started.
-func (n *queryNode) readClock() time.Duration { return time.Since(n.startTime) }
+// readClock returns the time since the node started. It includes suspensions, which must expire a freshness proof.
+func (n *queryNode) readClock() time.Duration { return n.uptime.Read() }
 
 // pollHeads renews the freshness proof of every shard until ctx ends.
 func (n *queryNode) pollHeads(ctx context.Context) {

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gunnarsen-visual/veclog/internal/clock"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
@@ -51,11 +52,12 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	cache := diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit)
 	cache.MapsLocalObjects.Store(config.MapLocalObjects && config.isDirectoryStore())
 	n := newQueryNode(runtime.Name, config, runtime.Metrics, &dependencies{
-		logger:    runtime.Logger,
-		log:       logClientReader{logClient},
-		manifests: runtime.Meta,
-		cache:     cache,
-		memory:    memory,
+		readClocks: clock.Now,
+		logger:     runtime.Logger,
+		log:        logClientReader{logClient},
+		manifests:  runtime.Meta,
+		cache:      cache,
+		memory:     memory,
 	})
 	n.registerService(runtime.Server)
 	if err := runtime.ServeUnready(); err != nil {
@@ -84,12 +86,13 @@ func (r logClientReader) Subscribe(schema *metapb.Collection, shardIndex uint32,
 
 // dependencies is what all shards of a node share. newQueryNode sets metrics and the fields after it.
 type dependencies struct {
-	logger    *slog.Logger
-	log       logReader
-	manifests *metastore.Store
-	cache     *diskcache.Cache
-	memory    *memoryBudget
-	metrics   *metrics
+	readClocks func() clock.Instant
+	logger     *slog.Logger
+	log        logReader
+	manifests  *metastore.Store
+	cache      *diskcache.Cache
+	memory     *memoryBudget
+	metrics    *metrics
 	// rebuildSlots bounds the key indexes that are being built, which the memory budget does not yet count.
 	rebuildSlots   *semaphore.Weighted
 	reencodesSeals bool
@@ -118,7 +121,7 @@ type queryNode struct {
 	*dependencies
 	name               string
 	config             Config
-	startTime          time.Time
+	uptime             *clock.Uptime
 	scanner            *vector.Scanner
 	interpreterScanner *vector.Scanner
 	searches           *searchQueue
@@ -131,7 +134,7 @@ type queryNode struct {
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
 	shared.metrics, shared.rebuildSlots = newMetrics(factory), semaphore.NewWeighted(maxConcurrentRebuilds)
 	shared.reencodesSeals = config.shouldReencodeSeals()
-	n := &queryNode{dependencies: shared, name: name, config: config, startTime: time.Now(), scanner: newScanner(), interpreterScanner: newInterpreterScanner()}
+	n := &queryNode{dependencies: shared, name: name, config: config, uptime: clock.NewUptime(shared.readClocks), scanner: newScanner(), interpreterScanner: newInterpreterScanner()}
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.responses = responselimit.New(shared.memory.responseLimit, n.refuseResponse)
 	n.assignment.Store(&assignment{})
