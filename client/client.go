@@ -8,12 +8,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/gunnarsen-visual/veclog/internal/clock"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/producer"
 )
@@ -56,6 +58,9 @@ type Client struct {
 	producer     *producer.Producer
 	session      session
 	resendWindow *semaphore.Weighted
+	readClocks   func() clock.Instant
+	// collectionIDs maps the name of each collection that the Client writes to its last known ID.
+	collectionIDs sync.Map
 }
 
 // New returns a Client. It connects on the first call.
@@ -73,7 +78,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: producer.New(), resendWindow: semaphore.NewWeighted(resendWindowSize)}, nil
+	return &Client{
+		timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: producer.New(),
+		resendWindow: semaphore.NewWeighted(resendWindowSize), readClocks: clock.Now,
+	}, nil
 }
 
 // Ping returns nil as soon as one gateway responds. It does not retry, so it reports a wrong address

@@ -124,6 +124,7 @@ func (c *Client) DropCollectionWithID(ctx context.Context, name, expectedID stri
 		return failure
 	}
 	c.session.removeCollection(name, expectedID)
+	c.collectionIDs.CompareAndDelete(name, expectedID)
 	return nil
 }
 

@@ -19,7 +19,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/token"
 )
 
-// requestHandler answers every unary call to a fake gateway.
+// cachedCollectionID is a fake gateway's answer to the lookup before a Client's first write.
+const cachedCollectionID = "0000000000000001"
+
+// requestHandler answers every other unary call to a fake gateway.
 type requestHandler func(ctx context.Context, request any) (response any, err error)
 
 func listenOnLoopback(t *testing.T) net.Listener {
@@ -37,6 +40,9 @@ func serveGatewayWithHealth(t *testing.T, listener net.Listener, healthServer *h
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(MaxMessageSize), grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
 		if info.Server == healthServer {
 			return next(ctx, request)
+		}
+		if describe, isDescribe := request.(*veclogv1.DescribeCollectionRequest); isDescribe && describe.AllowStale {
+			return &veclogv1.Collection{Id: cachedCollectionID}, nil
 		}
 		return handle(ctx, request)
 	}))

@@ -15,7 +15,14 @@ type CallOption interface {
 type writeOptions struct {
 	retriesDisabled bool
 	requestID       string
+	expectedID      string
 	observeFailure  func(*Error)
+}
+
+func (o *writeOptions) reportFailure(failure *Error) {
+	if o.observeFailure != nil {
+		o.observeFailure(failure)
+	}
 }
 
 type readOptions struct {
@@ -45,6 +52,12 @@ func WithoutRetries() CallOption { return withoutRetries{} }
 // so that a later call, from any process, can safely resend the same rows for 5 minutes.
 func WithRequestID(requestID string) WriteOption {
 	return writeOptionFunc(func(options *writeOptions) { options.requestID = requestID })
+}
+
+// WithExpectedID makes the write fail with ErrNotFound unless the collection has collectionID. A single call never
+// writes to two collections; this option extends that to several calls, such as the resends of a request ID.
+func WithExpectedID(collectionID string) WriteOption {
+	return writeOptionFunc(func(options *writeOptions) { options.expectedID = collectionID })
 }
 
 // WithFailureObserver calls observe with the error of each failed attempt, including those that a

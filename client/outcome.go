@@ -77,6 +77,11 @@ func setOutcomes(rows []rowOutcome, indexes []int, outcome rowOutcome) {
 	}
 }
 
+// mayHaveWritten reports whether some attempt wrote a row or may still write one.
+func (o *writeOutcome) mayHaveWritten() bool {
+	return len(o.rows) > 0 && slices.Max(o.rows) != rowRefused
+}
+
 // isComplete reports whether every row was acknowledged by some attempt.
 func (o *writeOutcome) isComplete() bool {
 	return len(o.rows) > 0 && slices.Min(o.rows) == rowAcknowledged

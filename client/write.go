@@ -27,7 +27,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
 	}
 	return c.runWrite(ctx, collection, len(rows), request.SizeVT, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
-		request.RequestId, request.Producer = attempt.requestID, attempt.producer
+		request.ExpectedId, request.RequestId, request.Producer = attempt.collectionID, attempt.requestID, attempt.producer
 		return attempt.stub.Insert(ctx, request, attempt.callOption)
 	})
 }
@@ -35,7 +35,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 // Delete deletes rows by key, with the guarantees of Insert. Deleting a missing key succeeds.
 func (c *Client) Delete(ctx context.Context, collection string, keys []string, options ...WriteOption) (WriteResult, error) {
 	return c.runWrite(ctx, collection, len(keys), nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
-		request := &veclogv1.DeleteRequest{Collection: collection, Keys: keys, RequestId: attempt.requestID, Producer: attempt.producer}
+		request := &veclogv1.DeleteRequest{Collection: collection, Keys: keys, ExpectedId: attempt.collectionID, RequestId: attempt.requestID, Producer: attempt.producer}
 		return attempt.stub.Delete(ctx, request, attempt.callOption)
 	})
 }
@@ -52,10 +52,11 @@ func (c *Client) Flush(ctx context.Context, collection string) (position string,
 
 // writeAttempt holds what one attempt sends. Exactly one of requestID and producer is set.
 type writeAttempt struct {
-	stub       veclogv1.VeclogClient
-	requestID  string
-	producer   *veclogv1.Producer
-	callOption grpc.CallOption
+	stub         veclogv1.VeclogClient
+	collectionID string
+	requestID    string
+	producer     *veclogv1.Producer
+	callOption   grpc.CallOption
 }
 
 func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, getResendSize func() int, optionList []WriteOption,
@@ -65,10 +66,10 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	for _, option := range optionList {
 		option.applyToWrite(&options)
 	}
-	startTime := time.Now()
+	startTime := c.readClocks()
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
-	if deadline, _ := ctx.Deadline(); deadline.Sub(startTime) > limits.MaxRetryAge {
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) > limits.MaxRetryAge {
 		ctx, cancel = context.WithTimeout(ctx, limits.MaxRetryAge)
 		defer cancel()
 	}
@@ -82,28 +83,31 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	// gRPC sets gateway only if it opened a stream, so an attempt without an address sent nothing.
 	var gateway peer.Peer
 	outcome := writeOutcome{rowCount: rowCount}
-	failure := c.runCall(ctx, call{
+	var collectionID string
+	attempts := call{
 		retriesDisabled: options.retriesDisabled,
 		getResendSize:   getResendSize,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
 			if producer != nil {
 				producer.LowestPendingSequence = c.producer.GetLowestPendingSequence()
-				producer.RetryAgeMs = uint32(time.Since(startTime).Milliseconds())
+				producer.RetryAgeMs = uint32(min(c.readClocks().Sub(startTime), limits.MaxRetryAge).Milliseconds())
 			}
 			gateway = peer.Peer{}
-			response, err = send(ctx, writeAttempt{stub, options.requestID, producer, grpc.Peer(&gateway)})
+			response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, grpc.Peer(&gateway)})
 			return err
 		},
 		handleFailure: func(failure *Error) bool {
-			if options.observeFailure != nil {
-				options.observeFailure(failure)
-			}
+			options.reportFailure(failure)
 			if gateway.Addr != nil {
 				outcome.addFailure(failure)
 			}
 			c.session.addPosition(collection, failure.Position)
 			return outcome.isComplete()
 		},
+	}
+	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
+		collectionID = resolvedID
+		return c.runCall(ctx, attempts)
 	})
 	if failure != nil {
 		return WriteResult{}, outcome.annotateError(failure)

@@ -2,7 +2,9 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 
@@ -53,19 +55,27 @@ func (d *replyDropper) Insert(ctx context.Context, request *veclogv1.InsertReque
 	return nil, status.Error(codes.Unavailable, "reply lost")
 }
 
-func TestClientRetryAfterFailoverDoesNotOverwriteNewerWrite(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, devcluster.Config{})
-	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+func (d *replyDropper) DescribeCollection(ctx context.Context, request *veclogv1.DescribeCollectionRequest) (*veclogv1.Collection, error) {
+	return d.gateway.DescribeCollection(ctx, request)
+}
+
+// startReplyDropper returns a replyDropper and a client that is connected to it.
+func startReplyDropper(t *testing.T, cluster *harness.Cluster) (*replyDropper, *client.Client) {
 	dropper := &replyDropper{gateway: connectStub(t, cluster), release: make(chan struct{})}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
 	veclogv1.RegisterVeclogServer(server, dropper)
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
+	return dropper, cluster.NewClient(client.Config{Addresses: []string{listener.Addr().String()}})
+}
 
-	retryingClient := cluster.NewClient(client.Config{Addresses: []string{listener.Addr().String()}})
+func TestClientRetryAfterFailoverDoesNotOverwriteNewerWrite(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	dropper, retryingClient := startReplyDropper(t, cluster)
 	var result client.WriteResult
 	var retry errgroup.Group
 	retry.Go(func() (err error) {
@@ -139,4 +149,67 @@ func TestClientFailsOverBetweenGateways(t *testing.T) {
 	cluster.KillNodes("gateway-1")
 	background.WaitForProgress()
 	background.StopAndVerify()
+}
+
+func TestReusedRequestIDWritesNothingThroughAnyGateway(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 16})
+	var clients [2]*client.Client
+	for index := range clients {
+		clients[index] = cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[index : index+1]})
+	}
+	// Two requests of 3 rows share some shards or none.
+	const requestCount, rowCount = 40, 3
+	sendRequest := func(clientIndex, requestIndex int, keyPrefix string) error {
+		var rows []client.Row
+		for index := range rowCount {
+			rows = append(rows, client.Row{Key: fmt.Sprint(keyPrefix, requestIndex, "-", index), Vector: []float32{1}})
+		}
+		_, err := clients[clientIndex].Insert(t.Context(), collection.Name, rows, client.WithRequestID(fmt.Sprint(requestIndex)))
+		return err
+	}
+	for requestIndex := range requestCount {
+		results := make(chan error)
+		go func() { results <- sendRequest(0, requestIndex, "a") }()
+		go func() { results <- sendRequest(1, requestIndex, "b") }()
+		require.ElementsMatch(t, []codes.Code{codes.OK, codes.InvalidArgument}, []codes.Code{status.Code(<-results), status.Code(<-results)})
+	}
+	collection.Flush()
+	cluster.RestartNodes("log", "gateway")
+	for requestIndex := range requestCount {
+		require.ErrorIs(t, sendRequest(0, requestIndex, "c"), client.ErrInvalidArgument)
+	}
+	var positionCount uint64
+	for _, shard := range collection.ListShards() {
+		positionCount += shard.Head
+	}
+	require.EqualValues(t, requestCount*rowCount, positionCount)
+}
+
+func TestRetryDoesNotReachSuccessorOfDroppedCollection(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	dropped := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	dropper, retryingClient := startReplyDropper(t, cluster)
+	var retry errgroup.Group
+	retry.Go(func() error {
+		_, err := retryingClient.Insert(t.Context(), dropped.Name, []client.Row{olderRow})
+		return err
+	})
+	harness.WaitUntil(t, "the first attempt commits", dropper.dropped.Load)
+	require.NoError(t, cluster.Client.DropCollection(t.Context(), dropped.Name))
+	successor := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	insertRows(t, cluster.Client, successor.Name, newerRow)
+	close(dropper.release)
+	require.ErrorIs(t, retry.Wait(), client.ErrNotFound)
+
+	// The insert has opened the client's write stream.
+	_, err := cluster.Client.Delete(t.Context(), dropped.Name, []string{"photo"}, client.WithExpectedID(dropped.ID))
+	require.ErrorIs(t, err, client.ErrNotFound)
+	api := newHTTPAPI(t, cluster)
+	api.requireRejection("/test/delete", fmt.Sprintf(`{"keys": ["photo"], "expected_id": %q}`, dropped.ID), http.StatusNotFound, dropped.ID)
+	api.requireRejection("/test/delete", `{"keys": ["photo"], "expected_id": "12"}`, http.StatusBadRequest, "expected_id")
+	require.EqualValues(t, 1, successor.ListShards()[0].Head)
+	insertRows(t, retryingClient, successor.Name, newerRow)
 }

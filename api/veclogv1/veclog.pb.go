@@ -385,8 +385,10 @@ func (x *ListCollectionsResponse) GetCollections() []*Collection {
 }
 
 type DescribeCollectionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Permits an answer from the gateway's cache, which can still hold a dropped collection. It is for gRPC only.
+	AllowStale    bool `protobuf:"varint,2,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (x *DescribeCollectionRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DescribeCollectionRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 type DropCollectionRequest struct {
@@ -662,6 +671,9 @@ type InsertRequest struct {
 	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// All vectors as row-major little-endian float32. Exclusive with Row.vector.
 	PackedVectors []byte `protobuf:"bytes,5,opt,name=packed_vectors,json=packedVectors,proto3" json:"packed_vectors,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID. Without it, a repeated or
+	// delayed request can reach a collection that was created later under the same name.
+	ExpectedId    string `protobuf:"bytes,6,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,13 +743,23 @@ func (x *InsertRequest) GetPackedVectors() []byte {
 	return nil
 }
 
+func (x *InsertRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
 type DeleteRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	Keys       []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Makes a resend of the same request safe for 5 minutes. Exclusive with producer.
-	RequestId     string    `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Producer      *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
+	RequestId string    `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID. Without it, a repeated or
+	// delayed request can reach a collection that was created later under the same name.
+	ExpectedId    string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +820,13 @@ func (x *DeleteRequest) GetProducer() *Producer {
 		return x.Producer
 	}
 	return nil
+}
+
+func (x *DeleteRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
 }
 
 type ShardPosition struct {
@@ -2821,9 +2850,11 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x10_log_group_count\"\x18\n" +
 	"\x16ListCollectionsRequest\"R\n" +
 	"\x17ListCollectionsResponse\x127\n" +
-	"\vcollections\x18\x01 \x03(\v2\x15.veclog.v1.CollectionR\vcollections\"/\n" +
+	"\vcollections\x18\x01 \x03(\v2\x15.veclog.v1.CollectionR\vcollections\"P\n" +
 	"\x19DescribeCollectionRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"L\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vallow_stale\x18\x02 \x01(\bR\n" +
+	"allowStale\"L\n" +
 	"\x15DropCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\tR\n" +
@@ -2840,7 +2871,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x126\n" +
 	"\x17lowest_pending_sequence\x18\x03 \x01(\x04R\x15lowestPendingSequence\x12 \n" +
 	"\fretry_age_ms\x18\x04 \x01(\rR\n" +
-	"retryAgeMs\"\xca\x01\n" +
+	"retryAgeMs\"\xeb\x01\n" +
 	"\rInsertRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -2849,7 +2880,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12/\n" +
 	"\bproducer\x18\x04 \x01(\v2\x13.veclog.v1.ProducerR\bproducer\x12%\n" +
-	"\x0epacked_vectors\x18\x05 \x01(\fR\rpackedVectors\"\x93\x01\n" +
+	"\x0epacked_vectors\x18\x05 \x01(\fR\rpackedVectors\x12\x1f\n" +
+	"\vexpected_id\x18\x06 \x01(\tR\n" +
+	"expectedId\"\xb4\x01\n" +
 	"\rDeleteRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -2857,7 +2890,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12/\n" +
-	"\bproducer\x18\x04 \x01(\v2\x13.veclog.v1.ProducerR\bproducer\"A\n" +
+	"\bproducer\x18\x04 \x01(\v2\x13.veclog.v1.ProducerR\bproducer\x12\x1f\n" +
+	"\vexpected_id\x18\x05 \x01(\tR\n" +
+	"expectedId\"A\n" +
 	"\rShardPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"n\n" +

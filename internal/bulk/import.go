@@ -61,7 +61,7 @@ type batch struct {
 // importer keeps several batches in flight and completes them in file order.
 type importer struct {
 	inserter   Inserter
-	collection string
+	collection client.Collection
 	space      vector.Space
 	options    ImportOptions
 
@@ -82,7 +82,7 @@ func ImportFile(ctx context.Context, inserter Inserter, collection client.Collec
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	i := importer{
-		inserter: inserter, collection: collection.Name, options: options,
+		inserter: inserter, collection: collection, options: options,
 		space: vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric]},
 	}
 	readErr := rowfile.ReadFile(path, options.ReadOptions, func(row rowfile.Row) error { return i.addRow(ctx, row) })
@@ -206,7 +206,7 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 		}
 	})
 	for {
-		_, err := i.inserter.Insert(ctx, i.collection, rows, observer)
+		_, err := i.inserter.Insert(ctx, i.collection.Name, rows, observer, client.WithExpectedID(i.collection.ID))
 		failure, isClientError := errors.AsType[*client.Error](err)
 		if !isClientError || !errors.Is(err, client.ErrOverloaded) || len(failure.UnknownRows) > 0 {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/shedding"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
@@ -19,8 +20,9 @@ const catalogSyncTimeout = 3 * time.Second
 
 // collection is a gateway's state for one collection ID.
 type collection struct {
-	schema *metapb.Collection
-	space  vector.Space
+	schema      *metapb.Collection
+	formattedID string
+	space       vector.Space
 	// allShards holds 0 to ShardCount-1 and is never modified.
 	allShards []uint32
 	// servedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
@@ -35,10 +37,16 @@ type collection struct {
 func newCollection(schema *metapb.Collection) *collection {
 	return &collection{
 		schema:          schema,
+		formattedID:     shard.FormatCollectionID(schema.Id),
 		space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric)},
 		allShards:       listIndexes(int(schema.ShardCount)),
 		servedPositions: make([]atomic.Uint64, schema.ShardCount),
 	}
+}
+
+// matchesID reports whether a request with expectedID, which may be empty, can use the collection.
+func (c *collection) matchesID(expectedID string) bool {
+	return expectedID == "" || expectedID == c.formattedID
 }
 
 func (c *collection) advanceServedPosition(shardIndex uint32, position uint64) {
@@ -77,6 +85,36 @@ func (c *collectionCache) resolveName(ctx context.Context, name string) (*collec
 		return c.getState(schema), nil
 	}
 	return nil, newCollectionNotFoundError(name)
+}
+
+// resolveExpectedID is resolveName, but fails unless the collection has expectedID or that is empty.
+func (c *collectionCache) resolveExpectedID(ctx context.Context, name, expectedID string) (*collection, error) {
+	id, err := parseExpectedID(expectedID)
+	if err != nil {
+		return nil, err
+	}
+	if id == metastore.AnyCollectionID {
+		return c.resolveName(ctx, name)
+	}
+	snapshot := c.catalog.Snapshot()
+	// An unknown ID may be newer than the cached catalog.
+	if snapshot.Collections[id] == nil && !snapshot.Dropped[id] {
+		if snapshot, err = c.syncCatalog(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if schema := snapshot.CollectionsByName[name]; schema.GetId() == id {
+		return c.getState(schema), nil
+	}
+	return nil, newCollectionIDNotFoundError(name, id)
+}
+
+func newCollectionIDNotFoundError(name string, id uint64) *apiError {
+	return newError(codes.NotFound, "collection %.80q with ID %s does not exist", name, shard.FormatCollectionID(id))
+}
+
+func newCollectionReplacedError(name string) *apiError {
+	return newError(codes.Unavailable, "collection %q was replaced by a recovery", name)
 }
 
 func (c *collectionCache) syncCatalog(ctx context.Context) (*metastore.Snapshot, error) {
@@ -123,7 +161,7 @@ func (c *collectionCache) checkNotDropped(target *collection) error {
 	case c.isNameDropped(target):
 		return newCollectionNotFoundError(target.schema.Name)
 	default:
-		return newError(codes.Unavailable, "collection %q was replaced by a recovery", target.schema.Name)
+		return newCollectionReplacedError(target.schema.Name)
 	}
 }
 

@@ -146,6 +146,13 @@ func (s *service) listCollections(ctx context.Context, _ *veclogv1.ListCollectio
 }
 
 func (s *service) describeCollection(ctx context.Context, request *veclogv1.DescribeCollectionRequest) (*veclogv1.Collection, error) {
+	if request.AllowStale {
+		target, err := s.collections.resolveName(ctx, request.Name)
+		if err != nil {
+			return nil, err
+		}
+		return describeSchema(target.schema), nil
+	}
 	schema := s.collections.getLatestSnapshot(ctx).CollectionsByName[request.Name]
 	if schema == nil {
 		return nil, newCollectionNotFoundError(request.Name)
@@ -163,7 +170,7 @@ func (s *service) dropCollection(ctx context.Context, request *veclogv1.DropColl
 	}
 	switch err := s.store.DropCollection(ctx, request.Name, expectedID); {
 	case errors.Is(err, metastore.ErrNotFound) && expectedID != metastore.AnyCollectionID:
-		return nil, newError(codes.NotFound, "collection %q with ID %s does not exist", request.Name, request.ExpectedId)
+		return nil, newCollectionIDNotFoundError(request.Name, expectedID)
 	case errors.Is(err, metastore.ErrNotFound):
 		return nil, newCollectionNotFoundError(request.Name)
 	case err != nil:

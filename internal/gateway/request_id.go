@@ -1,17 +1,17 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
-	"sync"
-	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"github.com/gunnarsen-visual/veclog/internal/limits"
+	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
-const requestIDCacheSize = 1 << 16
+// claimPrefix separates the ID of a claim from the IDs of writes. No request_id has it, because it is not UTF-8.
+const claimPrefix = "\xff"
 
 // hashRequestID returns the one-request producer of requestID, which is the same on every gateway.
 func hashRequestID(requestID string) record.ProducerID {
@@ -19,35 +19,26 @@ func hashRequestID(requestID string) record.ProducerID {
 	return record.ProducerID(digest[:])
 }
 
-// requestIDCache detects a reused request_id before anything is written. Deduplication does not depend on it:
-// the shards' retry tables do that, but each sees a reuse only if both requests have rows in that shard.
-type requestIDCache struct {
-	mutex   sync.Mutex
-	entries *simplelru.LRU[requestIDKey, requestIDEntry]
-}
-
-type requestIDKey struct {
-	collectionID uint64
-	producer     record.ProducerID
-}
-
-type requestIDEntry struct {
-	payloadHash uint64
-	firstUse    time.Time
-}
-
-func newRequestIDCache() *requestIDCache {
-	entries, _ := simplelru.NewLRU[requestIDKey, requestIDEntry](requestIDCacheSize, nil) // Fails only for a size below 1.
-	return &requestIDCache{entries: entries}
-}
-
-// recordUse reports whether payloadHash agrees with the first use of key in the last limits.RetryWindow.
-func (c *requestIDCache) recordUse(key requestIDKey, payloadHash uint64, now time.Time) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if entry, exists := c.entries.Peek(key); exists && now.Sub(entry.firstUse) < limits.RetryWindow {
-		return entry.payloadHash == payloadHash
+// claimRequestID commits the request's ID and payload hash in the shard to which the ID itself routes. Every use of
+// the ID meets there, so a reuse with other rows fails before any row is sent (journal/write-identity.md).
+func (s *service) claimRequestID(ctx context.Context, prepared *preparedWrite, requestID string) error {
+	schema := prepared.target.schema
+	claim := logclient.Write{Shard: shard.RouteKey(requestID, schema.ShardCount)}
+	claim.Producer, claim.PayloadHash = hashRequestID(claimPrefix+requestID), prepared.writes[0].PayloadHash
+	failure := s.log.Append(ctx, schema, []logclient.Write{claim})[0].Err
+	switch {
+	case failure == nil:
+		return nil
+	case failure.Code == logpb.Code_CODE_PAYLOAD_MISMATCH:
+		return newInvalidError("request_id: value %.64q was already used for a request with other rows", requestID)
+	case failure.Code == logpb.Code_CODE_DROPPED && s.isTargetDropped(prepared):
+		return newCollectionIDNotFoundError(schema.Name, schema.Id)
+	case failure.Code == logpb.Code_CODE_DROPPED:
+		return newCollectionReplacedError(schema.Name)
 	}
-	c.entries.Add(key, requestIDEntry{payloadHash, now})
-	return true
+	err := newError(convertLogCode(failure.Code), "record request_id in shard %d: %s", claim.Shard, failure.Message)
+	if failure.RetryDelay > 0 {
+		err.retryDelay = failure.RetryDelay
+	}
+	return err
 }

@@ -66,7 +66,6 @@ type service struct {
 	dependencies
 	collections *collectionCache
 	producer    *producer.Producer
-	requestIDs  *requestIDCache
 	health      *replicaHealth
 	limiters    limiters
 	metrics     metrics
@@ -91,7 +90,6 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 		dependencies: dependencies,
 		collections:  &collectionCache{catalog: dependencies.catalog},
 		producer:     producer.New(),
-		requestIDs:   newRequestIDCache(),
 		health:       newReplicaHealth(dependencies.connect),
 		limiters:     limiters,
 		metrics:      newMetrics(factory, limiters),

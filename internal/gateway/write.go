@@ -19,6 +19,7 @@ import (
 type writeRequest interface {
 	sizedMessage
 	GetCollection() string
+	GetExpectedId() string
 	GetRequestId() string
 	GetProducer() *veclogv1.Producer
 }
@@ -27,6 +28,8 @@ type writeRequest interface {
 type preparedWrite struct {
 	target    *collection
 	startTime time.Time
+	// hasExpectedID means that a retry cannot reach a successor of target.
+	hasExpectedID bool
 	// insertBytes is the size acquired from the collection's insert limiter, or 0 for a delete.
 	insertBytes int
 	// ownSequence is the sequence of the gateway's producer, or 0 if the request has its own ID.
@@ -45,11 +48,17 @@ func (s *service) writeRows(ctx context.Context, request writeRequest) (*veclogv
 	if err != nil {
 		return nil, err
 	}
+	if requestID := request.GetRequestId(); requestID != "" {
+		if err := s.claimRequestID(ctx, &prepared, requestID); err != nil {
+			s.releaseWrite(&prepared, false)
+			return nil, refuseAllRows(err, countWrittenRows(request))
+		}
+	}
 	return s.finishWrite(&prepared, s.log.Append(ctx, target.schema, prepared.writes))
 }
 
 func (s *service) resolveWriteTarget(ctx context.Context, request writeRequest) (*collection, error) {
-	target, err := s.collections.resolveName(ctx, request.GetCollection())
+	target, err := s.collections.resolveExpectedID(ctx, request.GetCollection(), request.GetExpectedId())
 	if err != nil {
 		return nil, refuseAllRows(err, countWrittenRows(request))
 	}
@@ -58,7 +67,7 @@ func (s *service) resolveWriteTarget(ctx context.Context, request writeRequest) 
 
 // prepareWrite does everything that precedes the append, without blocking.
 func (s *service) prepareWrite(target *collection, request writeRequest, now time.Time) (prepared preparedWrite, err error) {
-	prepared = preparedWrite{target: target, startTime: now}
+	prepared = preparedWrite{target: target, startTime: now, hasExpectedID: request.GetExpectedId() != ""}
 	switch typed := request.(type) {
 	case *veclogv1.InsertRequest:
 		prepared.insertBytes = getRequestBytes(request)
@@ -95,9 +104,6 @@ func (s *service) buildWriteHeader(prepared *preparedWrite, requestID string, cl
 		}
 	case requestID != "":
 		header.Producer = hashRequestID(requestID)
-		if !s.requestIDs.recordUse(requestIDKey{prepared.target.schema.Id, header.Producer}, payloadHash, prepared.startTime) {
-			return header, newInvalidError("request_id: value %.64q was already used for a request with other rows", requestID)
-		}
 	default:
 		prepared.ownSequence = s.producer.BeginWrite()
 		header = record.WriteHeader{Producer: s.producer.ID, Sequence: prepared.ownSequence, LowestPendingSequence: s.producer.GetLowestPendingSequence()}
@@ -133,7 +139,7 @@ func (s *service) finishWrite(prepared *preparedWrite, results []logclient.Appen
 		return buildWriteResponse(acknowledged), nil
 	}
 	target.recordRefusals(writes, results)
-	failure := buildWriteError(target.schema, prepared.rows, writes, results, s.collections.isNameDropped(target))
+	failure := buildWriteError(target.schema, prepared.rows, writes, results, s.isTargetDropped(prepared))
 	failure.position = acknowledged.Encode()
 	return nil, failure
 }

@@ -16,15 +16,14 @@ import (
 )
 
 // writeCodePrecedence decides the code of a request whose shards failed differently: the earliest one wins.
-var writeCodePrecedence = []codes.Code{codes.NotFound, codes.InvalidArgument, codes.FailedPrecondition, codes.ResourceExhausted, codes.Unavailable}
+var writeCodePrecedence = []codes.Code{codes.NotFound, codes.FailedPrecondition, codes.ResourceExhausted, codes.Unavailable}
 
 func convertLogCode(code logpb.Code) codes.Code {
 	switch code {
 	case logpb.Code_CODE_DROPPED:
 		return codes.NotFound
-	case logpb.Code_CODE_PAYLOAD_MISMATCH:
-		return codes.InvalidArgument
-	case logpb.Code_CODE_EXPIRED:
+	case logpb.Code_CODE_PAYLOAD_MISMATCH, logpb.Code_CODE_EXPIRED:
+		// Other shards may have written their rows, which InvalidArgument would deny.
 		return codes.FailedPrecondition
 	case logpb.Code_CODE_OVERLOADED:
 		return codes.ResourceExhausted
@@ -33,8 +32,13 @@ func convertLogCode(code logpb.Code) codes.Code {
 	}
 }
 
+// isTargetDropped reports whether a log's CODE_DROPPED is final for the write.
+func (s *service) isTargetDropped(prepared *preparedWrite) bool {
+	return prepared.hasExpectedID || s.collections.isNameDropped(prepared.target)
+}
+
 // buildWriteError describes a request of which at least one write failed. results[i] belongs to writes[i].
-func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logclient.Write, results []logclient.AppendResult, isNameDropped bool) *apiError {
+func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logclient.Write, results []logclient.AppendResult, isDropped bool) *apiError {
 	failures := map[uint32]*logclient.AppendError{}
 	var reportedShard uint32
 	var retryDelay time.Duration
@@ -50,15 +54,11 @@ func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logc
 		}
 	}
 	code, cause := writeCodePrecedence[bestRank], fmt.Sprintf("shard %d: %s", reportedShard, failures[reportedShard].Message)
-	switch code {
-	case codes.NotFound:
-		if isNameDropped {
-			return newCollectionNotFoundError(schema.Name)
-		}
+	if code == codes.NotFound && isDropped {
+		cause = newCollectionIDNotFoundError(schema.Name, schema.Id).Error()
+	} else if code == codes.NotFound {
 		// A retry resolves the name again.
 		code = codes.Unavailable
-	case codes.InvalidArgument:
-		cause = fmt.Sprintf("request_id or producer.sequence: shard %d already has a request with this ID and other rows", reportedShard)
 	}
 	var refusedRows, unknownRows []uint32
 	for index := range rows {

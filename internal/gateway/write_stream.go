@@ -129,24 +129,19 @@ func (w *streamedWrite) start(message *veclogv1.StreamedWrite, now time.Time) (e
 	if message.TimeoutMs > 0 {
 		w.deadline = now.Add(w.call.policy.adjustTimeout(time.Duration(message.TimeoutMs) * time.Millisecond))
 	}
-	if target := s.collections.findCached(request.GetCollection()); target != nil {
+	target := s.collections.findCached(request.GetCollection())
+	if target != nil && target.matchesID(request.GetExpectedId()) && request.GetRequestId() == "" {
 		return w.startAppend(target, request, now)
 	}
-	go w.resolveAndAppend(request)
+	go w.runBlocking(request)
 	return nil
 }
 
-// resolveAndAppend waits for the meta nodes, which must not delay the stream's other writes.
-func (w *streamedWrite) resolveAndAppend(request writeRequest) {
+// runBlocking serves a write that waits for the meta nodes or for its claim, which must not delay the stream's other writes.
+func (w *streamedWrite) runBlocking(request writeRequest) {
 	ctx, cancel := context.WithDeadline(w.owner.stream.Context(), w.deadline)
 	defer cancel()
-	target, err := w.owner.service.resolveWriteTarget(ctx, request)
-	if err == nil {
-		err = w.startAppend(target, request, time.Now())
-	}
-	if err != nil {
-		w.complete(nil, err)
-	}
+	w.complete(w.owner.service.writeRows(ctx, request))
 }
 
 func (w *streamedWrite) startAppend(target *collection, request writeRequest, now time.Time) (err error) {

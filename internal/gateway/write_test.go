@@ -15,7 +15,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
@@ -102,19 +101,23 @@ func TestRequestIDIsIndependentOfTransport(t *testing.T) {
 		Collection: "items", RequestId: "r", Rows: []*veclogv1.Row{{Key: "a"}}, PackedVectors: vector.AsBytes([]float32{1, 2}),
 	})
 	require.NoError(t, err)
-	gateway.postJSON("/items/insert", `{"request_id":"r","rows":[{"key":"b","vector":[1,2]}]}`, http.StatusBadRequest)
-	gateway.postJSON("/items/delete", `{"request_id":"r","keys":["a"]}`, http.StatusBadRequest)
+	// Each request appends its claim and then its rows.
 	headers := gateway.getHeaders()
-	require.Len(t, headers, 2)
-	require.Equal(t, headers[0], headers[1])
-	require.Zero(t, headers[0].Sequence)
+	require.Len(t, headers, 4)
+	require.Equal(t, headers[:2], headers[2:])
+	require.Zero(t, headers[1].Sequence)
 }
 
-func TestRequestIDIsReusableAfterWindow(t *testing.T) {
-	cache, start := newRequestIDCache(), time.Now()
-	require.True(t, cache.recordUse(requestIDKey{}, 1, start))
-	require.False(t, cache.recordUse(requestIDKey{}, 2, start.Add(limits.RetryWindow-1)))
-	require.True(t, cache.recordUse(requestIDKey{}, 2, start.Add(limits.RetryWindow)))
+func TestUnconfirmedClaimRefusesEveryRow(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	request := buildInsertRequest(20)
+	request.RequestId = "r"
+	gateway.setFaults(fakeFaults{appendErrors: map[uint32]*logclient.AppendError{
+		shard.RouteKey(request.RequestId, testShardCount): {Code: logpb.Code_CODE_UNKNOWN_OUTCOME, MayCommit: true},
+	}})
+	_, err := gateway.client.Insert(t.Context(), request)
+	require.Equal(t, listIndexes(20), requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
+	require.Len(t, gateway.getHeaders(), 1)
 }
 
 func TestPartitionKeepsRequestOrderWithinShard(t *testing.T) {

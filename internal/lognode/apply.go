@@ -63,11 +63,15 @@ func (g *group) applyRecord(r *positionedRecord, logTime time.Duration) error {
 	if r.firstPosition != s.head+1 {
 		return fmt.Errorf("record of shard %d starts at position %d, expected %d", r.shardIndex, r.firstPosition, s.head+1)
 	}
-	if position := s.head; position >= s.retries.GetLastPosition() {
+	// A leader inserted its writes when it proposed them, but must still commit their claims.
+	if position := s.head; position >= s.retries.GetLastPosition() || r.HasClaims() && g.isServing() {
 		for index := range r.WriteCount() {
 			header, rowCount := r.GetWrite(index)
-			position += uint64(rowCount)
-			s.retries.Insert(&header, position, logTime)
+			if position += uint64(rowCount); rowCount == 0 {
+				s.retries.CommitClaim(&header, logTime)
+			} else {
+				s.retries.Insert(&header, position, logTime)
+			}
 		}
 	}
 	s.head = r.getLastPosition()

@@ -55,14 +55,19 @@ func TestShardsOfOneGroupHaveTheirOwnPositions(t *testing.T) {
 func TestRetryReturnsOriginalPositionAfterFailover(t *testing.T) {
 	c := startTestCluster(t, 3, nil)
 	collection := c.createCollection(1, 1)
-	original := newWrite(0, "a")
+	live := c.subscribe(collection, 0, 0)
+	original, claim := newWrite(0, "a"), newWrite(0)
 	c.appendWrite(collection, original)
+	c.appendWrite(collection, claim)
 	c.appendWrite(collection, newWrite(0, "b"))
 	c.killNode(c.findLeader(collection, 0))
 
 	require.EqualValues(t, 1, c.appendWrite(collection, original))
-	original.PayloadHash++
-	require.Equal(t, logpb.Code_CODE_PAYLOAD_MISMATCH, c.tryAppend(collection, original).Err.Code)
+	c.appendWrite(collection, claim)
+	claim.PayloadHash++
+	require.Equal(t, logpb.Code_CODE_PAYLOAD_MISMATCH, c.tryAppend(collection, claim).Err.Code)
+	c.requireKeys(live, "a", "b")
+	c.requireKeys(c.subscribe(collection, 0, 0), "a", "b")
 	late := newWrite(0, "c")
 	late.RetryAgeMillis = 290_000
 	require.Equal(t, logpb.Code_CODE_EXPIRED, c.tryAppend(collection, late).Err.Code)

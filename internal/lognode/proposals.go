@@ -99,16 +99,21 @@ func (g *group) assignPositions(s *shardLog, task *appendTask) []int {
 		header, rowCount := task.record.GetWrite(index)
 		endRow += rowCount
 		writeID := task.firstWriteID + uint64(index)
-		if g.answerRetry(s, &header, task.stream, writeID) {
+		if g.answerRetry(s, &header, rowCount == 0, task.stream, writeID) {
 			continue
 		}
+		// A claim counts as a delete, because it may precede one.
 		isDelete := task.record.AreRowsDeletes(endRow-rowCount, endRow)
 		if refusal := g.node.admission.admitWrite(s, verdict, &header, rowCount, isDelete); refusal != nil {
 			task.stream.failWrites(writeID, 1, refusal)
 			continue
 		}
 		position := s.retries.GetLastPosition() + uint64(rowCount)
-		s.retries.Insert(&header, position, logTime)
+		if rowCount == 0 {
+			s.retries.ProposeClaim(&header, logTime)
+		} else {
+			s.retries.Insert(&header, position, logTime)
+		}
 		open := g.proposals.getOpenBatch()
 		open.waiters = append(open.waiters, waiter{stream: task.stream, writeID: writeID, position: position})
 		accepted = append(accepted, index)
@@ -118,8 +123,14 @@ func (g *group) assignPositions(s *shardLog, task *appendTask) []int {
 }
 
 // answerRetry reports whether the retry table determines the result of the write.
-func (g *group) answerRetry(s *shardLog, header *record.WriteHeader, stream *appendStream, writeID uint64) bool {
-	outcome, position := s.retries.Lookup(header)
+func (g *group) answerRetry(s *shardLog, header *record.WriteHeader, isClaim bool, stream *appendStream, writeID uint64) bool {
+	var outcome retrytable.Outcome
+	var position uint64
+	if isClaim {
+		outcome, position = s.retries.LookupClaim(header)
+	} else {
+		outcome, position = s.retries.Lookup(header)
+	}
 	switch outcome {
 	case retrytable.Absent:
 		return false

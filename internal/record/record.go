@@ -53,7 +53,8 @@ type Row struct {
 	Vector []byte
 }
 
-// Write is a header with its rows, of which there is at least one.
+// Write is a header with its rows. A write without rows is a claim: it takes no position, and only binds
+// its ID to its payload hash in the retry table.
 type Write struct {
 	WriteHeader
 	Rows []Row
@@ -63,6 +64,7 @@ type Write struct {
 type Record struct {
 	data                                    []byte
 	keysStart, attributesStart, vectorStart int
+	hasClaims                               bool
 }
 
 // Decode validates data without copying it.
@@ -81,9 +83,7 @@ func Decode(data []byte) (Record, error) {
 	writtenRowCount := 0
 	for index := range r.WriteCount() {
 		rowCount := r.getWriteRowCount(index)
-		if rowCount == 0 {
-			return Record{}, fmt.Errorf("%w: write %d has no rows", ErrMalformed, index)
-		}
+		r.hasClaims = r.hasClaims || rowCount == 0
 		writtenRowCount += rowCount
 	}
 	if writtenRowCount != r.RowCount() {
@@ -114,6 +114,9 @@ func (r Record) Bytes() []byte { return r.data }
 
 // Dimension returns the number of components of each vector.
 func (r Record) Dimension() int { return int(binary.LittleEndian.Uint16(r.data[2:])) }
+
+// HasClaims reports whether some write has no rows.
+func (r Record) HasClaims() bool { return r.hasClaims }
 
 // WriteCount returns the number of writes.
 func (r Record) WriteCount() int { return int(binary.LittleEndian.Uint32(r.data[4:])) }

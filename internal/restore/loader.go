@@ -21,10 +21,10 @@ const (
 // shardLoader inserts the live rows of one shard. It writes each key once, so a retried or repeated
 // insert cannot replace a newer version.
 type shardLoader struct {
-	config     Config
-	collection string
-	batch      []client.Row
-	batchSize  int
+	config    Config
+	target    Result
+	batch     []client.Row
+	batchSize int
 }
 
 func (l *shardLoader) loadShard(ctx context.Context, objects bucket.Shard) (rowCount int64, err error) {
@@ -65,7 +65,7 @@ func (l *shardLoader) addRow(ctx context.Context, stored record.Row) error {
 // insertBatch waits out an overload of any length. The client paces the attempts.
 func (l *shardLoader) insertBatch(ctx context.Context) error {
 	for len(l.batch) > 0 {
-		if _, err := l.config.Target.Insert(ctx, l.collection, l.batch); err == nil {
+		if _, err := l.config.Target.Insert(ctx, l.target.Name, l.batch, client.WithExpectedID(l.target.ID)); err == nil {
 			l.config.OnProgress(len(l.batch))
 			l.batch, l.batchSize = nil, 0
 		} else if !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {

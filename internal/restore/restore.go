@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) ([]Result, error) {
 		}
 	}
 	for index, schema := range schemas {
-		if results[index].RowCount, err = loadCollection(ctx, config, schema); err != nil {
+		if results[index].RowCount, err = loadCollection(ctx, config, schema, results[index]); err != nil {
 			return nil, fmt.Errorf("collection %q is incomplete; after resolving this error, repeat the command with --resume: %w", schema.Name, err)
 		}
 	}
@@ -97,14 +97,14 @@ func prepareCollection(ctx context.Context, config Config, schema bucket.Schema)
 	return Result{Name: created.Name, ID: created.ID}, err
 }
 
-func loadCollection(ctx context.Context, config Config, schema bucket.Schema) (int64, error) {
+func loadCollection(ctx context.Context, config Config, schema bucket.Schema, target Result) (int64, error) {
 	var totalRowCount atomic.Int64
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(config.Concurrency)
 	for index := range schema.ShardCount {
 		group.Go(func() error {
 			objects := bucket.Shard{Store: config.Source, ID: shard.ID{Collection: schema.ID, Index: index}, Dimension: int(schema.Dimension)}
-			rowCount, err := (&shardLoader{config: config, collection: schema.Name}).loadShard(groupContext, objects)
+			rowCount, err := (&shardLoader{config: config, target: target}).loadShard(groupContext, objects)
 			if err != nil {
 				return fmt.Errorf("shard %s: %w", objects.ID, err)
 			}

@@ -1,13 +1,17 @@
 """Retries against a gateway that fails on demand."""
 
+import collections
 import contextlib
 import socket
-from collections.abc import Iterator
+import time
+import types
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import Any, NamedTuple
 
 import grpc
+import numpy as np
 import pytest
 from google.rpc import error_details_pb2, status_pb2
 
@@ -29,7 +33,34 @@ PARTIAL = Failure(
     grpc.StatusCode.UNAVAILABLE, api.ErrorDetail(retryable=True, refused_rows=[0], unknown_rows=[1], position=POSITION)
 )
 REPLY_LOST = Failure(grpc.StatusCode.UNAVAILABLE)
+NOT_FOUND = Failure(grpc.StatusCode.NOT_FOUND)
+SUCCESS = api.WriteResponse(position=POSITION).SerializeToString()
 DENIED = Failure(grpc.StatusCode.PERMISSION_DENIED)
+
+
+def set_failure(context: grpc.ServicerContext, failure: Failure) -> bytes:
+    status = status_pb2.Status()
+    if failure.detail is not None:
+        status.details.add().Pack(failure.detail)
+        status.details.add().Pack(error_details_pb2.RetryInfo(retry_delay=failure.retry_delay))
+    context.set_trailing_metadata((("grpc-status-details-bin", status.SerializeToString()),))
+    context.set_code(failure.code)
+    return b""
+
+
+@contextlib.contextmanager
+def connect_to_gateway(**functions: Callable[[bytes, grpc.ServicerContext], bytes]) -> Iterator[veclog.Client]:
+    """Serve one function for each method name."""
+    functions.setdefault("DescribeCollection", lambda *_: api.Collection(id="1").SerializeToString())
+    handlers: dict[str, Any] = {name: grpc.unary_unary_rpc_method_handler(value) for name, value in functions.items()}
+    server = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("veclog.v1.Veclog", handlers)])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    try:
+        with veclog.Client(f"127.0.0.1:{port}") as client:
+            yield client
+    finally:
+        server.stop(None)
 
 
 @contextlib.contextmanager
@@ -38,25 +69,61 @@ def connect_to_failing_gateway(*failures: Failure) -> Iterator[tuple[veclog.Clie
 
     def handle_delete(request: bytes, context: grpc.ServicerContext) -> bytes:
         producers.append(api.DeleteRequest.FromString(request).producer)
-        if len(producers) > len(failures):
-            return api.WriteResponse(position=POSITION).SerializeToString()
-        failure, status = failures[len(producers) - 1], status_pb2.Status()
-        if failure.detail is not None:
-            status.details.add().Pack(failure.detail)
-            status.details.add().Pack(error_details_pb2.RetryInfo(retry_delay=failure.retry_delay))
-        context.set_trailing_metadata((("grpc-status-details-bin", status.SerializeToString()),))
-        context.set_code(failure.code)
-        return b""
+        return SUCCESS if len(producers) > len(failures) else set_failure(context, failures[len(producers) - 1])
 
-    handlers: dict[str, Any] = {"Delete": grpc.unary_unary_rpc_method_handler(handle_delete)}
-    server = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("veclog.v1.Veclog", handlers)])
-    port = server.add_insecure_port("127.0.0.1:0")
-    server.start()
-    try:
-        with veclog.Client(f"127.0.0.1:{port}") as client:
-            yield client, producers
-    finally:
-        server.stop(None)
+    with connect_to_gateway(Delete=handle_delete) as client:
+        yield client, producers
+
+
+@pytest.mark.parametrize(
+    ("first_failure", "expected_id", "expected_sent_ids"),
+    [(NOT_FOUND, "", ["1", "2"]), (REPLY_LOST, "", ["1", "1"]), (NOT_FOUND, "1", ["1"])],
+)
+def test_write_moves_to_successor_only_if_nothing_was_written(
+    first_failure: Failure, expected_id: str, expected_sent_ids: list[str]
+) -> None:
+    sent_ids: list[str] = []
+
+    def handle_delete(request: bytes, context: grpc.ServicerContext) -> bytes:
+        sent_ids.append(api.DeleteRequest.FromString(request).expected_id)
+        if len(sent_ids) == 1:
+            return set_failure(context, first_failure)
+        return set_failure(context, NOT_FOUND) if sent_ids[-1] == "1" else SUCCESS
+
+    def handle_describe(*_: object) -> bytes:
+        return api.Collection(id="2" if sent_ids else "1").SerializeToString()
+
+    with connect_to_gateway(Delete=handle_delete, DescribeCollection=handle_describe) as client:
+        with contextlib.nullcontext() if "2" in expected_sent_ids else pytest.raises(veclog.NotFoundError):
+            client.delete("photos", KEYS, expected_id=expected_id)
+        assert sent_ids == expected_sent_ids
+        assert client.delete("photos", KEYS) == POSITION
+
+
+def test_refused_inserts_are_resent_within_the_window() -> None:
+    insert_count, window_insert_count = 12, 5
+    vectors = np.zeros((1, 3 << 18), np.float32)
+    attempt_counts: collections.Counter[int] = collections.Counter()
+    retrying_counts = []
+
+    def handle_insert(request: bytes, context: grpc.ServicerContext) -> bytes:
+        sequence = api.InsertRequest.FromString(request).producer.sequence
+        attempt_counts[sequence] += 1
+        retrying_counts.append(list(attempt_counts.values()).count(2))
+        refusal = Failure(ALL_REFUSED.code, api.ErrorDetail(retryable=True), timedelta(milliseconds=200))
+        return SUCCESS if attempt_counts[sequence] == 3 else set_failure(context, refusal)
+
+    with connect_to_gateway(Insert=handle_insert) as client, ThreadPoolExecutor(insert_count) as executor:
+        list(executor.map(lambda _: client.insert("photos", ["a"], vectors), range(insert_count)))
+    assert max(retrying_counts) <= window_insert_count
+
+
+def test_retry_age_includes_suspension(monkeypatch: pytest.MonkeyPatch) -> None:
+    with connect_to_failing_gateway(REPLY_LOST) as (client, producers):
+        clocks = types.SimpleNamespace(monotonic=time.monotonic, time=lambda: 3600 * len(producers))
+        monkeypatch.setattr("veclog._writer.time", clocks)
+        client.delete("photos", KEYS)
+    assert producers[1].retry_age_ms == 240_000
 
 
 def test_retry_repeats_sequence_after_server_delay() -> None:

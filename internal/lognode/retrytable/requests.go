@@ -23,8 +23,9 @@ type generation struct {
 	results map[record.ProducerID]result
 }
 
+// lookup returns the newest result of id.
 func (t *requestTable) lookup(id record.ProducerID) (result, Outcome) {
-	for index := range t.generations {
+	for index := range slices.Backward(t.generations) {
 		if stored, found := t.generations[index].results[id]; found {
 			return stored, Duplicate
 		}

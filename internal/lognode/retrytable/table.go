@@ -18,7 +18,7 @@ const (
 	Absent Outcome = iota
 	// Duplicate means that the write already has a position.
 	Duplicate
-	// Mismatch means that the write's ID was used with another payload.
+	// Mismatch means that the producer's sequence, or the claimed ID, was used with another payload.
 	Mismatch
 	// Expired means that the table can no longer tell whether the write is in the log.
 	Expired
@@ -42,13 +42,19 @@ type Table struct {
 
 // Lookup classifies an attempt, and returns the original position for a Duplicate.
 func (t *Table) Lookup(header *record.WriteHeader) (Outcome, uint64) {
-	var stored result
-	var outcome Outcome
-	if header.Sequence == 0 {
-		stored, outcome = t.requests.lookup(header.Producer)
-	} else {
-		stored, outcome = t.producers.lookup(header)
+	if header.Sequence != 0 {
+		stored, outcome := t.producers.lookup(header)
+		return classifyAttempt(header, stored, outcome)
 	}
+	stored, outcome := t.requests.lookup(header.Producer)
+	if stored.payloadHash != header.PayloadHash {
+		// The request holds the claim of its ID, so any stored write belongs to an expired claim.
+		stored, outcome = result{}, Absent
+	}
+	return classifyAttempt(header, stored, outcome)
+}
+
+func classifyAttempt(header *record.WriteHeader, stored result, outcome Outcome) (Outcome, uint64) {
 	switch {
 	case outcome == Duplicate && stored.payloadHash != header.PayloadHash:
 		return Mismatch, 0

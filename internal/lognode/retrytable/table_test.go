@@ -39,11 +39,16 @@ func (m *tableModel) attemptWrite(t *rapid.T) {
 			original = index
 		}
 	}
+	if header.Sequence == 0 && original >= 0 && m.now-m.log[original].logTime < limits.RetryWindow {
+		// The request's claim admits no other payload within the window.
+		header.PayloadHash = m.log[original].header.PayloadHash
+	}
 	switch outcome, position := m.table.Lookup(&header); outcome {
 	case Duplicate:
 		require.EqualValues(t, original+1, position)
 		require.Equal(t, m.log[original].header.PayloadHash, header.PayloadHash)
 	case Mismatch:
+		require.NotZero(t, header.Sequence)
 		require.NotEqual(t, m.log[original].header.PayloadHash, header.PayloadHash)
 	case Expired:
 		require.NotZero(t, header.Sequence)
@@ -90,6 +95,28 @@ func TestTableAgreesWithLog(t *testing.T) {
 			"": func(t *rapid.T) { require.EqualValues(t, len(m.log), m.table.GetLastPosition()) },
 		})
 	})
+}
+
+func TestOnlyCommittedClaimsOutliveTheirLeader(t *testing.T) {
+	var table Table
+	committed, proposed := record.WriteHeader{Producer: record.ProducerID{1}}, record.WriteHeader{Producer: record.ProducerID{2}}
+	table.ProposeClaim(&committed, 0)
+	table.ProposeClaim(&proposed, 0)
+	table.CommitClaim(&committed, generationSpan)
+	outcome, position := table.LookupClaim(&proposed)
+	require.Equal(t, Duplicate, outcome)
+	require.Positive(t, position, "a duplicate must wait for the commit")
+
+	restored, err := Decode(table.Encode(0))
+	require.NoError(t, err)
+	table.RollBack(&proposed, 0)
+	committed.PayloadHash++
+	for _, successor := range []*Table{&table, restored} {
+		outcome, _ = successor.LookupClaim(&proposed)
+		require.Equal(t, Absent, outcome)
+		outcome, _ = successor.LookupClaim(&committed)
+		require.Equal(t, Mismatch, outcome)
+	}
 }
 
 func TestProducerReleasesEntries(t *testing.T) {

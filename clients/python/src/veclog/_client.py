@@ -120,6 +120,7 @@ class Client:
 
         run_with_retries(run_attempt, deadline)
         self._session.remove_collections(name, {int(request.expected_id, 16)})
+        self._writer.discard_collection_id(name)
 
     def insert(
         self,
@@ -129,6 +130,7 @@ class Client:
         attributes: Iterable[Mapping[str, object] | None] | None = None,
         *,
         request_id: str = "",
+        expected_id: str = "",
     ) -> str:
         """Insert or replace any number of rows, and return their position token once all are durable.
 
@@ -138,6 +140,7 @@ class Client:
             vectors: Real numbers with shape (row_count, dimension). They are stored as float32.
             attributes: For each row, None or a mapping to strings, numbers, booleans and lists of strings.
             request_id: Lets a later call, from any process, resend the same rows safely for 5 minutes.
+            expected_id: If not empty, raise NotFoundError unless the collection has this ID.
         """
         if isinstance(keys, set | frozenset):
             raise InvalidArgumentError("keys is a set, which has no order; expected a list in the order of vectors")
@@ -155,6 +158,7 @@ class Client:
             collection,
             key_list,
             request_id,
+            expected_id,
             min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // matrix.shape[1]),
             lambda rows: (
                 conversion.build_insert_request(key_list[rows], attribute_list[rows]),
@@ -162,13 +166,14 @@ class Client:
             ),
         )
 
-    def delete(self, collection: str, keys: Iterable[str], *, request_id: str = "") -> str:
+    def delete(self, collection: str, keys: Iterable[str], *, request_id: str = "", expected_id: str = "") -> str:
         """Delete rows by key, with the guarantees of insert. Deleting a missing key succeeds."""
         key_list = conversion.convert_keys(keys)
         return self._writer.write_rows(
             collection,
             key_list,
             request_id,
+            expected_id,
             _MAX_REQUEST_ROW_COUNT,
             lambda rows: (api.DeleteRequest(keys=key_list[rows]), ()),
         )
@@ -253,10 +258,7 @@ class Client:
         ]
 
     def _call_method(self, method: str, request: Message, response_class: type[Response]) -> Response:
-        deadline = time.monotonic() + self._timeout
-        return run_with_retries(
-            lambda: self._transport.send_request(method, request, response_class, deadline), deadline
-        )
+        return self._transport.call_method(method, request, response_class, self._timeout)
 
     def _run_read(
         self,

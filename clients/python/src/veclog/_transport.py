@@ -11,7 +11,7 @@ from typing import TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import UnavailableError, VeclogError, convert_error
+from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
 
 Result = TypeVar("Result")
 Response = TypeVar("Response", bound=Message)
@@ -46,8 +46,20 @@ _MIN_ATTEMPT_SECONDS = 0.05
 _jitter = random.SystemRandom()
 
 
-def run_with_retries(run_attempt: Callable[[], Result], deadline: float) -> Result:
-    """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is too near."""
+def is_throughput_refusal(error: VeclogError) -> bool:
+    """Exclude the long delays of a full backlog or disk, which may concern only one shard."""
+    return isinstance(error, OverloadedError) and error.retry_delay <= _MAX_BACKOFF_SECONDS
+
+
+def run_with_retries(
+    run_attempt: Callable[[], Result],
+    deadline: float,
+    wait_for_retry: Callable[[VeclogError, float], bool] | None = None,
+) -> Result:
+    """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is too near.
+
+    wait_for_retry receives the error and a timeout in seconds before each retry, and returns whether to make it.
+    """
     backoff = _INITIAL_BACKOFF_SECONDS
     while True:
         try:
@@ -56,7 +68,9 @@ def run_with_retries(run_attempt: Callable[[], Result], deadline: float) -> Resu
             delay = max(backoff, error.retry_delay) * _jitter.uniform(1, 1.5)
             if not error.retryable or time.monotonic() + delay + _MIN_ATTEMPT_SECONDS > deadline:
                 raise
-        time.sleep(delay)
+            time.sleep(delay)
+            if wait_for_retry and not wait_for_retry(error, deadline - _MIN_ATTEMPT_SECONDS - time.monotonic()):
+                raise
         backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
 
 
@@ -129,6 +143,11 @@ class Transport:
         """Close the connections."""
         for gateway in self._gateways:
             gateway.channel.close()
+
+    def call_method(self, method: str, request: Message, response_class: type[Response], timeout: float) -> Response:
+        """Call an idempotent method, with retries for at most timeout seconds."""
+        deadline = time.monotonic() + timeout
+        return run_with_retries(lambda: self.send_request(method, request, response_class, deadline), deadline)
 
     def send_request(
         self,

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import enum
+import functools
 import os
 import re
 import threading
@@ -14,9 +15,10 @@ import numpy as np
 
 from . import veclog_pb2 as api
 from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, OverloadedError, VeclogError
+from ._resend_window import ResendWindow
 from ._session import Session
 from ._token import Token, decode_token, encode_token
-from ._transport import EncodedFields, Transport, run_with_retries
+from ._transport import EncodedFields, Transport, is_throughput_refusal, run_with_retries
 
 WriteRequest = api.InsertRequest | api.DeleteRequest
 
@@ -56,17 +58,17 @@ class _WriteOutcome:
         attempt[error.refused_rows] = _RowOutcome.REFUSED
         attempt[error.unknown_rows] = _RowOutcome.UNKNOWN
         self._rows[rows] = np.maximum(self._rows[rows], attempt)
-        if is_partial:
+        if _RowOutcome.ACKNOWLEDGED in attempt:
             self._merge_position(error.position)
 
     def _merge_position(self, position: str) -> None:
         token = decode_token(position)
         with self._lock:
             self._token = self._token or token
-            if token.collection_id != self._token.collection_id:
-                np.minimum(self._rows, int(_RowOutcome.UNKNOWN), out=self._rows)
-                raise NotFoundError("the collection was dropped and created again during the write")
             self._token.merge_positions(token)
+
+    def may_have_written(self) -> bool:
+        return bool(np.any(self._rows != _RowOutcome.REFUSED))
 
     def is_acknowledged(self, rows: slice) -> bool:
         return bool(np.all(self._rows[rows] == _RowOutcome.ACKNOWLEDGED))
@@ -101,8 +103,8 @@ class _Producer:
             with self._lock:
                 self._pending_sequences.remove(sequence)
 
-    def build_header(self, sequence: int, start_time: float) -> api.Producer:
-        age_ms = int(1000 * (time.monotonic() - start_time))
+    def build_header(self, sequence: int, age_seconds: float) -> api.Producer:
+        age_ms = int(1000 * min(age_seconds, _MAX_WRITE_SECONDS))
         with self._lock:
             lowest_pending = self._pending_sequences[0]
         return api.Producer(id=self._id, sequence=sequence, lowest_pending_sequence=lowest_pending, retry_age_ms=age_ms)
@@ -114,6 +116,8 @@ class Writer:
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
         self._producer = _Producer()
+        self._resend_window = ResendWindow()
+        self._ids_by_name: dict[str, str] = {}
         _raise_malloc_thresholds()
 
     def write_rows(
@@ -121,6 +125,7 @@ class Writer:
         collection: str,
         keys: list[str],
         request_id: str,
+        expected_id: str,
         rows_per_request: int,
         build_request: Callable[[slice], tuple[WriteRequest, EncodedFields]],
     ) -> str:
@@ -128,43 +133,84 @@ class Writer:
         outcome = _WriteOutcome(len(keys))
         errors: list[VeclogError] = []
 
-        def write_batch(start: int) -> None:
+        def write_batch(collection_id: str, start: int) -> None:
             if errors:
                 return
             rows = slice(start, start + rows_per_request)
             try:
                 request, encoded_fields = build_request(rows)
-                request.collection = collection
+                request.collection, request.expected_id = collection, collection_id
                 request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
                 self._send_with_retries(request, encoded_fields, rows, outcome)
             except VeclogError as error:
                 error.message = _shift_row_index(error.message, start)
                 errors.append(error)
 
-        starts = range(0, len(keys), rows_per_request)
-        # The last occurrence of a repeated key wins only if the requests are sequential.
-        if len(starts) == 1 or len(set(keys)) < len(keys):
-            for start in starts:
-                write_batch(start)
-        else:
-            with ThreadPoolExecutor(_CONCURRENT_REQUEST_COUNT) as executor:
-                list(executor.map(write_batch, starts))
-        position = outcome.get_position()
-        self._session.add_position(collection, position)
-        if errors:
-            raise outcome.annotate_error(errors[0])
+        def write_batches(collection_id: str) -> None:
+            errors.clear()
+            starts = range(0, len(keys), rows_per_request)
+            # The last occurrence of a repeated key wins only if the requests are sequential.
+            if len(starts) == 1 or len(set(keys)) < len(keys):
+                for start in starts:
+                    write_batch(collection_id, start)
+            else:
+                with ThreadPoolExecutor(_CONCURRENT_REQUEST_COUNT) as executor:
+                    list(executor.map(functools.partial(write_batch, collection_id), starts))
+            if errors:
+                raise errors[0]
+
+        try:
+            if expected_id:
+                write_batches(expected_id)
+            else:
+                self._run_with_collection_id(collection, outcome, write_batches)
+        except VeclogError as error:
+            raise outcome.annotate_error(error) from None
+        finally:
+            position = outcome.get_position()
+            self._session.add_position(collection, position)
         return position
+
+    def discard_collection_id(self, name: str) -> None:
+        """Make the next write to the collection look up its ID."""
+        self._ids_by_name.pop(name, None)
+
+    def _run_with_collection_id(self, name: str, outcome: _WriteOutcome, write: Callable[[str], None]) -> None:
+        """Call write with the collection's ID, so that a delayed or retried attempt cannot reach a successor.
+
+        If the ID is outdated, the write moves to the successor only if no attempt can have written a row.
+        """
+        # Writes must continue without the meta nodes, so the first lookup accepts the gateway's cache.
+        collection_id = self._ids_by_name.get(name) or self._fetch_collection_id(name, allow_stale=True)
+        while True:
+            try:
+                return write(collection_id)
+            except NotFoundError:
+                self.discard_collection_id(name)
+                if outcome.may_have_written():
+                    raise
+                outdated_id, collection_id = collection_id, self._fetch_collection_id(name, allow_stale=False)
+                if collection_id == outdated_id:
+                    raise
+
+    def _fetch_collection_id(self, name: str, *, allow_stale: bool) -> str:
+        request = api.DescribeCollectionRequest(name=name, allow_stale=allow_stale)
+        collection_id = self._transport.call_method("DescribeCollection", request, api.Collection, self._timeout).id
+        self._ids_by_name[name] = collection_id
+        return collection_id
 
     def _send_with_retries(
         self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome
     ) -> None:
         method = "Insert" if isinstance(request, api.InsertRequest) else "Delete"
-        start_time = time.monotonic()
+        start_time, start_wall_time = time.monotonic(), time.time()
         deadline = start_time + self._timeout
 
         def run_attempt() -> None:
             if not request.request_id:
-                request.producer.CopyFrom(self._producer.build_header(sequence, start_time))
+                # The monotonic clock stops while the machine is suspended, but the log's retry window does not.
+                age_seconds = max(time.monotonic() - start_time, time.time() - start_wall_time)
+                request.producer.CopyFrom(self._producer.build_header(sequence, age_seconds))
             try:
                 response = self._transport.send_request(method, request, api.WriteResponse, deadline, encoded_fields)
             except VeclogError as error:
@@ -174,8 +220,13 @@ class Writer:
             else:
                 outcome.add_success(rows, response.position)
 
-        with self._producer.reserve_sequence() as sequence:
-            run_with_retries(run_attempt, deadline)
+        def wait_for_window(error: VeclogError, timeout: float) -> bool:
+            if method != "Insert" or not is_throughput_refusal(error):
+                return True
+            return acquire_window(request.ByteSize() + sum(memoryview(part).nbytes for part in encoded_fields), timeout)
+
+        with self._producer.reserve_sequence() as sequence, self._resend_window.open_reservation() as acquire_window:
+            run_with_retries(run_attempt, deadline, wait_for_window)
 
 
 def _shift_row_index(message: str, offset: int) -> str:

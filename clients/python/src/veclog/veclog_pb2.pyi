@@ -66,10 +66,12 @@ class ListCollectionsResponse(_message.Message):
     def __init__(self, collections: _Optional[_Iterable[_Union[Collection, _Mapping]]] = ...) -> None: ...
 
 class DescribeCollectionRequest(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "allow_stale")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_STALE_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    allow_stale: bool
+    def __init__(self, name: _Optional[str] = ..., allow_stale: bool = ...) -> None: ...
 
 class DropCollectionRequest(_message.Message):
     __slots__ = ("name", "expected_id")
@@ -106,30 +108,34 @@ class Producer(_message.Message):
     def __init__(self, id: _Optional[bytes] = ..., sequence: _Optional[int] = ..., lowest_pending_sequence: _Optional[int] = ..., retry_age_ms: _Optional[int] = ...) -> None: ...
 
 class InsertRequest(_message.Message):
-    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors")
+    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     PACKED_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     request_id: str
     producer: Producer
     packed_vectors: bytes
-    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ...) -> None: ...
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("collection", "keys", "request_id", "producer")
+    __slots__ = ("collection", "keys", "request_id", "producer", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     keys: _containers.RepeatedScalarFieldContainer[str]
     request_id: str
     producer: Producer
-    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ...) -> None: ...
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class ShardPosition(_message.Message):
     __slots__ = ("shard", "position")

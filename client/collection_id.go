@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+// runWithCollectionID calls write with the ID of the named collection. Every attempt carries that ID, so one that is
+// delayed or retried cannot reach a successor of the collection. If the ID is outdated, the write moves to the
+// successor only if outcome shows that no attempt can have written a row (journal/write-identity.md).
+func (c *Client) runWithCollectionID(ctx context.Context, name string, options *writeOptions, outcome *writeOutcome, write func(collectionID string) *Error) *Error {
+	if options.expectedID != "" {
+		return write(options.expectedID)
+	}
+	collectionID, failure := c.getCollectionID(ctx, name, options)
+	for failure == nil {
+		writeFailure := write(collectionID)
+		if writeFailure == nil || writeFailure.Code != codes.NotFound {
+			return writeFailure
+		}
+		c.collectionIDs.CompareAndDelete(name, collectionID)
+		if outcome.mayHaveWritten() {
+			return writeFailure
+		}
+		outdatedID := collectionID
+		if collectionID, failure = c.fetchCollectionID(ctx, name, false, options); collectionID == outdatedID {
+			return writeFailure
+		}
+	}
+	return failure
+}
+
+// getCollectionID does not wait for the meta nodes, because writes must continue without them.
+func (c *Client) getCollectionID(ctx context.Context, name string, options *writeOptions) (string, *Error) {
+	if collectionID, isCached := c.collectionIDs.Load(name); isCached {
+		return collectionID.(string), nil
+	}
+	return c.fetchCollectionID(ctx, name, true, options)
+}
+
+func (c *Client) fetchCollectionID(ctx context.Context, name string, allowStale bool, options *writeOptions) (collectionID string, failure *Error) {
+	failure = c.runCall(ctx, call{
+		retriesDisabled: options.retriesDisabled,
+		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
+			response, err := stub.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: name, AllowStale: allowStale})
+			collectionID = response.GetId()
+			return err
+		},
+		handleFailure: func(failure *Error) bool {
+			options.reportFailure(failure)
+			return false
+		},
+	})
+	if failure == nil {
+		c.collectionIDs.Store(name, collectionID)
+	}
+	return collectionID, failure
+}

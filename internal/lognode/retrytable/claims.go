@@ -1,0 +1,32 @@
+package retrytable
+
+import (
+	"math"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/record"
+)
+
+// A claim has no rows. Its stored position is above every applied position until it commits, and at or below
+// every one afterwards, so Encode and the callers of LookupClaim treat it like any write.
+const (
+	proposedClaimPosition  = math.MaxUint64
+	committedClaimPosition = 0
+)
+
+// LookupClaim is Lookup for a claim.
+func (t *Table) LookupClaim(header *record.WriteHeader) (Outcome, uint64) {
+	stored, outcome := t.requests.lookup(header.Producer)
+	return classifyAttempt(header, stored, outcome)
+}
+
+// ProposeClaim records a leader's claim, which CommitClaim or RollBack must follow.
+func (t *Table) ProposeClaim(header *record.WriteHeader, now time.Duration) {
+	t.requests.insert(header.Producer, result{payloadHash: header.PayloadHash, position: proposedClaimPosition}, now)
+}
+
+// CommitClaim records an applied claim, which replaces any earlier one of its ID.
+func (t *Table) CommitClaim(header *record.WriteHeader, now time.Duration) {
+	t.requests.remove(header.Producer)
+	t.requests.insert(header.Producer, result{payloadHash: header.PayloadHash, position: committedClaimPosition}, now)
+}
