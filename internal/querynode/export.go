@@ -41,16 +41,21 @@ func sendLiveRows(view replica.View, stream querypb.Query_ExportShardServer) err
 	if err := stream.Send(&querypb.ExportShardResponse{AppliedPosition: view.Applied()}); err != nil {
 		return err
 	}
+	var verifier replica.RowVerifier
 	var list replica.SourceList
 	list.Reset([]replica.View{view})
 	response, responseSize := &querypb.ExportShardResponse{}, 0
 	for sourceIndex, source := range list.Sources {
 		rows := &list.Rows[sourceIndex]
 		for rowIndex := source.Start; rowIndex < source.End; rowIndex++ {
+			// Visibility depends on the row's stored position.
+			if err := verifier.VerifyRow(rows, rowIndex); err != nil {
+				return status.Error(codes.Unavailable, err.Error())
+			}
 			if !rows.IsVisible(rowIndex) {
 				continue
 			}
-			stored := view.GetRow(rows.GetPosition(rowIndex))
+			stored := rows.GetRow(rowIndex)
 			row := &querypb.Row{Key: string(stored.Key), Vector: stored.Vector, Attributes: stored.Attributes}
 			response.Rows, responseSize = append(response.Rows, row), responseSize+row.SizeVT()
 			if responseSize >= maxExportMessageSize || len(response.Rows) == maxExportMessageRowCount {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
@@ -42,8 +41,7 @@ type shardLoader struct {
 	done   chan struct{}
 	// watchedManifests holds the latest manifest from the watch that the goroutine has not received.
 	watchedManifests chan manifest.Manifest
-	// isDamaged is set from reportDamage until the replica is discarded. damageReports ends the subscription.
-	isDamaged     atomic.Bool
+	// damageReports ends the subscription.
 	damageReports chan struct{}
 	// unloadTime is zero while the placement includes the node. Only followPlacement uses it.
 	unloadTime time.Time
@@ -121,8 +119,9 @@ func (l *shardLoader) retryOperation(ctx context.Context, name string, operation
 
 // rebuildReplica leaves a replica attached whose applied position is at least the latest known checkpoint.
 func (l *shardLoader) rebuildReplica(ctx context.Context) error {
-	if l.isDamaged.Swap(false) {
+	if l.shard.isDamaged.Load() {
 		l.unloadShard()
+		l.shard.isDamaged.Store(false)
 	}
 	if err := l.readLatestManifest(ctx); err != nil {
 		return err
@@ -146,7 +145,9 @@ func (l *shardLoader) rebuildReplica(ctx context.Context) error {
 	// A rebuild can take seconds, so it runs on the detached replica and not under the shard's mutex.
 	detached := l.shard.swapReplica(nil)
 	if detached == nil {
-		detached = replica.New(l.getReplicaConfig(l.schema))
+		config := l.getReplicaConfig(l.schema)
+		config.ReportDamage = l.reportDamage
+		detached = replica.New(config)
 	}
 	if m.Checkpoint > detached.Applied() {
 		detached.Rebuild(m, segments)

@@ -2,8 +2,10 @@ package querynode
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 func newScrubbingFixture(t *testing.T) *fixture {
@@ -82,5 +87,57 @@ func TestScrubStopsServingDamagedObjectWithoutChangingIt(t *testing.T) {
 	require.True(t, bytes.Equal(damaged, actual))
 
 	overwriteFile(t, path, 0, intact)
+	f.requireCurrentRows()
+}
+
+type discardingExportStream struct {
+	querypb.Query_ExportShardServer
+}
+
+func (discardingExportStream) Context() context.Context { return context.Background() }
+
+func (discardingExportStream) Send(*querypb.ExportShardResponse) error { return nil }
+
+func TestDamagedRowIsNotServedBeforeTheScrub(t *testing.T) {
+	key := makeKey(0, 3)
+	fields := map[string][]byte{"key": []byte(key), "vector": vector.AsBytes(makeVector(3.5)), "attributes": []byte("of " + key)}
+	// Each function reports whether the node answered for the shard.
+	reads := map[string]func(*fixture) bool{
+		"search": func(f *fixture) bool {
+			_, err := f.node.Search(f.t.Context(), &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Vector: makeVector(3.5), TopK: 1})
+			return err == nil
+		},
+		"get": func(f *fixture) bool {
+			response, err := f.node.Get(f.t.Context(), &querypb.GetRequest{Selection: f.selectHeads(testTimeout), Keys: []string{key}})
+			require.NoError(f.t, err)
+			return slices.Contains(response.Coverage.Shards, 0)
+		},
+		"export": func(f *fixture) bool {
+			selection := f.selectHeads(testTimeout)
+			selection.Shards, selection.MinimumPositions = selection.Shards[:1], selection.MinimumPositions[:1]
+			return f.node.ExportShard(&querypb.ExportShardRequest{Selection: selection}, discardingExportStream{}) == nil
+		},
+	}
+	f := newFixture(t)
+	f.config.ScrubInterval = time.Hour
+	f.startNode()
+	for index := range 20 {
+		f.insertRow(makeKey(0, index), float32(index)+0.5)
+	}
+	f.sealShard(0)
+	f.waitForHandoff(0)
+	path := f.listCacheFiles()[0]
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	damageField := func(value []byte) { overwriteFile(t, path, int64(bytes.Index(intact, value)), []byte{value[0] ^ 1}) }
+	for fieldName, value := range fields {
+		for readName, isAnswered := range reads {
+			damageField(value)
+			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { require.False(t, isAnswered(f), "%s of a damaged %s", readName, fieldName) })
+			f.requireCurrentRows()
+		}
+	}
+	damageField(fields["key"])
+	f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { f.insertRow(key, 100) })
 	f.requireCurrentRows()
 }

@@ -88,8 +88,10 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	responseSize, responseLimit := 0, getResponseLimit(request.Selection)
 	for _, served := range shards {
 		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
-			addCoverage(response.Coverage, served, view.Applied())
-			responseSize += copyRows(response, view, positions, responseLimit-responseSize)
+			if areRowsIntact(view, positions) {
+				addCoverage(response.Coverage, served, view.Applied())
+				responseSize += copyRows(response, view, positions, responseLimit-responseSize)
+			}
 			view.Release()
 		}
 		if err := checkResponseSize(responseSize, responseLimit); err != nil {
@@ -97,6 +99,12 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 		}
 	}
 	return response, nil
+}
+
+// areRowsIntact verifies the rows at the nonzero positions.
+func areRowsIntact(view replica.View, positions []uint64) bool {
+	var verifier replica.RowVerifier
+	return !slices.ContainsFunc(positions, func(position uint64) bool { return position != 0 && verifier.VerifyPosition(view, position) != nil })
 }
 
 // copyRows appends the rows at the nonzero positions and returns their size. It stops once that exceeds maxSize.

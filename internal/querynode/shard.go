@@ -22,10 +22,12 @@ type servedShard struct {
 	applied atomic.Uint64
 	// freshTime is replica.NeverFresh while the shard hands out no views.
 	freshTime atomic.Int64
+	// isDamaged is set from a report of damage until the replica is discarded.
+	isDamaged atomic.Bool
 	// loadError is nil unless the latest load or handoff failed.
 	loadError atomic.Pointer[error]
 
-	// mutex guards the fields below and all stores to those above. Its holder does no I/O, except to
+	// mutex guards the fields below and the stores to applied and freshTime. Its holder does no I/O, except to
 	// fault in a stored key.
 	mutex sync.Mutex
 	// replica is nil while the loader rebuilds it.
@@ -54,8 +56,10 @@ func newServedShard(id shard.ID, memory *memoryBudget) *servedShard {
 
 func (s *servedShard) getFreshTime() time.Duration { return time.Duration(s.freshTime.Load()) }
 
-// isReadable reports whether the shard is loaded and has applied a confirmed head.
-func (s *servedShard) isReadable() bool { return s.getFreshTime() != replica.NeverFresh }
+// isReadable reports whether the shard is loaded, has applied a confirmed head and has no known damage.
+func (s *servedShard) isReadable() bool {
+	return s.getFreshTime() != replica.NeverFresh && !s.isDamaged.Load()
+}
 
 func (s *servedShard) meetsRequirement(required requirement) bool {
 	return s.applied.Load() >= required.position && s.getFreshTime() >= required.freshTime
@@ -174,6 +178,9 @@ func (s *servedShard) acquireView(keys []string) (view replica.View, positions [
 	positions = make([]uint64, len(keys))
 	for index, key := range keys {
 		positions[index] = s.replica.FindPosition([]byte(key))
+	}
+	if s.isDamaged.Load() {
+		return replica.View{}, nil, false
 	}
 	return s.replica.AcquireView(), positions, true
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"sort"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
@@ -34,6 +35,8 @@ type Chunk struct {
 	block          *vector.Block
 	attributeIndex *attributeindex.Index
 	isSpilled      bool
+	// checksums is nil unless the chunk is spilled.
+	checksums *rowChecksums
 
 	// Only the writer uses these fields. A view derives its row count from its applied position.
 	rowCount    int
@@ -129,4 +132,15 @@ func (c *Chunk) GetKey(row int) []byte {
 func (c *Chunk) GetAttributes(row int) []byte {
 	_, start, end := c.getFieldOffsets(row)
 	return c.data[start:end:end]
+}
+
+// ChecksumRows returns a checksum of the slots, vectors, keys and attributes of the rows [start, end). It accepts damaged slots.
+func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
+	checksum := crc32.Checksum(c.data[start*slotSize:end*slotSize], table)
+	checksum = crc32.Update(checksum, table, c.data[c.vectorsStart+start*c.vectorSize:c.vectorsStart+end*c.vectorSize])
+	fieldsStart, _, _ := c.getFieldOffsets(end - 1)
+	if _, _, fieldsEnd := c.getFieldOffsets(start); fieldsStart <= fieldsEnd && fieldsEnd <= len(c.data) {
+		checksum = crc32.Update(checksum, table, c.data[fieldsStart:fieldsEnd])
+	}
+	return checksum
 }

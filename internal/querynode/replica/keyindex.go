@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"unsafe"
 )
 
@@ -13,7 +12,7 @@ const (
 
 // keyStore resolves the positions that a keyIndex holds.
 type keyStore interface {
-	getKey(position uint64) []byte
+	hasKey(position uint64, key []byte) bool
 }
 
 // keyIndex maps each live key to the position of its latest write. It stores a hash instead of the
@@ -122,7 +121,7 @@ func (p *indexPartition) findSlot(hash uint32, key []byte, keys keyStore) (slot 
 	for slot = p.getHomeSlot(hash); ; slot = p.getNextSlot(slot) {
 		entry := p.entries[slot]
 		position = entry.getPosition()
-		if position == 0 || entry.hash == hash && bytes.Equal(keys.getKey(position), key) {
+		if position == 0 || entry.hash == hash && keys.hasKey(position, key) {
 			return slot, position
 		}
 	}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sort"
 
@@ -15,6 +17,7 @@ type rowFields interface {
 	GetKey(row int) []byte
 	GetAttributes(row int) []byte
 	IsDeleted(row int) bool
+	ChecksumRows(table *crc32.Table, start, end int) uint32
 }
 
 // part is the rows [startRow, endRow) of one sealed batch or growing chunk.
@@ -31,6 +34,8 @@ type part struct {
 	vectors         []float32
 	block           *vector.Block
 	attributeIndex  *attributeindex.Index
+	// checksums is nil for a chunk in memory.
+	checksums *rowChecksums
 }
 
 const openEndRow = -1
@@ -88,6 +93,7 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layou
 			vectors:        c.vectors,
 			block:          c.block,
 			attributeIndex: c.attributeIndex,
+			checksums:      c.checksums,
 		})
 	}
 	if len(chunks) > 0 {
@@ -119,17 +125,34 @@ func (l *layout) storesSealedPosition(position uint64) bool {
 	return row < p.endRow && p.getPosition(row) == position
 }
 
-// findRow returns the location of position, which the layout must store.
-func (l *layout) findRow(position uint64) (p *part, row int) {
+// locateRow returns the location of a live position. isStored is false only if its segment is damaged.
+func (l *layout) locateRow(position uint64) (p *part, row int, isStored bool) {
 	p = l.findPart(position)
 	row = p.findRow(position)
-	if p.getPosition(row) != position {
+	return p, row, row != p.endRow && p.getPosition(row) == position
+}
+
+// findRow returns the location of position, which the layout must store.
+func (l *layout) findRow(position uint64) (*part, int) {
+	p, row, isStored := l.locateRow(position)
+	if !isStored {
 		panic(fmt.Sprintf("replica: live position %d is absent from its segment", position))
 	}
 	return p, row
 }
 
-func (l *layout) getKey(position uint64) []byte {
-	p, row := l.findRow(position)
-	return p.fields.GetKey(row)
+// verifyingKeyStore is the keyStore of a layout.
+type verifyingKeyStore struct {
+	layout       *layout
+	reportDamage func(error)
+}
+
+// hasKey verifies a row whose key differs. That is either a rare hash collision, or damage that would hide the row
+// from a get and leave it live after an overwrite.
+func (s verifyingKeyStore) hasKey(position uint64, key []byte) bool {
+	if p, row, isStored := s.layout.locateRow(position); isStored && bytes.Equal(p.fields.GetKey(row), key) {
+		return true
+	}
+	_ = new(RowVerifier).verifyPosition(s.layout, position, s.reportDamage) // The report is the only handling.
+	return false
 }

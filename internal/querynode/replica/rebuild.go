@@ -42,6 +42,8 @@ func (r *Replica) Rebuild(m manifest.Manifest, segments []*Segment) {
 // unindexDroppedRows removes the live rows of previous whose position the current layout does not store.
 // The writes that superseded them may have been compacted away too, as with a delete and its tombstone.
 func (r *Replica) unindexDroppedRows(previous *layout) {
+	var verifier RowVerifier
+	var previousKeys keyStore = verifyingKeyStore{previous, r.config.ReportDamage}
 	for partIndex := range previous.parts {
 		p := &previous.parts[partIndex]
 		if current := r.layout.findPart(p.firstPosition); current != nil && current.block == p.block {
@@ -49,8 +51,11 @@ func (r *Replica) unindexDroppedRows(previous *layout) {
 		}
 		for row, endRow := p.startRow, p.getEndRow(r.applied); row < endRow; row++ {
 			if position := p.getPosition(row); !r.superseded.contains(position) && !r.layout.storesSealedPosition(position) {
+				if verifier.verifyPartRow(p, row, r.config.ReportDamage) != nil {
+					return
+				}
 				key := p.fields.GetKey(row)
-				r.index.remove(r.config.HashKey(key), key, previous)
+				r.index.remove(r.config.HashKey(key), key, previousKeys)
 			}
 		}
 	}

@@ -31,6 +31,9 @@ type Config struct {
 	HashKey func(key []byte) uint64
 	// Chunk sizes adapt to the write rate between these bounds, rounded up to powers of two.
 	MinChunkSize, MaxChunkSize int
+	// ReportDamage is called, by any goroutine, when a row of a mapped file fails its checksum. The replica
+	// must then be discarded, and no view acquired afterwards may be served.
+	ReportDamage func(error)
 }
 
 // Replica is the mutable state of one shard. The caller serializes all method calls.
@@ -90,14 +93,19 @@ func (r *Replica) Apply(firstPosition uint64, committed record.Record) error {
 func (r *Replica) indexRow(key []byte, position uint64, isDeleted bool) {
 	var previous uint64
 	if isDeleted {
-		previous = r.index.remove(r.config.HashKey(key), key, r.layout)
+		previous = r.index.remove(r.config.HashKey(key), key, r)
 		r.superseded.add(position)
 	} else {
-		previous = r.index.put(r.config.HashKey(key), key, position, r.layout)
+		previous = r.index.put(r.config.HashKey(key), key, position, r)
 	}
 	if previous != 0 {
 		r.superseded.add(previous)
 	}
+}
+
+// hasKey makes r the keyStore of its current layout, without an allocation for each lookup.
+func (r *Replica) hasKey(position uint64, key []byte) bool {
+	return verifyingKeyStore{r.layout, r.config.ReportDamage}.hasKey(position, key)
 }
 
 // startChunk starts a chunk with room for at least one row, whose key and attributes have fieldSize bytes.
@@ -135,13 +143,14 @@ func (r *Replica) AcquireView() View {
 		applied:      r.applied,
 		liveRowCount: r.index.keyCount,
 		dimension:    r.config.Space.Dimension,
+		reportDamage: r.config.ReportDamage,
 	}
 }
 
 // FindPosition returns the position of the live row with key, or 0 if there is none.
 // The result is valid in a view acquired before the next Apply.
 func (r *Replica) FindPosition(key []byte) uint64 {
-	return r.index.get(r.config.HashKey(key), key, r.layout)
+	return r.index.get(r.config.HashKey(key), key, r)
 }
 
 // IsSpilled reports whether position is a growing row whose chunk is spilled.

@@ -62,6 +62,7 @@ func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part 
 		vectors:        batch.Vectors,
 		block:          vector.OpenBlock(space, batch.Vectors, codes),
 		attributeIndex: attributeindex.New(batch.RowCount()),
+		checksums:      computeRowChecksums(batch, batch.RowCount()),
 		firstPosition:  batch.Positions[0],
 		endRow:         batch.RowCount(),
 	}

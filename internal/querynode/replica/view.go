@@ -14,6 +14,7 @@ type View struct {
 	applied      uint64
 	liveRowCount int64
 	dimension    int
+	reportDamage func(error)
 }
 
 // Row is the content of one insert.
@@ -37,24 +38,29 @@ func (v View) Manifest() manifest.Manifest { return v.layout.manifest }
 // GetRow returns the row at position, which must be live in the view.
 func (v View) GetRow(position uint64) Row {
 	p, row := v.layout.findRow(position)
-	return Row{
-		Key:        p.fields.GetKey(row),
-		Attributes: p.fields.GetAttributes(row),
-		Vector:     p.vectors[row*v.dimension:][:v.dimension:v.dimension],
-	}
+	return p.getRow(row, v.dimension)
+}
+
+func (p *part) getRow(row, dimension int) Row {
+	return Row{Key: p.fields.GetKey(row), Attributes: p.fields.GetAttributes(row), Vector: p.vectors[row*dimension:][:dimension:dimension]}
 }
 
 // SourceRows gives access to the rows of one vector.Source, as of its view.
 type SourceRows struct {
-	part       *part
-	superseded *positionSet
+	part *part
+	view *View
 }
 
 // IsVisible reports whether the row is an insert that no later write of the view supersedes.
-func (s *SourceRows) IsVisible(row int) bool { return !s.superseded.contains(s.part.getPosition(row)) }
+func (s *SourceRows) IsVisible(row int) bool {
+	return !s.view.superseded.contains(s.part.getPosition(row))
+}
 
 // GetPosition returns the log position of the row.
 func (s *SourceRows) GetPosition(row int) uint64 { return s.part.getPosition(row) }
+
+// GetRow returns the content of the row.
+func (s *SourceRows) GetRow(row int) Row { return s.part.getRow(row, s.view.dimension) }
 
 // GetKey returns the key of the row.
 func (s *SourceRows) GetKey(row int) []byte { return s.part.fields.GetKey(row) }
@@ -79,7 +85,7 @@ func (l *SourceList) Reset(views []View) {
 		for partIndex := range view.layout.parts {
 			p := &view.layout.parts[partIndex]
 			l.Sources = append(l.Sources, vector.Source{Block: p.block, Start: p.startRow, End: p.getEndRow(view.applied)})
-			l.Rows = append(l.Rows, SourceRows{part: p, superseded: &view.superseded})
+			l.Rows = append(l.Rows, SourceRows{part: p, view: view})
 		}
 	}
 	// Rows no longer moves, so pointers into it stay valid.
