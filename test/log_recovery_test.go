@@ -1,7 +1,10 @@
 package test
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -14,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/recovery"
 	"github.com/gunnarsen-visual/veclog/internal/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wal/waltest"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -135,7 +139,7 @@ func TestDropFreesTheNameAfterItsLogNodesAreRemoved(t *testing.T) {
 	cluster.CreateCollection(client.Collection{ShardCount: 1})
 }
 
-// Nodes that return during a recovery are not frozen, so together they can acknowledge writes that the copy lacks.
+// Nodes that return after the plan was made can together acknowledge writes that the copy lacks.
 func TestRecoverKeepsTheWritesOfNodesThatReturnMeanwhile(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
@@ -146,19 +150,82 @@ func TestRecoverKeepsTheWritesOfNodesThatReturnMeanwhile(t *testing.T) {
 	cluster.StopNodes("log-1", "log-2")
 	cluster.StartNodes("log-0")
 
+	subject := connectRecovery(t, cluster)
+	plan, err := subject.PlanRecovery(harness.NewContext(t), "test")
+	require.NoError(t, err)
+	cluster.StartNodes("log-1", "log-2")
+	model.insertRange(t, cluster.Client, 50, 150, 2)
+	_, err = subject.Recover(harness.NewContext(t), plan)
+	require.ErrorContains(t, err, "has returned")
+
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+	model.requireContents(t, cluster.Client)
+}
+
+func connectRecovery(t *testing.T, cluster *harness.Cluster) recovery.Cluster {
 	store, catalog := cluster.OpenMetadata()
 	objects, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
 	require.NoError(t, err)
 	subject := recovery.Cluster{Meta: store, Catalog: catalog, Objects: objects, Connections: rpc.NewPool()}
-	defer subject.Connections.Close()
+	t.Cleanup(func() { subject.Connections.Close() })
+	return subject
+}
+
+// hookedStore calls beforeCreate before each upload.
+type hookedStore struct {
+	objectstore.Store
+	beforeCreate func()
+}
+
+func (s hookedStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
+	s.beforeCreate()
+	return s.Store.Create(ctx, key, write)
+}
+
+func TestRecoverLosesNoWriteOfNodesThatReturnAfterItsLastCheck(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	cluster.StopNodes("log-1", "log-2")
+	subject := connectRecovery(t, cluster)
+	// The only upload for an empty collection is its schema, which follows the last check of the absent nodes.
+	var insertErr error
+	subject.Objects = hookedStore{subject.Objects, func() {
+		cluster.StartNodes("log-1", "log-2")
+		_, insertErr = cluster.Client.Insert(newExpiringContext(t), "test", []client.Row{newerRow})
+	}}
 	plan, err := subject.PlanRecovery(harness.NewContext(t), "test")
 	require.NoError(t, err)
-	cluster.StartNodes("log-1", "log-2")
 	_, err = subject.Recover(harness.NewContext(t), plan)
-	require.ErrorContains(t, err, "has returned")
-
-	model.insertRange(t, cluster.Client, 50, 150, 2)
-	_, err = runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
-	model.requireContents(t, cluster.Client)
+	requireRetryable(t, insertErr)
+}
+
+func TestRecoverReadsQuarantinedWALs(t *testing.T) {
+	t.Parallel()
+	flags := map[string][]string{"log": {"--wal-file-size=4MiB", "--peer-grace-period=1s"}}
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: flags})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 2, LogGroupCount: 3, SealInterval: manualSealInterval})
+	markerKeys := map[string]string{"log-0": "flushed-marker", "log-1": "later-marker"}
+	model := versionModel{}
+	// With log-2 down, the other two sync every write before its acknowledgement, so a marker shares its frame with no row.
+	cluster.KillNodes("log-2")
+	model.insertRange(t, cluster.Client, 400, 600, 3)
+	insertRows(t, cluster.Client, "test", client.Row{Key: markerKeys["log-0"], Vector: []float32{0, 0}})
+	model.insertRange(t, cluster.Client, 0, 300, 1)
+	collection.Flush()
+	insertRows(t, cluster.Client, "test", client.Row{Key: markerKeys["log-1"], Vector: []float32{0, 0}})
+	model.insertRange(t, cluster.Client, 200, 500, 2)
+
+	cluster.KillNodes("log-0", "log-1")
+	cluster.DeleteNodeData("log-2")
+	for name, key := range markerKeys {
+		waltest.DamageBytes(t, filepath.Join(cluster.SelectNodes(name)[0].DataDirectory, "wal"), []byte(key))
+	}
+	cluster.StartNodes("log")
+	output, err := runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+	require.Contains(t, output, "log-0/quarantine-")
+	model.requireContents(t, cluster.NewClient(client.Config{}))
 }

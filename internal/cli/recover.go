@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -88,7 +89,7 @@ func printRecoveryPlan(output io.Writer, plan *recovery.Plan) error {
 	for _, s := range plan.Shards {
 		if !s.HasQuorum {
 			damagedCount++
-			fmt.Fprintf(table, "%d\t%d\t%d\t%s\n", s.Index, s.Checkpoint, s.LastPosition, cmp.Or(s.SourceNode, "-"))
+			fmt.Fprintf(table, "%d\t%d\t%d\t%s\n", s.Index, s.Checkpoint, s.LastPosition, cmp.Or(path.Join(s.SourceNode, s.SourceQuarantine), "-"))
 		}
 	}
 	fmt.Fprintf(table, "%d of %d shards lost their quorum. Their acknowledged writes after LAST POSITION, if any, are not recovered.\n", damagedCount, len(plan.Shards))

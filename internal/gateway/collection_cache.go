@@ -153,6 +153,15 @@ func (c *collectionCache) evictDropped() {
 	}
 }
 
+// checkNotFrozen returns an error once a recovery has begun to copy target, or has replaced it.
+func (c *collectionCache) checkNotFrozen(target *collection) error {
+	snapshot := c.catalog.Snapshot()
+	if snapshot.Frozen[target.schema.Id] || snapshot.Dropped[target.schema.Id] && !c.isNameDropped(target) {
+		return newError(codes.Unavailable, "collection %q is frozen by veclog recover", target.schema.Name)
+	}
+	return nil
+}
+
 // checkNotDropped returns an error once the catalog holds the tombstone of target.
 func (c *collectionCache) checkNotDropped(target *collection) error {
 	switch {

@@ -67,6 +67,9 @@ func (s *service) resolveWriteTarget(ctx context.Context, request writeRequest) 
 
 // prepareWrite does everything that precedes the append, without blocking.
 func (s *service) prepareWrite(target *collection, request writeRequest, now time.Time) (prepared preparedWrite, err error) {
+	if err := s.collections.checkNotFrozen(target); err != nil {
+		return preparedWrite{}, refuseAllRows(err, countWrittenRows(request))
+	}
 	prepared = preparedWrite{target: target, startTime: now, hasExpectedID: request.GetExpectedId() != ""}
 	switch typed := request.(type) {
 	case *veclogv1.InsertRequest:
@@ -124,6 +127,11 @@ func (s *service) releaseWrite(prepared *preparedWrite, succeeded bool) {
 // finishWrite converts the results of prepared.writes and releases the write's resources, without blocking.
 func (s *service) finishWrite(prepared *preparedWrite, results []logclient.AppendResult) (*veclogv1.WriteResponse, error) {
 	target, writes := prepared.target, prepared.writes
+	// Log nodes that a recovery took for lost may have committed the write, which its copy would lack.
+	if err := s.collections.checkNotFrozen(target); err != nil {
+		s.releaseWrite(prepared, false)
+		return nil, err
+	}
 	acknowledged := token.Token{CollectionID: target.schema.Id, Entries: make([]token.Entry, 0, len(writes))}
 	acknowledgedRowCount := 0
 	for index, result := range results {

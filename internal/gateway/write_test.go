@@ -16,6 +16,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
@@ -137,4 +138,19 @@ func TestPartitionKeepsRequestOrderWithinShard(t *testing.T) {
 			require.True(t, index == 0 || writes[index-1].Shard < write.Shard)
 		}
 	})
+}
+
+func TestWriteThatCommitsAfterAFreezeIsNotAcknowledged(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	request, target := buildInsertRequest(1), gateway.service.collections.findCached("items")
+	prepared, err := gateway.service.prepareWrite(target, request, time.Now())
+	require.NoError(t, err)
+	gateway.updateCatalog(func(next *metastore.Snapshot) { next.Frozen = map[uint64]bool{target.schema.Id: true} })
+	_, err = gateway.Sync(t.Context())
+	require.NoError(t, err)
+
+	_, err = gateway.service.finishWrite(&prepared, []logclient.AppendResult{{Position: 1}})
+	require.Empty(t, requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
+	_, err = gateway.client.Insert(t.Context(), request)
+	require.Equal(t, []uint32{0}, requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
 }

@@ -98,7 +98,10 @@ func (n *logNode) applyCatalog(snapshot *metastore.Snapshot) {
 			continue
 		}
 		if collections[id] == nil {
-			collections[id] = n.startCollection(schema, placement)
+			collections[id] = n.startCollection(schema, placement, snapshot.Frozen[id])
+		}
+		if snapshot.Frozen[id] {
+			n.freezeCollection(collections[id])
 		}
 		collections[id].placement.Store(placement)
 	}
@@ -113,6 +116,7 @@ func (n *logNode) applyCatalog(snapshot *metastore.Snapshot) {
 	for id := range previous.collections {
 		if snapshot.Dropped[id] {
 			n.checkpoints.removeCollection(id)
+			n.quarantines.replicas.Store(nil)
 			for _, w := range n.workers {
 				w.post(func() { w.dropCollection(id) })
 			}
@@ -120,10 +124,10 @@ func (n *logNode) applyCatalog(snapshot *metastore.Snapshot) {
 	}
 }
 
-func (n *logNode) startCollection(schema *metapb.Collection, placement *metapb.Placement) *collection {
+func (n *logNode) startCollection(schema *metapb.Collection, placement *metapb.Placement, isFrozen bool) *collection {
 	c := &collection{schema: schema, groups: make([]atomic.Pointer[group], schema.LogGroupCount)}
 	c.placement.Store(placement)
-	c.frozen.Store(n.state.isFrozen(schema.Id))
+	c.frozen.Store(isFrozen)
 	for index := range c.schema.LogGroupCount {
 		id := logstore.GroupID{Collection: c.schema.Id, Index: index}
 		storage, w := n.unopened[id], n.getWorker(id)

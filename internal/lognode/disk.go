@@ -6,21 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
 )
 
-const (
-	walDirectoryName = "wal"
-	quarantinePrefix = "quarantine-"
-	// maxQuarantineCount bounds the disk space of quarantined WALs. The oldest is deleted first.
-	maxQuarantineCount = 2
-)
+const walDirectoryName = "wal"
 
 // openVerifiedStore sets n.store and n.disk. A WAL that is corrupt, or lacks a write that this node has
 // announced, is quarantined: its replicas could otherwise vote twice or elect a leader without
@@ -99,19 +92,4 @@ func (n *logNode) replaceStore(cause error) error {
 	}
 	n.logger.Error("quarantined the WAL; this node rebuilds its replicas from its peers", "path", path, "error", cause)
 	return n.openStore()
-}
-
-func quarantineWAL(dataDirectory string, now time.Time) (path string, err error) {
-	entries, err := os.ReadDir(dataDirectory)
-	if err != nil {
-		return "", err
-	}
-	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return !strings.HasPrefix(entry.Name(), quarantinePrefix) })
-	for ; len(entries) >= maxQuarantineCount; entries = entries[1:] {
-		if err := os.RemoveAll(filepath.Join(dataDirectory, entries[0].Name())); err != nil {
-			return "", err
-		}
-	}
-	path = filepath.Join(dataDirectory, quarantinePrefix+now.UTC().Format("20060102T150405.000000000Z"))
-	return path, os.Rename(filepath.Join(dataDirectory, walDirectoryName), path)
 }

@@ -23,7 +23,7 @@ func (s *peerServer) DescribeReplicas(ctx context.Context, request *peerpb.Descr
 			return replica{}, false
 		}
 		description := &peerpb.ReplicaDescription{
-			Group: g.id.Index, ReplicaId: g.replicaID, AppliedIndex: g.appliedIndex, Membership: g.membership, Frozen: g.collection.frozen.Load(),
+			Group: g.id.Index, ReplicaId: g.replicaID, AppliedIndex: g.appliedIndex, Membership: g.membership,
 		}
 		for _, s := range g.shards {
 			description.AppliedPositions = append(description.AppliedPositions, s.head)
@@ -64,24 +64,45 @@ func (g *group) describeUnappliedEntries(description *peerpb.ReplicaDescription)
 	})
 }
 
+// entryVisitor receives an entry and its records, if it has any.
+type entryVisitor func(*raftpb.Entry, []positionedRecord) error
+
+func decodeBeforeVisit(visit entryVisitor) func(*raftpb.Entry) error {
+	return func(entry *raftpb.Entry) error {
+		if !holdsRecords(entry) {
+			return visit(entry, nil)
+		}
+		_, records, err := decodeEntry(entry.Data, nil)
+		if err != nil {
+			return err
+		}
+		return visit(entry, records)
+	}
+}
+
 // visitStoredEntries visits the entries from startIndex to the current end of the log.
-func visitStoredEntries(storage *logstore.Group, startIndex uint64, visit func(*raftpb.Entry, []positionedRecord) error) error {
+func visitStoredEntries(storage *logstore.Group, startIndex uint64, visit entryVisitor) error {
+	visitEntry := decodeBeforeVisit(visit)
 	lastIndex, err := storage.LastIndex()
 	for err == nil && startIndex <= lastIndex {
 		var entries []*raftpb.Entry
 		entries, err = storage.Entries(startIndex, lastIndex+1, catchUpReadBytes)
 		for index := 0; err == nil && index < len(entries); index++ {
-			var records []positionedRecord
-			if holdsRecords(entries[index]) {
-				_, records, err = decodeEntry(entries[index].Data, nil)
-			}
-			if err == nil {
-				err = visit(entries[index], records)
-			}
+			err = visitEntry(entries[index])
 		}
 		startIndex += uint64(len(entries))
 	}
 	return err
+}
+
+// freezeCollection stops the collection's replicas from changing. The catalog keeps them frozen across a restart.
+func (n *logNode) freezeCollection(c *collection) {
+	c.frozen.Store(true)
+	n.postToGroups(func(g *group) {
+		if g.collection == c {
+			g.endLeadership()
+		}
+	})
 }
 
 // FreezeCollection implements peerpb.PeerServer.
@@ -92,16 +113,10 @@ func (s *peerServer) FreezeCollection(ctx context.Context, request *peerpb.Freez
 		return nil, status.Errorf(codes.NotFound, "node %s does not know collection %s", n.name, shard.FormatCollectionID(request.CollectionId))
 	}
 	n.logger.Warn("freezing a collection for recovery", "collection", c.schema.Name)
-	n.state.freezeCollection(c.schema.Id, n.catalog.Load().dropped)
-	c.frozen.Store(true)
+	n.freezeCollection(c)
 	// The second pass starts a new round on each worker, so the first round's entries are queued for the sync.
 	for range 2 {
-		if _, err := collectFromGroups(ctx, n, func(g *group) (struct{}, bool) {
-			if g.collection == c {
-				g.endLeadership()
-			}
-			return struct{}{}, false
-		}); err != nil {
+		if _, err := collectFromGroups(ctx, n, func(*group) (struct{}, bool) { return struct{}{}, false }); err != nil {
 			return nil, err
 		}
 	}
@@ -110,15 +125,7 @@ func (s *peerServer) FreezeCollection(ctx context.Context, request *peerpb.Freez
 
 // ReadFrozenLog implements peerpb.PeerServer.
 func (s *peerServer) ReadFrozenLog(request *peerpb.ReadFrozenLogRequest, call peerpb.Peer_ReadFrozenLogServer) error {
-	g := s.node.getCollection(request.CollectionId).getGroupOfShard(request.Shard)
-	if g == nil || !g.collection.frozen.Load() {
-		return status.Errorf(codes.FailedPrecondition, "node %s holds no frozen replica of shard %d", s.node.name, request.Shard)
-	}
-	firstIndex, err := g.storage.FirstIndex()
-	if err != nil {
-		return err
-	}
-	return visitStoredEntries(g.storage, firstIndex, func(_ *raftpb.Entry, records []positionedRecord) error {
+	sendRecords := func(_ *raftpb.Entry, records []positionedRecord) error {
 		for _, r := range records {
 			if r.shardIndex != request.Shard || r.firstPosition <= request.AfterPosition {
 				continue
@@ -128,5 +135,17 @@ func (s *peerServer) ReadFrozenLog(request *peerpb.ReadFrozenLogRequest, call pe
 			}
 		}
 		return nil
-	})
+	}
+	if request.Quarantine != "" {
+		return s.node.visitQuarantinedEntries(request, sendRecords)
+	}
+	g := s.node.getCollection(request.CollectionId).getGroupOfShard(request.Shard)
+	if g == nil || !g.collection.frozen.Load() {
+		return status.Errorf(codes.FailedPrecondition, "node %s holds no frozen replica of shard %d", s.node.name, request.Shard)
+	}
+	firstIndex, err := g.storage.FirstIndex()
+	if err != nil {
+		return err
+	}
+	return visitStoredEntries(g.storage, firstIndex, sendRecords)
 }

@@ -144,7 +144,7 @@ func (g *group) buildRaftConfig() *raft.Config {
 		ID:                        g.replicaID,
 		ElectionTick:              electionTicks,
 		HeartbeatTick:             1,
-		Storage:                   g.storage,
+		Storage:                   raftStorage{g.storage, g},
 		Applied:                   g.appliedIndex,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendMessageBytes,

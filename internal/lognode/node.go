@@ -53,6 +53,7 @@ type logNode struct {
 	checkpoints    checkpointTable
 	leaderWatchers leaderWatchers
 	usage          nodeUsage
+	quarantines    quarantineCache
 
 	peersMutex sync.Mutex
 	peers      map[string]*peer

@@ -3,7 +3,6 @@ package lognode
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
@@ -67,19 +66,4 @@ func (s *nodeState) recordSyncCounter(nodeName string, counter *peerpb.SyncCount
 		s.stored.SyncCounters[nodeName] = counter
 		s.saveLocked()
 	}
-}
-
-func (s *nodeState) isFrozen(collectionID uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Contains(s.stored.FrozenCollectionIds, collectionID)
-}
-
-// freezeCollection also forgets the frozen collections that are in dropped.
-func (s *nodeState) freezeCollection(collectionID uint64, dropped map[uint64]bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	others := slices.DeleteFunc(s.stored.FrozenCollectionIds, func(id uint64) bool { return id == collectionID || dropped[id] })
-	s.stored.FrozenCollectionIds = append(others, collectionID)
-	s.saveLocked()
 }

@@ -3,6 +3,7 @@ package lognode
 import (
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/wal"
 	"github.com/gunnarsen-visual/veclog/internal/wal/crashfs"
+	"github.com/gunnarsen-visual/veclog/internal/wal/waltest"
 )
 
 // startClusterOnFileSystems starts one node for each file system.
@@ -115,4 +117,31 @@ func TestSmallDiskLosesLeadershipAndStopsOnlyAStalledShard(t *testing.T) {
 
 	c.advanceCheckpoint(collection, 0, c.readHeads(collection)[0])
 	c.waitUntil("inserts are admitted", func() bool { return c.tryAppend(collection, newWrite(0, "key")).Err == nil })
+}
+
+func TestCorruptEntryStopsTheNodeAndIsQuarantinedAtRestart(t *testing.T) {
+	c := startTestCluster(t, 3, nil)
+	collection := c.createCollection(1, 1)
+	leader, lagging := c.nodes[0], c.nodes[2]
+	c.waitUntil("log-0 leads", func() bool { return c.findLeader(collection, 0) == leader })
+	c.stopNode(lagging)
+	c.appendWrite(collection, newWrite(0, "damaged-key"))
+	// These writes evict the first one from the cache.
+	var head uint64
+	for size := 0; size < 2*int(c.config.CacheSize); {
+		write := newLargeWrite(0, "key")
+		head, size = c.appendWrite(collection, write), size+write.EncodedSize()
+	}
+	waltest.DamageBytes(t, filepath.Join(leader.directory, walDirectoryName), []byte("damaged-key"))
+
+	// Only log-0 can now win an election, and it must read the entry for its follower.
+	c.stopNode(c.nodes[1])
+	c.startNode(lagging)
+	c.waitUntil("log-0 stops", func() bool { return len(leader.result) > 0 })
+	require.ErrorIs(t, <-leader.result, wal.ErrCorrupt)
+	leader.runtime.Close()
+	c.startNode(c.nodes[1])
+	c.startNode(leader)
+	require.EqualValues(t, 2, c.waitForDiskGeneration(leader))
+	require.Equal(t, []uint64{head}, c.readHeads(collection))
 }

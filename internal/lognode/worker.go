@@ -116,6 +116,7 @@ func (n *logNode) tickWorkers() {
 
 // runRound returns the time at which it ends.
 func (w *worker) runRound(now time.Time, output *roundOutput) time.Time {
+	defer w.abortOnReadFailure()
 	w.now, w.output = now, output
 	for _, task := range w.runningTasks {
 		task()

@@ -11,11 +11,17 @@ const typicalRecordOverhead = 16
 
 // applyPayload is the only path that changes the applied state, both in recovery and afterwards.
 func (s *Store) applyPayload(payload []byte, start wal.Location) error {
+	return s.visitRecords(payload, start, (*Group).applyRecord)
+}
+
+func (s *Store) visitRecords(payload []byte, start wal.Location, visit func(*Group, *walRecord) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// The record escapes through visit, so one is reused.
+	var record walRecord
 	for decoder := (recordDecoder{payload: payload, start: start}); decoder.hasNext(); {
-		record, err := decoder.decodeRecord()
-		if err != nil {
+		var err error
+		if record, err = decoder.decodeRecord(); err != nil {
 			return err
 		}
 		group := s.groupsByKey[record.key]
@@ -25,7 +31,7 @@ func (s *Store) applyPayload(payload []byte, start wal.Location) error {
 			s.groupsByKey[record.key] = group
 			s.lastKey = max(s.lastKey, record.key)
 		}
-		if err := group.applyRecord(&record); err != nil {
+		if err := visit(group, &record); err != nil {
 			return err
 		}
 	}

@@ -100,9 +100,7 @@ func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint
 	// Every key below contains the ID, so the transaction cannot affect a successor, however late it commits.
 	tombstoneKey := formatCollectionKey(tombstonePrefix, collection.Id)
 	txn := buildPutIfAbsent(tombstoneKey, nil)
-	txn.onSuccess = append(txn.onSuccess,
-		clientv3.OpDelete(formatCollectionKey(manifestPrefix, collection.Id), clientv3.WithPrefix()),
-		clientv3.OpDelete(formatCollectionKey(fencePrefix, collection.Id), clientv3.WithPrefix()))
+	txn.onSuccess = append(txn.onSuccess, buildDropDeletions(collection.Id)...)
 	response, err := s.commitTransaction(ctx, txn)
 	if err != nil {
 		return err
@@ -112,4 +110,12 @@ func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint
 		return notFound
 	}
 	return nil
+}
+
+// buildDropDeletions returns the operations that accompany a tombstone.
+func buildDropDeletions(collectionID uint64) (deletions []clientv3.Op) {
+	for _, prefix := range []string{manifestPrefix, fencePrefix, freezePrefix} {
+		deletions = append(deletions, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
+	}
+	return deletions
 }

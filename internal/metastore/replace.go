@@ -17,6 +17,14 @@ import (
 // NewCollectionID returns a random nonzero ID.
 func NewCollectionID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
+// FreezeCollection adds a collection to Snapshot.Frozen until it is dropped or replaced.
+func (s *Store) FreezeCollection(ctx context.Context, collectionID uint64) error {
+	txn := buildPutIfAbsent(formatCollectionKey(freezePrefix, collectionID), nil)
+	txn.conditions = append(txn.conditions, requireNotDropped(collectionID))
+	_, err := s.commitTransaction(ctx, txn)
+	return err
+}
+
 // ReplaceCollection drops replaced and gives its name to collection, whose segments are already in the object
 // store. collection.Id must come from NewCollectionID and is used once. The manifests, by shard index, get new
 // versions and epochs, and their checkpoints become collection.InitialPositions. The error is
@@ -52,9 +60,8 @@ func (s *Store) publishCollection(ctx context.Context, collection, replaced *met
 	txn.conditions = []clientv3.Cmp{requireNotDropped(replaced.Id)}
 	txn.onSuccess = append(txn.onSuccess,
 		clientv3.OpPut(formatCollectionKey(tombstonePrefix, replaced.Id), ""),
-		clientv3.OpDelete(formatCollectionKey(placementPrefix, replaced.Id)),
-		clientv3.OpDelete(formatCollectionKey(manifestPrefix, replaced.Id), clientv3.WithPrefix()),
-		clientv3.OpDelete(formatCollectionKey(fencePrefix, replaced.Id), clientv3.WithPrefix()))
+		clientv3.OpDelete(formatCollectionKey(placementPrefix, replaced.Id)))
+	txn.onSuccess = append(txn.onSuccess, buildDropDeletions(replaced.Id)...)
 	response, err := s.commitTransaction(ctx, txn)
 	if err == nil && !response.Succeeded && !bytes.Equal(getFirstValue(response), value) {
 		return fmt.Errorf("%w: collection %q was dropped or replaced by another call", ErrConflict, collection.Name)

@@ -23,6 +23,8 @@ type Snapshot struct {
 	CollectionsByName map[string]*metapb.Collection
 	// Placements lacks a new collection until the coordinator has placed it.
 	Placements map[uint64]*metapb.Placement
+	// Frozen holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
+	Frozen map[uint64]bool
 	// Dropped holds the collections with a tombstone, which alone permits deleting their data.
 	Dropped map[uint64]bool
 	// PendingDrops holds the dropped collections whose name is not yet free.
@@ -72,6 +74,7 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 		Collections:       map[uint64]*metapb.Collection{},
 		CollectionsByName: map[string]*metapb.Collection{},
 		Placements:        map[uint64]*metapb.Placement{},
+		Frozen:            map[uint64]bool{},
 		Dropped:           map[uint64]bool{},
 		PendingDrops:      map[uint64]PendingDrop{},
 		dropRevisions:     map[uint64]int64{},
@@ -120,6 +123,9 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 		}
 		placement, err := decodePlacement(value)
 		return func(s *Snapshot) { s.Placements[id] = placement }, err
+	case freezePrefix:
+		id, err := parseCollectionID(name)
+		return func(s *Snapshot) { s.Frozen[id] = true }, err
 	case tombstonePrefix:
 		id, err := parseCollectionID(name)
 		return func(s *Snapshot) { s.Dropped[id], s.dropRevisions[id] = true, revision }, err

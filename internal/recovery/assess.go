@@ -24,14 +24,45 @@ type ShardPlan struct {
 	LastPosition uint64
 	// SourceNode holds the positions in (Checkpoint, LastPosition]. It is empty if there are none.
 	SourceNode string
+	// SourceQuarantine names the quarantined WAL of SourceNode that holds them, or is empty for its running replica.
+	SourceQuarantine string
+}
+
+func (p *Plan) updateShards(checkpoints []uint64) {
+	for index, checkpoint := range checkpoints {
+		p.updateShard(uint32(index), checkpoint)
+	}
 }
 
 // updateShard plans one shard for its current checkpoint. Calls for different shards may be concurrent.
 func (p *Plan) updateShard(index uint32, checkpoint uint64) ShardPlan {
-	groupCount := p.Collection.LogGroupCount
-	p.Shards[index] = planShard(p.survivors[shard.GetLogGroup(index, groupCount)], int(index/groupCount), checkpoint)
-	p.Shards[index].Index = index
-	return p.Shards[index]
+	group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), int(index/p.Collection.LogGroupCount)
+	plan := planShard(p.survivors[group], slot, checkpoint)
+	if !plan.HasQuorum {
+		plan.extendFromQuarantines(p.survivors[group], p.quarantined[group], slot)
+	}
+	plan.Index = index
+	p.Shards[index] = plan
+	return plan
+}
+
+// extendFromQuarantines takes a quarantined log that reaches further. Its uncommitted records count only if no log has
+// a later term and they continue the checkpoint, as in planShard.
+func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot int) {
+	for _, candidate := range quarantined {
+		position := candidate.AppliedPositions[slot]
+		if position >= p.Checkpoint && candidate.LastTerm == slices.MaxFunc(slices.Concat(survivors, quarantined), compareLogs).LastTerm {
+			position = candidate.LastPositions[slot]
+		}
+		if position > p.LastPosition {
+			p.LastPosition, p.SourceNode, p.SourceQuarantine = position, candidate.node, candidate.Quarantine
+		}
+	}
+}
+
+// compareLogs orders replicas as a Raft election does.
+func compareLogs(a, b replica) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
 }
 
 // planShard takes the log that would win a Raft election among the survivors. slot is the shard's rank in its group.
@@ -40,9 +71,7 @@ func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
 	if len(survivors) == 0 {
 		return plan
 	}
-	best := slices.MaxFunc(survivors, func(a, b replica) int {
-		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
-	})
+	best := slices.MaxFunc(survivors, compareLogs)
 	plan.HasQuorum = isMajority(survivors, best.Membership)
 	for _, membership := range best.UnappliedMemberships {
 		plan.HasQuorum = plan.HasQuorum && isMajority(survivors, membership)

@@ -77,11 +77,13 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 func (c Cluster) copyLog(ctx context.Context, collectionID uint64, shardPlan ShardPlan, writer *segment.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client, err := c.connectNode(shardPlan.SourceNode)
+	client, err := c.connectLogNode(shardPlan.SourceNode)
 	if err != nil {
 		return err
 	}
-	call, err := client.ReadFrozenLog(ctx, &peerpb.ReadFrozenLogRequest{CollectionId: collectionID, Shard: shardPlan.Index, AfterPosition: shardPlan.Checkpoint})
+	call, err := client.ReadFrozenLog(ctx, &peerpb.ReadFrozenLogRequest{
+		CollectionId: collectionID, Shard: shardPlan.Index, AfterPosition: shardPlan.Checkpoint, Quarantine: shardPlan.SourceQuarantine,
+	})
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
@@ -42,11 +42,11 @@ type Plan struct {
 	PresentNodes []string
 	AbsentNodes  []AbsentNode
 	Shards       []ShardPlan
-	// Interrupted means that an earlier recovery has frozen some replicas and did not complete.
+	// Interrupted means that an earlier recovery has frozen the collection and did not complete.
 	Interrupted bool
 
-	// survivors holds the replicas of PresentNodes, by group.
-	survivors map[uint32][]replica
+	// survivors and quarantined hold the running and the quarantined replicas of PresentNodes, by group.
+	survivors, quarantined map[uint32][]replica
 }
 
 // AbsentNode is a log node that did not answer.
@@ -56,8 +56,10 @@ type AbsentNode struct {
 }
 
 // IsNeeded reports whether the collection cannot serve without a recovery.
-func (p *Plan) IsNeeded() bool {
-	return p.Interrupted || slices.ContainsFunc(p.Shards, func(s ShardPlan) bool { return !s.HasQuorum })
+func (p *Plan) IsNeeded() bool { return p.Interrupted || p.lacksQuorum() }
+
+func (p *Plan) lacksQuorum() bool {
+	return slices.ContainsFunc(p.Shards, func(s ShardPlan) bool { return !s.HasQuorum })
 }
 
 // PlanRecovery inspects the named collection and changes nothing.
@@ -102,7 +104,10 @@ func (c Cluster) buildPlan(ctx context.Context, collection *metapb.Collection, n
 		calls.Go(func() { descriptions[index], failures[index] = c.describeReplicas(ctx, node, collection.Id, freeze) })
 	}
 	calls.Wait()
-	plan := &Plan{Collection: collection, Shards: make([]ShardPlan, collection.ShardCount), survivors: map[uint32][]replica{}}
+	plan := &Plan{
+		Collection: collection, Shards: make([]ShardPlan, collection.ShardCount), Interrupted: c.Catalog.Snapshot().Frozen[collection.Id],
+		survivors: map[uint32][]replica{}, quarantined: map[uint32][]replica{},
+	}
 	for index, node := range nodes {
 		if failures[index] != nil {
 			plan.AbsentNodes = append(plan.AbsentNodes, AbsentNode{Name: node, Err: failures[index]})
@@ -111,29 +116,57 @@ func (c Cluster) buildPlan(ctx context.Context, collection *metapb.Collection, n
 		plan.PresentNodes = append(plan.PresentNodes, node)
 		for _, description := range descriptions[index] {
 			plan.survivors[description.Group] = append(plan.survivors[description.Group], replica{description, node})
-			plan.Interrupted = plan.Interrupted || description.Frozen
 		}
 	}
 	manifests, err := c.Meta.ListManifests(ctx, collection.Id)
 	if err != nil {
 		return nil, err
 	}
+	checkpoints := make([]uint64, collection.ShardCount)
 	for index := range collection.ShardCount {
-		plan.updateShard(index, manifests[index].Checkpoint)
+		checkpoints[index] = manifests[index].Checkpoint
 	}
-	return plan, nil
+	if plan.updateShards(checkpoints); plan.lacksQuorum() {
+		err = c.addQuarantines(ctx, plan, checkpoints)
+	}
+	return plan, err
 }
 
-func (c Cluster) connectNode(name string) (peerpb.PeerClient, error) {
+// addQuarantines extends plan with the quarantined WALs of its present nodes. It sets no timeout, because a node
+// reads them completely.
+func (c Cluster) addQuarantines(ctx context.Context, plan *Plan, checkpoints []uint64) error {
+	request := &peerpb.DescribeQuarantinesRequest{CollectionId: plan.Collection.Id, LogGroupCount: plan.Collection.LogGroupCount, Checkpoints: checkpoints}
+	for _, node := range plan.PresentNodes {
+		client, err := c.connectLogNode(node)
+		if err != nil {
+			return err
+		}
+		response, err := client.DescribeQuarantines(ctx, request)
+		if err != nil {
+			return fmt.Errorf("read the quarantined WALs of node %s: %w", node, err)
+		}
+		for _, description := range response.Replicas {
+			plan.quarantined[description.Group] = append(plan.quarantined[description.Group], replica{description, node})
+		}
+	}
+	plan.updateShards(checkpoints)
+	return nil
+}
+
+func (c Cluster) connectNode(name string) (grpc.ClientConnInterface, error) {
 	snapshot := c.Catalog.Snapshot()
-	connection, err := c.Connections.Get(rpc.Identity{ClusterID: snapshot.ClusterID, NodeName: name}, snapshot.Nodes[name].GetAddress())
+	return c.Connections.Get(rpc.Identity{ClusterID: snapshot.ClusterID, NodeName: name}, snapshot.Nodes[name].GetAddress())
+}
+
+func (c Cluster) connectLogNode(name string) (peerpb.PeerClient, error) {
+	connection, err := c.connectNode(name)
 	return peerpb.NewPeerClient(connection), err
 }
 
 func (c Cluster) describeReplicas(ctx context.Context, node string, collectionID uint64, freeze bool) ([]*peerpb.ReplicaDescription, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	client, err := c.connectNode(node)
+	client, err := c.connectLogNode(node)
 	if err == nil && freeze {
 		_, err = client.FreezeCollection(ctx, &peerpb.FreezeCollectionRequest{CollectionId: collectionID})
 	}
@@ -149,6 +182,9 @@ func (c Cluster) describeReplicas(ctx context.Context, node string, collectionID
 // may stay frozen, and a new recovery can complete it.
 func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	damaged := accepted.Collection
+	if err := c.fenceWrites(ctx, damaged.Id); err != nil {
+		return nil, err
+	}
 	plan, err := c.buildPlan(ctx, damaged, accepted.PresentNodes, true)
 	if err != nil {
 		return nil, err
@@ -175,19 +211,4 @@ func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	}
 	plan.Collection, plan.AbsentNodes, plan.Interrupted = replacement, accepted.AbsentNodes, false
 	return plan, nil
-}
-
-// checkStillAbsent fails if an absent node has returned with replicas. They are not frozen, and may hold
-// acknowledged writes that the copy lacks.
-func (c Cluster) checkStillAbsent(ctx context.Context, plan *Plan) error {
-	var calls errgroup.Group
-	for _, node := range plan.AbsentNodes {
-		calls.Go(func() error {
-			if replicas, err := c.describeReplicas(ctx, node.Name, plan.Collection.Id, false); err != nil || len(replicas) == 0 {
-				return ctx.Err()
-			}
-			return fmt.Errorf("log node %s has returned with replicas of the collection; run the recovery again to include them", node.Name)
-		})
-	}
-	return calls.Wait()
 }

@@ -19,6 +19,8 @@ type recovery struct {
 	// last is the header of the last valid frame, which occupies [lastStart, end).
 	last           frameHeader
 	lastStart, end Location
+	// reportGap is nil if a missing frame is an error.
+	reportGap func()
 }
 
 // recoverState opens and replays the files, and returns a writer that continues after the last frame.
@@ -30,7 +32,7 @@ func (l *Log) recoverState() (*writer, error) {
 	r := recovery{log: l, salt: l.identity.Load().salt, reader: bufio.NewReaderSize(nil, recoveryBufferSize), lastStart: start, end: start}
 	r.last.firstFile = 1
 	for index, file := range l.files.files {
-		if err := r.replayFile(start.File+uint32(index), file); err != nil {
+		if err := r.replayFile(start.File+uint32(index), file, file.size); err != nil {
 			return nil, err
 		}
 	}
@@ -102,9 +104,9 @@ func (l *Log) initializeDirectory() error {
 
 // replayFile applies the file's frames. It examines every block after them too, because a header
 // with a later sync counter proves that the frames before it were durable.
-func (r *recovery) replayFile(number uint32, file logFile) error {
-	r.reader.Reset(io.NewSectionReader(file, 0, file.size))
-	for offset := int64(0); offset+BlockSize <= file.size; {
+func (r *recovery) replayFile(number uint32, file io.ReaderAt, size int64) error {
+	r.reader.Reset(io.NewSectionReader(file, 0, size))
+	for offset := int64(0); offset+BlockSize <= size; {
 		block, err := r.reader.Peek(BlockSize)
 		if err != nil {
 			return err
@@ -124,7 +126,7 @@ func (r *recovery) replayFile(number uint32, file logFile) error {
 			offset += header.getFrameSize()
 		} else {
 			offset += BlockSize
-			r.reader.Reset(io.NewSectionReader(file, offset, file.size-offset))
+			r.reader.Reset(io.NewSectionReader(file, offset, size-offset))
 		}
 	}
 	return nil
@@ -135,7 +137,9 @@ func (r *recovery) replayFrame(header frameHeader, start Location) (isValid bool
 	isAdjacent := start == r.end || r.end.Offset > 0 && start == Location{File: r.end.File + 1}
 	// The first sync counter is unknown once file 1 has been released.
 	isNext := header.syncCounter == r.last.syncCounter+1 || r.last.syncCounter == 0 && start.File > 1
-	if !isAdjacent || !isNext {
+	if hasGap := !isAdjacent || !isNext; hasGap && r.reportGap != nil {
+		r.reportGap()
+	} else if hasGap {
 		return false, fmt.Errorf("%w: the valid frames end at offset %d of file %d, but frame %d is at offset %d of file %d",
 			ErrCorrupt, r.end.Offset, r.end.File, header.syncCounter, start.Offset, start.File)
 	}

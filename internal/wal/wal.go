@@ -223,10 +223,14 @@ func (l *Log) Read(span Span) ([]byte, error) {
 	if _, err := file.ReadAt(data, int64(span.Offset)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, cmp.Or(l.Err(), err)
 	}
+	return data, l.files.verifySpan(span, data)
+}
+
+func (s *fileSet) verifySpan(span Span, data []byte) error {
 	if ComputeChecksum(data) != span.Checksum {
-		return nil, fmt.Errorf("%w: checksum mismatch in %d bytes at offset %d of %s", ErrCorrupt, span.Size, span.Offset, l.files.getPath(span.File))
+		return fmt.Errorf("%w: checksum mismatch in %d bytes at offset %d of %s", ErrCorrupt, span.Size, span.Offset, s.getPath(span.File))
 	}
-	return data, nil
+	return nil
 }
 
 // GetUsage performs no I/O. Its Space is refreshed every 100 ms.

@@ -585,6 +585,67 @@ func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
 	return 0
 }
 
+type DescribeQuarantinesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	LogGroupCount uint32                 `protobuf:"varint,2,opt,name=log_group_count,json=logGroupCount,proto3" json:"log_group_count,omitempty"`
+	// By shard index. The described positions end at the first missing record after a checkpoint.
+	Checkpoints   []uint64 `protobuf:"varint,3,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeQuarantinesRequest) Reset() {
+	*x = DescribeQuarantinesRequest{}
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeQuarantinesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeQuarantinesRequest) ProtoMessage() {}
+
+func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeQuarantinesRequest.ProtoReflect.Descriptor instead.
+func (*DescribeQuarantinesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DescribeQuarantinesRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *DescribeQuarantinesRequest) GetLogGroupCount() uint32 {
+	if x != nil {
+		return x.LogGroupCount
+	}
+	return 0
+}
+
+func (x *DescribeQuarantinesRequest) GetCheckpoints() []uint64 {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
 type DescribeReplicasResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      []*ReplicaDescription  `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -594,7 +655,7 @@ type DescribeReplicasResponse struct {
 
 func (x *DescribeReplicasResponse) Reset() {
 	*x = DescribeReplicasResponse{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +667,7 @@ func (x *DescribeReplicasResponse) String() string {
 func (*DescribeReplicasResponse) ProtoMessage() {}
 
 func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +680,7 @@ func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
@@ -642,14 +703,16 @@ type ReplicaDescription struct {
 	LastIndex            uint64        `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastPositions        []uint64      `protobuf:"varint,8,rep,packed,name=last_positions,json=lastPositions,proto3" json:"last_positions,omitempty"`
 	UnappliedMemberships []*Membership `protobuf:"bytes,9,rep,name=unapplied_memberships,json=unappliedMemberships,proto3" json:"unapplied_memberships,omitempty"`
-	Frozen               bool          `protobuf:"varint,10,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The name of the quarantined WAL that holds the replica, or empty. Such a replica has no membership, and its
+	// applied_positions are the committed ones.
+	Quarantine    string `protobuf:"bytes,10,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +724,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +737,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaDescription) GetGroup() uint32 {
@@ -740,11 +803,11 @@ func (x *ReplicaDescription) GetUnappliedMemberships() []*Membership {
 	return nil
 }
 
-func (x *ReplicaDescription) GetFrozen() bool {
+func (x *ReplicaDescription) GetQuarantine() string {
 	if x != nil {
-		return x.Frozen
+		return x.Quarantine
 	}
-	return false
+	return ""
 }
 
 type FreezeCollectionRequest struct {
@@ -756,7 +819,7 @@ type FreezeCollectionRequest struct {
 
 func (x *FreezeCollectionRequest) Reset() {
 	*x = FreezeCollectionRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +831,7 @@ func (x *FreezeCollectionRequest) String() string {
 func (*FreezeCollectionRequest) ProtoMessage() {}
 
 func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +844,7 @@ func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
@@ -799,7 +862,7 @@ type FreezeCollectionResponse struct {
 
 func (x *FreezeCollectionResponse) Reset() {
 	*x = FreezeCollectionResponse{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +874,7 @@ func (x *FreezeCollectionResponse) String() string {
 func (*FreezeCollectionResponse) ProtoMessage() {}
 
 func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +887,7 @@ func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type ReadFrozenLogRequest struct {
@@ -833,13 +896,15 @@ type ReadFrozenLogRequest struct {
 	Shard        uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The last position of a record, or 0.
 	AfterPosition uint64 `protobuf:"varint,3,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	// Selects a quarantined WAL instead of the frozen replica.
+	Quarantine    string `protobuf:"bytes,4,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFrozenLogRequest) Reset() {
 	*x = ReadFrozenLogRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +916,7 @@ func (x *ReadFrozenLogRequest) String() string {
 func (*ReadFrozenLogRequest) ProtoMessage() {}
 
 func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +929,7 @@ func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
@@ -888,6 +953,13 @@ func (x *ReadFrozenLogRequest) GetAfterPosition() uint64 {
 	return 0
 }
 
+func (x *ReadFrozenLogRequest) GetQuarantine() string {
+	if x != nil {
+		return x.Quarantine
+	}
+	return ""
+}
+
 type FrozenRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
@@ -898,7 +970,7 @@ type FrozenRecord struct {
 
 func (x *FrozenRecord) Reset() {
 	*x = FrozenRecord{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +982,7 @@ func (x *FrozenRecord) String() string {
 func (*FrozenRecord) ProtoMessage() {}
 
 func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +995,7 @@ func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
 func (*FrozenRecord) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FrozenRecord) GetFirstPosition() uint64 {
@@ -990,9 +1062,13 @@ const file_internal_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x15GetSyncCounterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\">\n" +
 	"\x17DescribeReplicasRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"Z\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\x8b\x01\n" +
+	"\x1aDescribeQuarantinesRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12&\n" +
+	"\x0flog_group_count\x18\x02 \x01(\rR\rlogGroupCount\x12 \n" +
+	"\vcheckpoints\x18\x03 \x03(\x04R\vcheckpoints\"Z\n" +
 	"\x18DescribeReplicasResponse\x12>\n" +
-	"\breplicas\x18\x01 \x03(\v2\".veclog.logpeer.ReplicaDescriptionR\breplicas\"\xa3\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\".veclog.logpeer.ReplicaDescriptionR\breplicas\"\xab\x03\n" +
 	"\x12ReplicaDescription\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1006,24 +1082,30 @@ const file_internal_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12%\n" +
 	"\x0elast_positions\x18\b \x03(\x04R\rlastPositions\x12O\n" +
-	"\x15unapplied_memberships\x18\t \x03(\v2\x1a.veclog.logpeer.MembershipR\x14unappliedMemberships\x12\x16\n" +
-	"\x06frozen\x18\n" +
-	" \x01(\bR\x06frozen\">\n" +
+	"\x15unapplied_memberships\x18\t \x03(\v2\x1a.veclog.logpeer.MembershipR\x14unappliedMemberships\x12\x1e\n" +
+	"\n" +
+	"quarantine\x18\n" +
+	" \x01(\tR\n" +
+	"quarantine\">\n" +
 	"\x17FreezeCollectionRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\x1a\n" +
-	"\x18FreezeCollectionResponse\"x\n" +
+	"\x18FreezeCollectionResponse\"\x98\x01\n" +
 	"\x14ReadFrozenLogRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
-	"\x0eafter_position\x18\x03 \x01(\x04R\rafterPosition\"M\n" +
+	"\x0eafter_position\x18\x03 \x01(\x04R\rafterPosition\x12\x1e\n" +
+	"\n" +
+	"quarantine\x18\x04 \x01(\tR\n" +
+	"quarantine\"M\n" +
 	"\fFrozenRecord\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\x9b\x04\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\x88\x05\n" +
 	"\x04Peer\x12N\n" +
 	"\tReplicate\x12\x1c.veclog.logpeer.MessageBatch\x1a!.veclog.logpeer.ReplicateResponse(\x01\x12H\n" +
 	"\x05Probe\x12\x1c.veclog.logpeer.ProbeRequest\x1a\x1d.veclog.logpeer.ProbeResponse(\x010\x01\x12T\n" +
 	"\x0eGetSyncCounter\x12%.veclog.logpeer.GetSyncCounterRequest\x1a\x1b.veclog.logpeer.SyncCounter\x12e\n" +
-	"\x10DescribeReplicas\x12'.veclog.logpeer.DescribeReplicasRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12e\n" +
+	"\x10DescribeReplicas\x12'.veclog.logpeer.DescribeReplicasRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12k\n" +
+	"\x13DescribeQuarantines\x12*.veclog.logpeer.DescribeQuarantinesRequest\x1a(.veclog.logpeer.DescribeReplicasResponse\x12e\n" +
 	"\x10FreezeCollection\x12'.veclog.logpeer.FreezeCollectionRequest\x1a(.veclog.logpeer.FreezeCollectionResponse\x12U\n" +
 	"\rReadFrozenLog\x12$.veclog.logpeer.ReadFrozenLogRequest\x1a\x1c.veclog.logpeer.FrozenRecord0\x01B8Z6github.com/gunnarsen-visual/veclog/internal/rpc/peerpbb\x06proto3"
 
@@ -1039,48 +1121,51 @@ func file_internal_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_rpc_peerpb_peer_proto_goTypes = []any{
-	(*MessageBatch)(nil),             // 0: veclog.logpeer.MessageBatch
-	(*ReplicateResponse)(nil),        // 1: veclog.logpeer.ReplicateResponse
-	(*Message)(nil),                  // 2: veclog.logpeer.Message
-	(*Entry)(nil),                    // 3: veclog.logpeer.Entry
-	(*ProbeRequest)(nil),             // 4: veclog.logpeer.ProbeRequest
-	(*ProbeResponse)(nil),            // 5: veclog.logpeer.ProbeResponse
-	(*GetSyncCounterRequest)(nil),    // 6: veclog.logpeer.GetSyncCounterRequest
-	(*DescribeReplicasRequest)(nil),  // 7: veclog.logpeer.DescribeReplicasRequest
-	(*DescribeReplicasResponse)(nil), // 8: veclog.logpeer.DescribeReplicasResponse
-	(*ReplicaDescription)(nil),       // 9: veclog.logpeer.ReplicaDescription
-	(*FreezeCollectionRequest)(nil),  // 10: veclog.logpeer.FreezeCollectionRequest
-	(*FreezeCollectionResponse)(nil), // 11: veclog.logpeer.FreezeCollectionResponse
-	(*ReadFrozenLogRequest)(nil),     // 12: veclog.logpeer.ReadFrozenLogRequest
-	(*FrozenRecord)(nil),             // 13: veclog.logpeer.FrozenRecord
-	(*SyncCounter)(nil),              // 14: veclog.logpeer.SyncCounter
-	(*metapb.LogDisk)(nil),           // 15: veclog.meta.LogDisk
-	(*Membership)(nil),               // 16: veclog.logpeer.Membership
+	(*MessageBatch)(nil),               // 0: veclog.logpeer.MessageBatch
+	(*ReplicateResponse)(nil),          // 1: veclog.logpeer.ReplicateResponse
+	(*Message)(nil),                    // 2: veclog.logpeer.Message
+	(*Entry)(nil),                      // 3: veclog.logpeer.Entry
+	(*ProbeRequest)(nil),               // 4: veclog.logpeer.ProbeRequest
+	(*ProbeResponse)(nil),              // 5: veclog.logpeer.ProbeResponse
+	(*GetSyncCounterRequest)(nil),      // 6: veclog.logpeer.GetSyncCounterRequest
+	(*DescribeReplicasRequest)(nil),    // 7: veclog.logpeer.DescribeReplicasRequest
+	(*DescribeQuarantinesRequest)(nil), // 8: veclog.logpeer.DescribeQuarantinesRequest
+	(*DescribeReplicasResponse)(nil),   // 9: veclog.logpeer.DescribeReplicasResponse
+	(*ReplicaDescription)(nil),         // 10: veclog.logpeer.ReplicaDescription
+	(*FreezeCollectionRequest)(nil),    // 11: veclog.logpeer.FreezeCollectionRequest
+	(*FreezeCollectionResponse)(nil),   // 12: veclog.logpeer.FreezeCollectionResponse
+	(*ReadFrozenLogRequest)(nil),       // 13: veclog.logpeer.ReadFrozenLogRequest
+	(*FrozenRecord)(nil),               // 14: veclog.logpeer.FrozenRecord
+	(*SyncCounter)(nil),                // 15: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),             // 16: veclog.meta.LogDisk
+	(*Membership)(nil),                 // 17: veclog.logpeer.Membership
 }
 var file_internal_rpc_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	14, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	15, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
 	3,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	15, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
-	9,  // 4: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
-	16, // 5: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
-	16, // 6: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	16, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	10, // 4: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	17, // 5: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	17, // 6: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
 	0,  // 7: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
 	4,  // 8: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
 	6,  // 9: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
 	7,  // 10: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	10, // 11: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	12, // 12: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 13: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5,  // 14: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	14, // 15: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	8,  // 16: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	11, // 17: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	13, // 18: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
+	8,  // 11: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
+	11, // 12: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	13, // 13: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 14: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 15: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	15, // 16: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	9,  // 17: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	9,  // 18: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
+	12, // 19: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	14, // 20: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1098,7 +1183,7 @@ func file_internal_rpc_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_peerpb_peer_proto_rawDesc), len(file_internal_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Replicate_FullMethodName        = "/veclog.logpeer.Peer/Replicate"
-	Peer_Probe_FullMethodName            = "/veclog.logpeer.Peer/Probe"
-	Peer_GetSyncCounter_FullMethodName   = "/veclog.logpeer.Peer/GetSyncCounter"
-	Peer_DescribeReplicas_FullMethodName = "/veclog.logpeer.Peer/DescribeReplicas"
-	Peer_FreezeCollection_FullMethodName = "/veclog.logpeer.Peer/FreezeCollection"
-	Peer_ReadFrozenLog_FullMethodName    = "/veclog.logpeer.Peer/ReadFrozenLog"
+	Peer_Replicate_FullMethodName           = "/veclog.logpeer.Peer/Replicate"
+	Peer_Probe_FullMethodName               = "/veclog.logpeer.Peer/Probe"
+	Peer_GetSyncCounter_FullMethodName      = "/veclog.logpeer.Peer/GetSyncCounter"
+	Peer_DescribeReplicas_FullMethodName    = "/veclog.logpeer.Peer/DescribeReplicas"
+	Peer_DescribeQuarantines_FullMethodName = "/veclog.logpeer.Peer/DescribeQuarantines"
+	Peer_FreezeCollection_FullMethodName    = "/veclog.logpeer.Peer/FreezeCollection"
+	Peer_ReadFrozenLog_FullMethodName       = "/veclog.logpeer.Peer/ReadFrozenLog"
 )
 
 // PeerClient is the client API for Peer service.
@@ -41,6 +42,8 @@ type PeerClient interface {
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
 	GetSyncCounter(ctx context.Context, in *GetSyncCounterRequest, opts ...grpc.CallOption) (*SyncCounter, error)
 	DescribeReplicas(ctx context.Context, in *DescribeReplicasRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error)
+	// Describes what remains of the collection in the quarantined WALs. The first call reads them completely.
+	DescribeQuarantines(ctx context.Context, in *DescribeQuarantinesRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error)
 	// Durably and permanently stops the collection's replicas on this node from voting, appending and truncating.
 	FreezeCollection(ctx context.Context, in *FreezeCollectionRequest, opts ...grpc.CallOption) (*FreezeCollectionResponse, error)
 	// Returns a frozen shard's stored records, committed or not.
@@ -101,6 +104,16 @@ func (c *peerClient) DescribeReplicas(ctx context.Context, in *DescribeReplicasR
 	return out, nil
 }
 
+func (c *peerClient) DescribeQuarantines(ctx context.Context, in *DescribeQuarantinesRequest, opts ...grpc.CallOption) (*DescribeReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DescribeReplicasResponse)
+	err := c.cc.Invoke(ctx, Peer_DescribeQuarantines_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) FreezeCollection(ctx context.Context, in *FreezeCollectionRequest, opts ...grpc.CallOption) (*FreezeCollectionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FreezeCollectionResponse)
@@ -144,6 +157,8 @@ type PeerServer interface {
 	// Returns the last counter that a node has announced to this one. It is served during the disk check.
 	GetSyncCounter(context.Context, *GetSyncCounterRequest) (*SyncCounter, error)
 	DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error)
+	// Describes what remains of the collection in the quarantined WALs. The first call reads them completely.
+	DescribeQuarantines(context.Context, *DescribeQuarantinesRequest) (*DescribeReplicasResponse, error)
 	// Durably and permanently stops the collection's replicas on this node from voting, appending and truncating.
 	FreezeCollection(context.Context, *FreezeCollectionRequest) (*FreezeCollectionResponse, error)
 	// Returns a frozen shard's stored records, committed or not.
@@ -169,6 +184,9 @@ func (UnimplementedPeerServer) GetSyncCounter(context.Context, *GetSyncCounterRe
 }
 func (UnimplementedPeerServer) DescribeReplicas(context.Context, *DescribeReplicasRequest) (*DescribeReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeReplicas not implemented")
+}
+func (UnimplementedPeerServer) DescribeQuarantines(context.Context, *DescribeQuarantinesRequest) (*DescribeReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeQuarantines not implemented")
 }
 func (UnimplementedPeerServer) FreezeCollection(context.Context, *FreezeCollectionRequest) (*FreezeCollectionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FreezeCollection not implemented")
@@ -247,6 +265,24 @@ func _Peer_DescribeReplicas_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_DescribeQuarantines_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeQuarantinesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).DescribeQuarantines(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_DescribeQuarantines_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).DescribeQuarantines(ctx, req.(*DescribeQuarantinesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_FreezeCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FreezeCollectionRequest)
 	if err := dec(in); err != nil {
@@ -290,6 +326,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DescribeReplicas",
 			Handler:    _Peer_DescribeReplicas_Handler,
+		},
+		{
+			MethodName: "DescribeQuarantines",
+			Handler:    _Peer_DescribeQuarantines_Handler,
 		},
 		{
 			MethodName: "FreezeCollection",

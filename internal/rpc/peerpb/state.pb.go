@@ -317,10 +317,9 @@ type NodeState struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The last counter that each peer has announced, by node name.
-	SyncCounters        map[string]*SyncCounter `protobuf:"bytes,3,rep,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	FrozenCollectionIds []uint64                `protobuf:"fixed64,4,rep,packed,name=frozen_collection_ids,json=frozenCollectionIds,proto3" json:"frozen_collection_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	SyncCounters  map[string]*SyncCounter `protobuf:"bytes,3,rep,name=sync_counters,json=syncCounters,proto3" json:"sync_counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -374,13 +373,6 @@ func (x *NodeState) GetSyncCounters() map[string]*SyncCounter {
 	return nil
 }
 
-func (x *NodeState) GetFrozenCollectionIds() []uint64 {
-	if x != nil {
-		return x.FrozenCollectionIds
-	}
-	return nil
-}
-
 var File_internal_rpc_peerpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_peerpb_state_proto_rawDesc = "" +
@@ -410,15 +402,14 @@ const file_internal_rpc_peerpb_state_proto_rawDesc = "" +
 	"\alearner\x18\x03 \x01(\bR\alearner\">\n" +
 	"\vSyncCounter\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xaa\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xfc\x01\n" +
 	"\tNodeState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12P\n" +
-	"\rsync_counters\x18\x03 \x03(\v2+.veclog.logpeer.NodeState.SyncCountersEntryR\fsyncCounters\x122\n" +
-	"\x15frozen_collection_ids\x18\x04 \x03(\x06R\x13frozenCollectionIds\x1a\\\n" +
+	"\rsync_counters\x18\x03 \x03(\v2+.veclog.logpeer.NodeState.SyncCountersEntryR\fsyncCounters\x1a\\\n" +
 	"\x11SyncCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01B8Z6github.com/gunnarsen-visual/veclog/internal/rpc/peerpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x1b.veclog.logpeer.SyncCounterR\x05value:\x028\x01J\x04\b\x04\x10\x05B8Z6github.com/gunnarsen-visual/veclog/internal/rpc/peerpbb\x06proto3"
 
 var (
 	file_internal_rpc_peerpb_state_proto_rawDescOnce sync.Once

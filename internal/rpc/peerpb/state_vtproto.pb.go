@@ -144,11 +144,6 @@ func (m *NodeState) CloneVT() *NodeState {
 		}
 		r.SyncCounters = tmpContainer
 	}
-	if rhs := m.FrozenCollectionIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.FrozenCollectionIds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -337,15 +332,6 @@ func (this *NodeState) EqualVT(that *NodeState) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
-		}
-	}
-	if len(this.FrozenCollectionIds) != len(that.FrozenCollectionIds) {
-		return false
-	}
-	for i, vx := range this.FrozenCollectionIds {
-		vy := that.FrozenCollectionIds[i]
-		if vx != vy {
-			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -652,15 +638,6 @@ func (m *NodeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FrozenCollectionIds) > 0 {
-		for iNdEx := len(m.FrozenCollectionIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FrozenCollectionIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FrozenCollectionIds)*8))
-		i--
-		dAtA[i] = 0x22
-	}
 	if len(m.SyncCounters) > 0 {
 		for k := range m.SyncCounters {
 			v := m.SyncCounters[k]
@@ -821,9 +798,6 @@ func (m *NodeState) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
-	}
-	if len(m.FrozenCollectionIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FrozenCollectionIds)*8)) + len(m.FrozenCollectionIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1608,58 +1582,6 @@ func (m *NodeState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SyncCounters[mapkey] = mapvalue
 			iNdEx = postIndex
-		case 4:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.FrozenCollectionIds = append(m.FrozenCollectionIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.FrozenCollectionIds) == 0 {
-					m.FrozenCollectionIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.FrozenCollectionIds = append(m.FrozenCollectionIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field FrozenCollectionIds", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2470,58 +2392,6 @@ func (m *NodeState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SyncCounters[mapkey] = mapvalue
 			iNdEx = postIndex
-		case 4:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.FrozenCollectionIds = append(m.FrozenCollectionIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.FrozenCollectionIds) == 0 {
-					m.FrozenCollectionIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.FrozenCollectionIds = append(m.FrozenCollectionIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field FrozenCollectionIds", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

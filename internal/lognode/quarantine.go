@@ -1,0 +1,150 @@
+package lognode
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const (
+	quarantinePrefix = "quarantine-"
+	// maxQuarantineCount bounds the disk space of quarantined WALs. The oldest is deleted first.
+	maxQuarantineCount = 2
+)
+
+// listQuarantines returns the names of the quarantined WALs, oldest first.
+func listQuarantines(dataDirectory string) (names []string, err error) {
+	entries, err := os.ReadDir(dataDirectory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), quarantinePrefix) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func quarantineWAL(dataDirectory string, now time.Time) (path string, err error) {
+	names, err := listQuarantines(dataDirectory)
+	if err != nil {
+		return "", err
+	}
+	for ; len(names) >= maxQuarantineCount; names = names[1:] {
+		if err := os.RemoveAll(filepath.Join(dataDirectory, names[0])); err != nil {
+			return "", err
+		}
+	}
+	path = filepath.Join(dataDirectory, quarantinePrefix+now.UTC().Format("20060102T150405.000000000Z"))
+	return path, os.Rename(filepath.Join(dataDirectory, walDirectoryName), path)
+}
+
+// quarantinedReplicas maps the name of each readable quarantined WAL to its replicas.
+type quarantinedReplicas map[string]map[logstore.GroupID]logstore.SalvagedGroup
+
+// quarantineCache holds the quarantinedReplicas from a recovery's first request until a collection is dropped.
+type quarantineCache struct {
+	// loadMutex makes concurrent requests share one scan.
+	loadMutex sync.Mutex
+	replicas  atomic.Pointer[quarantinedReplicas]
+}
+
+func (n *logNode) loadQuarantines() (quarantinedReplicas, error) {
+	n.quarantines.loadMutex.Lock()
+	defer n.quarantines.loadMutex.Unlock()
+	if cached := n.quarantines.replicas.Load(); cached != nil {
+		return *cached, nil
+	}
+	names, err := listQuarantines(n.runtime.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	replicas := quarantinedReplicas{}
+	for _, name := range names {
+		if replicas[name], err = logstore.Salvage(filepath.Join(n.runtime.DataDirectory, name)); err != nil {
+			n.logger.Error("cannot read a quarantined WAL", "name", name, "error", err)
+		}
+	}
+	n.quarantines.replicas.Store(&replicas)
+	return replicas, nil
+}
+
+// DescribeQuarantines implements peerpb.PeerServer.
+func (s *peerServer) DescribeQuarantines(_ context.Context, request *peerpb.DescribeQuarantinesRequest) (*peerpb.DescribeReplicasResponse, error) {
+	if request.LogGroupCount == 0 {
+		return nil, status.Error(codes.InvalidArgument, "log_group_count is 0, expected at least 1")
+	}
+	quarantines, err := s.node.loadQuarantines()
+	if err != nil {
+		return nil, err
+	}
+	response := &peerpb.DescribeReplicasResponse{}
+	for name, replicas := range quarantines {
+		for id, replica := range replicas {
+			if id.Collection != request.CollectionId {
+				continue
+			}
+			description := &peerpb.ReplicaDescription{Group: id.Index, Quarantine: name}
+			if err := describeSalvagedGroup(description, replica, request); err != nil {
+				return nil, status.Errorf(codes.Unavailable, "read group %s of %s: %v", formatGroupID(id), name, err)
+			}
+			response.Replicas = append(response.Replicas, description)
+		}
+	}
+	return response, nil
+}
+
+// describeSalvagedGroup sets the positions through which each shard's records continue its checkpoint without a hole.
+func describeSalvagedGroup(description *peerpb.ReplicaDescription, replica logstore.SalvagedGroup, request *peerpb.DescribeQuarantinesRequest) error {
+	snapshot, err := replica.ReadSnapshot()
+	if err != nil {
+		return err
+	}
+	state, err := decodeState(snapshot.Data)
+	if err != nil {
+		return err
+	}
+	slotCount := (len(request.Checkpoints) + int(request.LogGroupCount) - 1) / int(request.LogGroupCount)
+	committed, last := make([]uint64, slotCount), make([]uint64, slotCount)
+	for slot, shardState := range state.Shards {
+		committed[slot], last[slot] = shardState.Position, shardState.Position
+	}
+	description.AppliedPositions, description.LastPositions = committed, last
+	return replica.VisitEntries(decodeBeforeVisit(func(entry *raftpb.Entry, records []positionedRecord) error {
+		description.LastIndex, description.LastTerm = entry.GetIndex(), entry.GetTerm()
+		isCommitted := entry.GetIndex() <= replica.GetCommitIndex()
+		for _, r := range records {
+			slot := r.shardIndex / request.LogGroupCount
+			if r.firstPosition == last[slot]+1 || isCommitted && r.firstPosition <= request.Checkpoints[r.shardIndex]+1 {
+				if last[slot] = r.getLastPosition(); isCommitted {
+					committed[slot] = last[slot]
+				}
+			}
+		}
+		return nil
+	}))
+}
+
+func (n *logNode) visitQuarantinedEntries(request *peerpb.ReadFrozenLogRequest, visit entryVisitor) error {
+	quarantines, err := n.loadQuarantines()
+	if err != nil {
+		return err
+	}
+	if c := n.getCollection(request.CollectionId); c != nil {
+		id := logstore.GroupID{Collection: request.CollectionId, Index: shard.GetLogGroup(request.Shard, c.schema.LogGroupCount)}
+		if replica, exists := quarantines[request.Quarantine][id]; exists {
+			return replica.VisitEntries(decodeBeforeVisit(visit))
+		}
+	}
+	return status.Errorf(codes.FailedPrecondition, "%q of node %s holds no replica of shard %d", request.Quarantine, n.name, request.Shard)
+}
