@@ -80,6 +80,8 @@ type shardLog struct {
 	// committedHead is the last position known to be committed. A leader advances it before any other
 	// node can learn of the commit.
 	committedHead atomic.Uint64
+	// publishedBytes counts the record bytes offered to subscriptions, for streams to read.
+	publishedBytes atomic.Int64
 	// head is the last applied position.
 	head       uint64
 	checkpoint uint64

@@ -3,6 +3,7 @@ package lognode
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -180,6 +181,29 @@ func TestBlockedConsumerCatchesUpFromDisk(t *testing.T) {
 		c.appendWrite(collection, newWrite(uint32(shardIndex), "last"))
 		c.requireKeys(collector, append(keys, "last")...)
 	}
+}
+
+func TestPacedReplayReachesTheHeadDuringWrites(t *testing.T) {
+	c := startTestCluster(t, 1, nil)
+	collection := c.createCollection(1, 1)
+	var keys []string
+	appendKey := func(write func(key string) logclient.Write) {
+		keys = append(keys, fmt.Sprint(len(keys)))
+		c.appendWrite(collection, write(keys[len(keys)-1]))
+	}
+	// 6 MB exceed the pacer's burst.
+	for range 100 {
+		appendKey(func(key string) logclient.Write { return newLargeWrite(0, key) })
+	}
+	time.Sleep(minReplayLag)
+	appendSmallWrite := func() { appendKey(func(key string) logclient.Write { return newWrite(0, key) }) }
+	appendSmallWrite()
+	collector := c.subscribe(collection, 0, 0)
+	c.waitUntil("the backlog is replayed", func() bool {
+		appendSmallWrite()
+		return c.getMetric(c.nodes[0], "veclog_log_replayed_bytes_total") > 5e6
+	})
+	c.requireKeys(collector, keys...)
 }
 
 func TestTruncationKeepsPositionsAndRetryTable(t *testing.T) {

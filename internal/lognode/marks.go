@@ -17,6 +17,7 @@ const markBytesPerShard = 128 << 10
 type mark struct {
 	index        uint64
 	appliedBytes int64
+	logTime      time.Duration
 	membership   *peerpb.Membership
 	// shards is parallel to group.shards.
 	shards []shardMark
@@ -36,7 +37,7 @@ func (g *group) addMark() {
 	for slot, s := range g.shards {
 		shards[slot] = shardMark{position: s.head, appliedBytes: s.appliedBytes}
 	}
-	g.marks = append(g.marks, mark{index: g.appliedIndex, appliedBytes: g.appliedBytes, membership: g.membership, shards: shards})
+	g.marks = append(g.marks, mark{index: g.appliedIndex, appliedBytes: g.appliedBytes, logTime: g.getLogTime(), membership: g.membership, shards: shards})
 }
 
 // findMark returns the index of the last mark at or before position in the shard at slot, or -1.

@@ -12,6 +12,7 @@ type metrics struct {
 	duplicateWrites   prometheus.Counter
 	membershipChanges prometheus.Counter
 	sentMessages      prometheus.Counter
+	replayedBytes     prometheus.Counter
 	ledGroups         prometheus.Gauge
 	replicas          prometheus.Gauge
 	applyLatency      prometheus.Histogram
@@ -49,6 +50,7 @@ func registerMetrics(n *logNode) metrics {
 		membershipChanges: registerCounter("veclog_log_membership_changes_total", "Membership changes that this node has proposed."),
 		replicas:          factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_replicas", Help: "Raft group replicas on this node."}),
 		sentMessages:      registerCounter("veclog_log_sent_messages_total", "Raft messages queued for peers."),
+		replayedBytes:     registerCounter("veclog_log_replayed_bytes_total", "Record bytes sent to subscriptions that replay a backlog."),
 		ledGroups:         factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_led_groups", Help: "Raft groups that this node leads."}),
 		applyLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "veclog_log_apply_latency_seconds",

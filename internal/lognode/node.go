@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
@@ -54,6 +55,7 @@ type logNode struct {
 	leaderWatchers leaderWatchers
 	usage          nodeUsage
 	quarantines    quarantineCache
+	replayPacer    admission.ReplayPacer
 
 	peersMutex sync.Mutex
 	peers      map[string]*peer

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 	"github.com/gunnarsen-visual/veclog/internal/record"
@@ -37,6 +38,8 @@ type batch struct {
 	waiters []waiter
 	// retries are duplicates of unapplied writes of this batch or an earlier one.
 	retries []waiter
+	// openedAt is when the first record was admitted.
+	openedAt time.Time
 }
 
 type waiter struct {
@@ -83,6 +86,9 @@ func (g *group) appendRecord(task *appendTask) {
 		queued.Record = task.record.SelectWrites(accepted)
 	}
 	open := g.proposals.getOpenBatch()
+	if len(open.records) == 0 {
+		open.openedAt = g.worker.now
+	}
 	open.records = append(open.records, queued)
 	open.size += len(queued.Bytes())
 	g.addQueuedBytes(int64(len(queued.Bytes())))
@@ -200,6 +206,7 @@ func (g *group) acknowledgeBatch() {
 	g.worker.output.acknowledgeWaiters(applied.retries)
 	g.addQueuedBytes(-int64(applied.size))
 	g.node.metrics.committedWrites.Add(float64(len(applied.waiters)))
+	g.node.replayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.openedAt))
 	*applied = batch{records: resetSlice(applied.records), waiters: resetSlice(applied.waiters)}
 	q.spare = applied
 }

@@ -2,13 +2,10 @@ package lognode
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,7 +25,10 @@ var recordsField = findFieldNumber(&logpb.SubscribeResponse{}, "records")
 
 // subscribeStream is the state of one Subscribe call.
 type subscribeStream struct {
+	node   *logNode
 	wakeup wait.Signal
+	// replayTimer notifies wakeup after the pacer has refused a read.
+	replayTimer *time.Timer
 	// deliveryInterval is the time.Duration that the last request asked for.
 	deliveryInterval atomic.Int64
 
@@ -45,7 +45,8 @@ type subscribeStream struct {
 
 // Subscribe implements logpb.LogServer.
 func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
-	stream := &subscribeStream{wakeup: wait.NewSignal(), subscriptions: map[uint64]*subscription{}, response: &logpb.SubscribeResponse{}}
+	stream := &subscribeStream{node: s.node, wakeup: wait.NewSignal(), subscriptions: map[uint64]*subscription{}, response: &logpb.SubscribeResponse{}}
+	stream.replayTimer = time.AfterFunc(0, stream.wakeup.Notify)
 	defer stream.close()
 	starts := newDispatcher(s.node.workers, func(sub **subscription) { (*sub).group.attachSubscription(*sub) })
 	handle := func(request *logpb.SubscribeRequest) error {
@@ -192,52 +193,4 @@ func (s *subscribeStream) getDeliveryDelay() time.Duration {
 		return 0
 	}
 	return min(time.Duration(s.deliveryInterval.Load()), maxDeliveryInterval)
-}
-
-// addLagging passes the ownership of sub to the call's goroutine.
-func (s *subscribeStream) addLagging(sub *subscription) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.lagging = append(s.lagging, sub)
-	s.wakeup.Notify()
-}
-
-// takeLagging removes the first lagging subscription and all others of its group.
-func (s *subscribeStream) takeLagging() (taken []*subscription) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.lagging = slices.DeleteFunc(s.lagging, func(sub *subscription) bool {
-		if len(taken) > 0 && sub.group != taken[0].group {
-			return false
-		}
-		if !sub.canceled.Load() {
-			taken = append(taken, sub)
-		}
-		return true
-	})
-	if len(s.lagging) > 0 {
-		s.wakeup.Notify()
-	}
-	return taken
-}
-
-// advanceLagging makes one storage read, and returns the subscriptions that have caught up, or whose
-// entries were truncated, to their worker.
-func (s *subscribeStream) advanceLagging() error {
-	subscriptions := s.takeLagging()
-	if len(subscriptions) == 0 {
-		return nil
-	}
-	err := readBacklog(subscriptions)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) {
-		return err
-	}
-	for _, sub := range subscriptions {
-		if err != nil || sub.nextIndex > sub.endIndex {
-			sub.group.worker.post(func() { sub.group.attachSubscription(sub) })
-		} else {
-			s.addLagging(sub)
-		}
-	}
-	return nil
 }

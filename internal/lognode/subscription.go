@@ -31,6 +31,10 @@ type subscription struct {
 	nextIndex, endIndex uint64
 	// endBytes is group.appliedBytes as of endIndex.
 	endBytes int64
+	// isReplaying is set from the time that the subscription is found minReplayLag behind until it is live.
+	isReplaying bool
+	// creditedBytes is the part of shard.publishedBytes that precedes the replay or that the pacer has credited.
+	creditedBytes int64
 }
 
 // attachSubscription makes a subscription live, hands it to its stream to catch up, or ends it.
@@ -52,13 +56,17 @@ func (g *group) attachSubscription(sub *subscription) {
 	sub.endIndex, sub.endBytes = g.appliedIndex, g.appliedBytes
 	if sub.cursor < sub.shard.head && isNearHead && sub.stream.hasCapacity() {
 		// After an error the subscription still lags, and its stream repeats the read.
-		_ = readBacklog([]*subscription{sub})
+		_, _ = readBacklog([]*subscription{sub})
 	}
 	if sub.cursor >= sub.shard.head {
+		sub.isReplaying = false
 		sub.shard.subscriptions = append(sub.shard.subscriptions, sub)
-	} else {
-		sub.stream.addLagging(sub)
+		return
 	}
+	if !sub.isReplaying && g.getLagAfterMark(markIndex) > minReplayLag {
+		sub.isReplaying, sub.creditedBytes = true, sub.shard.publishedBytes.Load()
+	}
+	sub.stream.addLagging(sub)
 }
 
 // reattachSubscriptions evaluates a shard's live subscriptions again after a snapshot or a close.
@@ -72,6 +80,7 @@ func (g *group) reattachSubscriptions(s *shardLog) {
 
 // publishRecord delivers a record of the entry at appliedIndex to the shard's live subscriptions.
 func (g *group) publishRecord(s *shardLog, r *positionedRecord) {
+	s.publishedBytes.Add(int64(len(r.Bytes())))
 	s.subscriptions = slices.DeleteFunc(s.subscriptions, func(sub *subscription) bool {
 		if sub.cursor >= s.head || sub.stream.offerRecord(sub, r) {
 			return false
@@ -91,7 +100,7 @@ func (sub *subscription) cancel() {
 }
 
 // readBacklog advances lagging subscriptions of one group by one shared storage read.
-func readBacklog(subscriptions []*subscription) error {
+func readBacklog(subscriptions []*subscription) (sentBytes int, err error) {
 	first := subscriptions[0]
 	startIndex, endIndex := first.nextIndex, first.endIndex
 	byShard := make(map[uint32][]*subscription, len(subscriptions))
@@ -101,7 +110,7 @@ func readBacklog(subscriptions []*subscription) error {
 	}
 	entries, err := first.group.storage.Entries(startIndex, endIndex+1, catchUpReadBytes)
 	if err != nil {
-		return err
+		return sentBytes, err
 	}
 	var records []positionedRecord
 	for _, entry := range entries {
@@ -109,13 +118,14 @@ func readBacklog(subscriptions []*subscription) error {
 			continue
 		}
 		if _, records, err = decodeEntry(entry.Data, records[:0]); err != nil {
-			return err
+			return sentBytes, err
 		}
 		for index := range records {
 			r := &records[index]
 			for _, sub := range byShard[r.shardIndex] {
 				if r.getLastPosition() > sub.cursor {
 					sub.stream.addRecord(sub, r)
+					sentBytes += len(r.Bytes())
 				}
 			}
 		}
@@ -123,5 +133,5 @@ func readBacklog(subscriptions []*subscription) error {
 	for _, sub := range subscriptions {
 		sub.nextIndex = max(sub.nextIndex, startIndex+uint64(len(entries)))
 	}
-	return nil
+	return sentBytes, nil
 }
