@@ -50,6 +50,25 @@ func (f lockedFile) Discard() {
 	_ = f.Close()
 }
 
+// streamedFile writes each full step to the device before it accepts the next, so that its sync has little to write.
+type streamedFile struct {
+	lockedFile
+	size int64
+}
+
+func (f *streamedFile) Write(data []byte) (written int, err error) {
+	for written < len(data) && err == nil {
+		stepEnd := (f.size/disk.WritebackStepSize + 1) * disk.WritebackStepSize
+		var count int
+		count, err = f.lockedFile.Write(data[written:min(len(data), written+int(stepEnd-f.size))])
+		written, f.size = written+count, f.size+int64(count)
+		if err == nil && f.size == stepEnd {
+			err = disk.WriteBackRange(f.File, stepEnd-disk.WritebackStepSize, stepEnd)
+		}
+	}
+	return written, err
+}
+
 func tryLockFile(file *os.File) error {
 	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 }
@@ -69,7 +88,7 @@ func (f osFileSystem) CreateTemporary(directory string) (temporaryFile, error) {
 			_, err = os.Stat(file.Name())
 		}
 		if err == nil {
-			return lockedFile{file}, nil
+			return &streamedFile{lockedFile: lockedFile{file}}, nil
 		}
 		lockedFile{file}.Discard()
 		if !errors.Is(err, syscall.EWOULDBLOCK) && !errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package disk
+
+import "os"
+
+// syncFileRange leaves the pages to the kernel, because only Linux can write back a part of a file.
+func syncFileRange(*os.File, int64, int64) error { return nil }
