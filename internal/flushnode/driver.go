@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/segment"
 )
 
 // epochDriver connects the machine of one epoch to the clock, the log and the goroutines that execute its actions.
@@ -88,6 +89,11 @@ func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action
 		// The store limits each request. A limit on the whole job would discard the progress of a slow one again and again.
 		return action.Execute(ctx, &n.environment)
 	case shardowner.Upload, shardowner.Adopt:
+		batchSize := min(action.Size, segment.TargetBatchSize)
+		if err := n.encodingBytes.Acquire(ctx, batchSize); err != nil {
+			return err
+		}
+		defer n.encodingBytes.Release(batchSize)
 		if err := n.uploadPermits.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/segment"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
@@ -29,6 +31,10 @@ const (
 	minTransferRate       = 16 << 20
 	// deliveryInterval batches log records. Only a flush call waits for them.
 	deliveryInterval = 20 * time.Millisecond
+	// gcPercent is low because the heap is mostly write buffers, which hold no pointers and cost nothing to mark.
+	gcPercent = 25
+	// maxEncodingBytes limits the segment batches that concurrent uploads build beside their write buffers.
+	maxEncodingBytes = 32 * segment.TargetBatchSize
 )
 
 type flushNode struct {
@@ -37,6 +43,7 @@ type flushNode struct {
 	log                *logclient.Client
 	environment        shardowner.Environment
 	budget             *memoryBudget
+	encodingBytes      *semaphore.Weighted
 	uploadPermits      *semaphore.Weighted
 	metrics            metrics
 	compactionConfig   shardowner.CompactionConfig
@@ -57,6 +64,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	config.applyMemoryLimit(runtime.MemoryLimit)
+	debug.SetGCPercent(gcPercent)
 	store, err := objectstore.OpenWithSpoolDirectory(config.ObjectStore, runtime.Faults, runtime.DataDirectory)
 	if err != nil {
 		return err
@@ -68,6 +76,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		config: config, runtime: runtime, log: logclient.New(runtime),
 		environment:        shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults},
 		budget:             newMemoryBudget(int64(config.BufferLimit)),
+		encodingBytes:      semaphore.NewWeighted(maxEncodingBytes),
 		uploadPermits:      semaphore.NewWeighted(int64(config.UploadConcurrency)),
 		compactionConfig:   config.buildCompactionConfig(runtime.MemoryLimit),
 		dropCleanupNeeded:  wait.NewSignal(),

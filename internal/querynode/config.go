@@ -39,7 +39,7 @@ type Config struct {
 
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
-	return Config{SealSource: sealSourceAuto, MapLocalObjects: true, GrowingMemoryLimit: 768 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2,
+	return Config{SealSource: sealSourceAuto, MapLocalObjects: true, GrowingMemoryLimit: 640 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2,
 		ScrubRate: 32 << 20, ScrubInterval: time.Minute}
 }
 

@@ -12,6 +12,8 @@ const (
 	minChunkSize       = 4 << 10
 	maxChunkSize       = 8 << 20
 	memoryPollInterval = 20 * time.Millisecond
+	// gcPercent is low because a large heap is mostly key indexes, which hold no pointers and cost nothing to mark.
+	gcPercent = 50
 )
 
 // memoryBudget divides the node's memory limit among its uses, and tracks them.

@@ -72,7 +72,7 @@ func (r *StreamReader) scanKeys(withAttributeOffsets bool, visit func(columns *K
 func (r *StreamReader) allocateKeySections(entries []indexEntry, withAttributeOffsets bool) []keySection {
 	var count int
 	var size int64
-	for ; count < min(len(entries), maxConcurrentKeyReads) && size < targetBodySize; count++ {
+	for ; count < min(len(entries), maxConcurrentKeyReads) && size < TargetBatchSize; count++ {
 		size += entries[count].getLayout().getKeySectionSize()
 	}
 	sections, cursor := make([]keySection, count), bufferCursor(r.reserveBuffer(size))

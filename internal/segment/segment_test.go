@@ -190,7 +190,7 @@ func TestDecodeDetectsEveryBitFlipAndTruncation(t *testing.T) {
 }
 
 func TestDecodeAliasesBoundedBatches(t *testing.T) {
-	data := encodeSample(t, 768, 4000, targetBodySize)
+	data := encodeSample(t, 768, 4000, TargetBatchSize)
 	file, err := Decode(data)
 	require.NoError(t, err)
 	require.Len(t, file.Batches, 3)

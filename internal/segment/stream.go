@@ -42,8 +42,8 @@ func (r *StreamReader) readRange(offset, size int64) ([]byte, error) {
 func (r *StreamReader) VerifyFile() error {
 	digest := xxhash.New()
 	for _, span := range [][2]int64{{0, r.checksumOffset}, {r.checksumOffset + checksumSize, r.Size}} {
-		for offset := span[0]; offset < span[1]; offset += targetBodySize {
-			data, err := r.readRange(offset, min(targetBodySize, span[1]-offset))
+		for offset := span[0]; offset < span[1]; offset += TargetBatchSize {
+			data, err := r.readRange(offset, min(TargetBatchSize, span[1]-offset))
 			if err != nil {
 				return err
 			}

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// targetBodySize ends a batch. It bounds the memory of a Writer and of a StreamReader.
-	targetBodySize = 4 << 20
+	// TargetBatchSize is the body size that ends a batch. It bounds the memory of a Writer and of a StreamReader.
+	TargetBatchSize = 4 << 20
 	// maxBodySize is the largest batch body that the format allows.
 	maxBodySize = 64 << 20
 )
@@ -43,7 +43,7 @@ type Writer struct {
 
 // NewWriter returns a writer of one segment. It makes several small writes per batch, so output should be buffered.
 func NewWriter(output io.Writer, header Header) *Writer {
-	w := &Writer{header: header, targetBodySize: targetBodySize, lastPosition: header.Start}
+	w := &Writer{header: header, targetBodySize: TargetBatchSize, lastPosition: header.Start}
 	if w.err = header.validate(); w.err != nil {
 		return w
 	}
