@@ -4,11 +4,9 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
-	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
@@ -55,12 +53,7 @@ func (s *service) findResponder(ctx context.Context, timeout time.Duration, node
 	responders := make(chan string, len(nodeNames))
 	for _, nodeName := range nodeNames {
 		go func() {
-			connection, err := s.connect(nodeName)
-			if err == nil {
-				_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
-			}
-			// Internal servers have no health service, but their rejection is an answer.
-			if err != nil && status.Code(err) != codes.Unimplemented {
+			if connection, err := s.connect(nodeName); err != nil || !rpc.PingNode(ctx, connection) {
 				nodeName = ""
 			}
 			responders <- nodeName

@@ -1,22 +1,27 @@
 // Package logclient appends to shard logs, subscribes to them and reads their confirmed heads.
 //
-// It detects no failures itself. Every log node announces the groups that it leads, and the client
-// moves its outstanding work to the announcement with the highest term.
+// Every log node announces the groups that it leads, and the client moves its outstanding work to the
+// announcement with the highest term. The client itself detects only broken links, which it bypasses.
 package logclient
 
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/relay"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
@@ -32,12 +37,21 @@ var (
 	ErrTruncated = errors.New("log is truncated past the subscription's position")
 )
 
+// dependencies is everything that a Client uses of its node.
+type dependencies struct {
+	getSnapshot         func() *metastore.Snapshot
+	connect             func(nodeName string) (*grpc.ClientConn, error)
+	connectThroughRelay func(relayName, targetName string) (*grpc.ClientConn, error)
+	faults              *faults.Injector
+	logger              *slog.Logger
+}
+
 // Client is safe for concurrent use.
 type Client struct {
-	getSnapshot func() *metastore.Snapshot
-	connect     func(nodeName string) (*grpc.ClientConn, error)
-
-	faults *faults.Injector
+	dependencies
+	// links has the *link of each registered log node as a key.
+	links            sync.Map
+	relayedLinkCount atomic.Int64
 
 	leaders       leaderTable
 	retries       retryQueue
@@ -51,6 +65,7 @@ type Client struct {
 type peer struct {
 	client *Client
 	name   string
+	link   *link
 	// lifetime ends when the node leaves the catalog or the client closes.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -61,15 +76,22 @@ type peer struct {
 
 // New returns a client of the log nodes in the runtime's catalog.
 func New(runtime *node.Runtime) *Client {
-	return newClient(runtime.Catalog.Snapshot, runtime.Connect, runtime.Faults)
+	c := newClient(dependencies{
+		getSnapshot: runtime.Catalog.Snapshot, connect: runtime.Connect, faults: runtime.Faults, logger: runtime.Logger,
+		connectThroughRelay: func(relayName, targetName string) (*grpc.ClientConn, error) {
+			return relay.Connect(runtime, relayName, targetName)
+		},
+	})
+	runtime.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "veclog_relayed_log_links", Help: "Log nodes that this node reaches only through another log node.",
+	}, func() float64 { return float64(c.relayedLinkCount.Load()) })
+	return c
 }
 
-func newClient(getSnapshot func() *metastore.Snapshot, connect func(string) (*grpc.ClientConn, error), injector *faults.Injector) *Client {
+func newClient(dependencies dependencies) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{
-		getSnapshot:   getSnapshot,
-		connect:       connect,
-		faults:        injector,
+		dependencies:  dependencies,
 		leaders:       leaderTable{leaders: map[groupID]leader{}, changed: make(chan struct{})},
 		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}},
 		cancel:        cancel,
@@ -117,6 +139,7 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapsh
 	for name, p := range peers {
 		if snapshot.Nodes[name] == nil {
 			p.cancel()
+			c.links.Delete(p.link)
 			delete(peers, name)
 		}
 	}
@@ -124,11 +147,13 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapsh
 		if registration.Role != metapb.RoleLog || peers[name] != nil {
 			continue
 		}
-		p := &peer{client: c, name: name}
+		p := &peer{client: c, name: name, link: newLink(c, name)}
 		p.lifetime, p.cancel = context.WithCancel(ctx)
 		p.appends = appendStream{peer: p, inFlight: map[uint64]*pendingWrite{}, queued: wait.NewSignal()}
 		p.subscriptions = subscriptionStream{peer: p, request: new(logpb.SubscribeRequest), queued: wait.NewSignal()}
 		peers[name] = p
+		c.links.Store(p.link, nil)
+		c.goroutines.Go(func() { p.link.monitorRoute(p.lifetime) })
 		p.maintainStream(p.watchLeaders)
 	}
 }
@@ -137,10 +162,8 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapsh
 func (p *peer) maintainStream(runStream func(context.Context, logpb.LogClient) error) {
 	p.client.goroutines.Go(func() {
 		for ; p.lifetime.Err() == nil; wait.Sleep(p.lifetime, retryInterval) {
-			if connection, err := p.client.connect(p.name); err == nil {
-				// Every stream error is transient: the node restarts, or another leader announces itself.
-				_ = runStream(p.lifetime, logpb.NewLogClient(connection))
-			}
+			// Every stream error is transient: the node restarts, its route changes, or another leader announces itself.
+			_ = runStream(p.lifetime, logpb.NewLogClient(p.link))
 		}
 	})
 }

@@ -2,6 +2,7 @@ package logclient
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -104,11 +105,13 @@ func startClient(t *testing.T) (client *Client, first, second *fakeLog) {
 	second, snapshot.Nodes["second"] = startFakeLog(t)
 	pool := rpc.NewPool()
 	t.Cleanup(pool.Close)
-	client = newClient(
-		func() *metastore.Snapshot { return snapshot },
-		func(name string) (*grpc.ClientConn, error) {
+	client = newClient(dependencies{
+		getSnapshot: func() *metastore.Snapshot { return snapshot },
+		connect: func(name string) (*grpc.ClientConn, error) {
 			return pool.Get(rpc.Identity{NodeName: name}, snapshot.Nodes[name].Address)
-		}, nil)
+		},
+		connectThroughRelay: func(_, _ string) (*grpc.ClientConn, error) { return nil, errors.ErrUnsupported },
+	})
 	t.Cleanup(client.Close)
 	return client, first, second
 }

@@ -119,11 +119,7 @@ func (p *peer) readHeads(ctx context.Context, request *logpb.ReadHeadsRequest, r
 }
 
 func (p *peer) streamHeads(ctx context.Context, request *logpb.ReadHeadsRequest, forward func(*logpb.ReadHeadsResponse)) error {
-	connection, err := p.client.connect(p.name)
-	if err != nil {
-		return err
-	}
-	stream, err := logpb.NewLogClient(connection).ReadHeads(ctx, request)
+	stream, err := logpb.NewLogClient(p.link).ReadHeads(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/relay"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
@@ -74,6 +75,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	logpb.RegisterLogServer(runtime.Server, &logServer{node: n})
 	peerpb.RegisterPeerServer(runtime.Server, &peerServer{node: n})
 	metapb.RegisterReplicaReporterServer(runtime.Server, &reportServer{node: n})
+	relay.RegisterServer(runtime)
 	if err := n.openVerifiedStore(ctx); err != nil {
 		return errors.Join(err, n.closeStore())
 	}

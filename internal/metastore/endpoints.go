@@ -15,6 +15,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -97,7 +99,7 @@ func (e *endpointSelector) close() {
 // acquireClient returns the selected client, and a child of ctx that ends when the selection changes.
 func (e *endpointSelector) acquireClient(ctx context.Context) (context.Context, *clientv3.Client, context.CancelFunc) {
 	selected := e.selected.Load()
-	ctx, release := joinContexts(ctx, selected.lifetime)
+	ctx, release := wait.JoinContexts(ctx, selected.lifetime)
 	return clientv3.WithRequireLeader(ctx), selected.client, release
 }
 

@@ -43,7 +43,7 @@ func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registrati
 	registration := &Registration{}
 	registration.record.Store(node)
 	s.background.Go(func() {
-		ctx, cancel := joinContexts(ctx, s.lifetime)
+		ctx, cancel := wait.JoinContexts(ctx, s.lifetime)
 		defer cancel()
 		for {
 			err := s.holdLease(ctx, registration)

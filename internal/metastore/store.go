@@ -183,13 +183,3 @@ func requireAbsent(key string) clientv3.Cmp {
 func requireNoWriteAfter(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
 }
-
-// joinContexts returns a child of parent that also ends with other.
-func joinContexts(parent, other context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(parent)
-	stop := context.AfterFunc(other, cancel)
-	return ctx, func() {
-		stop()
-		cancel()
-	}
-}

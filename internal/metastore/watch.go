@@ -21,7 +21,7 @@ type prefixObserver interface {
 // followPrefix lists and then watches prefix until ctx ends or the Store is closed. It lists again
 // whenever the watch breaks, which covers compaction and a change of endpoint alike.
 func (s *Store) followPrefix(ctx context.Context, prefix string, observer prefixObserver) {
-	ctx, cancel := joinContexts(ctx, s.lifetime)
+	ctx, cancel := wait.JoinContexts(ctx, s.lifetime)
 	defer cancel()
 	for {
 		if listing, err := s.readRange(ctx, prefix, clientv3.WithPrefix()); err == nil {

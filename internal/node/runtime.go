@@ -50,6 +50,8 @@ type Runtime struct {
 	Connections *rpc.Pool
 	// Security opens every listener of the node.
 	Security security.Policy
+	// DialNode opens an authenticated socket to another node.
+	DialNode func(ctx context.Context, address string) (net.Conn, error)
 	// Faults is nil unless fault injection is enabled.
 	Faults *faults.Injector
 	// Meta and Catalog are set by ConnectMeta.

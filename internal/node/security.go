@@ -14,11 +14,11 @@ func (r *Runtime) openSecurity() (err error) {
 	if r.Security, err = security.Open(r.SecurityConfig); err != nil {
 		return err
 	}
-	dial := r.Security.DialNode
+	r.DialNode = r.Security.DialNode
 	if r.Faults != nil {
-		dial = r.Security.WrapDialer(r.Faults.Dial)
+		r.DialNode = r.Security.WrapDialer(r.Faults.Dial)
 	}
-	r.dialOptions = append(r.dialOptions, grpc.WithContextDialer(dial))
+	r.dialOptions = append(r.dialOptions, grpc.WithContextDialer(r.DialNode))
 	if r.SecurityConfig.Insecure {
 		r.Logger.Warn("--insecure is set: anyone who can reach this node can read, change and delete its data")
 	}

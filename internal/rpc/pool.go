@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -49,8 +50,8 @@ func (p *Pool) Get(identity Identity, address string) (*grpc.ClientConn, error) 
 }
 
 // Dial returns an unshared connection, for traffic that must not queue behind bulk data. The caller closes it.
-func (p *Pool) Dial(identity Identity, address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient(targetPrefix+address, append([]grpc.DialOption{grpc.WithPerRPCCredentials(identity)}, p.options...)...)
+func (p *Pool) Dial(identity Identity, address string, extraOptions ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return grpc.NewClient(targetPrefix+address, slices.Concat([]grpc.DialOption{grpc.WithPerRPCCredentials(identity)}, p.options, extraOptions)...)
 }
 
 // Close closes the shared connections.

@@ -42,3 +42,13 @@ func (s Signal) Wait(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
+
+// JoinContexts returns a child of parent that also ends with other.
+func JoinContexts(parent, other context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	stop := context.AfterFunc(other, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
