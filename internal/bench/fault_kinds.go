@@ -3,12 +3,14 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
@@ -34,10 +36,11 @@ type faultKind struct {
 }
 
 var (
-	logRole      = []string{metapb.RoleLog}
-	flushRole    = []string{metapb.RoleFlush}
-	storageRoles = []string{metapb.RoleQuery, metapb.RoleFlush}
-	diskRoles    = []string{metapb.RoleLog, metapb.RoleMeta, metapb.RoleQuery}
+	logRole        = []string{metapb.RoleLog}
+	flushRole      = []string{metapb.RoleFlush}
+	storageRoles   = []string{metapb.RoleQuery, metapb.RoleFlush}
+	logClientRoles = []string{metapb.RoleGateway, metapb.RoleQuery, metapb.RoleFlush}
+	diskRoles      = []string{metapb.RoleLog, metapb.RoleMeta, metapb.RoleQuery}
 )
 
 var faultKinds = map[string]faultKind{
@@ -47,6 +50,7 @@ var faultKinds = map[string]faultKind{
 	"pause":             {roles, fault.pauseNode},
 	"partition":         {roles, func(f fault, ctx context.Context) error { return f.partitionNode(ctx, 1, true, true) }},
 	"partial-partition": {roles, func(f fault, ctx context.Context) error { return f.partitionNode(ctx, 0.5, true, true) }},
+	"broken-log-link":   {logClientRoles, fault.breakLogLink},
 	"block-outbound":    {roles, func(f fault, ctx context.Context) error { return f.partitionNode(ctx, 1, true, false) }},
 	"block-inbound":     {roles, func(f fault, ctx context.Context) error { return f.partitionNode(ctx, 1, false, true) }},
 	"slow-disk":         {logRole, injectRule(faults.Rule{Point: wal.FaultPointSync, Action: faults.Delay, Delay: 500 * time.Millisecond})},
@@ -95,9 +99,24 @@ func (f fault) restoreOldDisk(ctx context.Context) error {
 	return errors.Join(f.local.KillNode(name), os.RemoveAll(directory), os.Rename(backup, directory), f.local.StartNode(ctx, name))
 }
 
-// partitionNode blocks the node's traffic with a fraction of the other nodes. Only the dialing side of a
-// connection has fault points, so each direction needs a rule on both nodes.
+// partitionNode blocks the node's traffic with a fraction of the other nodes.
 func (f fault) partitionNode(ctx context.Context, peerFraction float64, blockOutbound, blockInbound bool) error {
+	others := slices.DeleteFunc(f.local.Nodes(), func(node devcluster.Node) bool { return node.Name == f.node.Name })
+	var peers []devcluster.Node
+	for _, index := range f.random.Perm(len(others))[:int(math.Ceil(peerFraction*float64(len(others))))] {
+		peers = append(peers, others[index])
+	}
+	return f.blockPeers(ctx, peers, blockOutbound, blockInbound)
+}
+
+// breakLogLink blocks the node's traffic with one log node.
+func (f fault) breakLogLink(ctx context.Context) error {
+	logNodes := f.local.Nodes(metapb.RoleLog)
+	return f.blockPeers(ctx, logNodes[f.random.IntN(len(logNodes)):][:1], true, true)
+}
+
+// blockPeers needs a rule on both nodes for each direction, because only the dialing side of a connection has fault points.
+func (f fault) blockPeers(ctx context.Context, peers []devcluster.Node, blockOutbound, blockInbound bool) error {
 	rules := rulesByNode{}
 	addRules := func(dialer devcluster.Node, point string, listener devcluster.Node) {
 		for _, address := range []string{listener.Address, listener.EtcdClientAddress} {
@@ -110,13 +129,12 @@ func (f fault) partitionNode(ctx context.Context, peerFraction float64, blockOut
 		addRules(sender, faults.NetworkSend, receiver)
 		addRules(receiver, faults.NetworkReceive, sender)
 	}
-	peers := slices.DeleteFunc(f.local.Nodes(), func(node devcluster.Node) bool { return node.Name == f.node.Name })
-	for _, index := range f.random.Perm(len(peers))[:int(math.Ceil(peerFraction*float64(len(peers))))] {
+	for _, peer := range peers {
 		if blockOutbound {
-			blockTraffic(f.node, peers[index])
+			blockTraffic(f.node, peer)
 		}
 		if blockInbound {
-			blockTraffic(peers[index], f.node)
+			blockTraffic(peer, f.node)
 		}
 	}
 	return f.rules.applyDuring(ctx, rules, f.hold)
@@ -133,15 +151,23 @@ func injectFatalRule(rule faults.Rule) func(fault, context.Context) error {
 	return func(f fault, ctx context.Context) error {
 		f.cluster.toleratedExitCounts.Store(f.node.Name, f.node.UnexpectedExitCount+1)
 		ruleErr, killErr := injectRule(rule)(f, ctx), f.local.KillNode(f.node.Name)
-		// The expected exit, with status 1, can coincide with the kill. A panic has status 2.
-		if exit, ok := errors.AsType[*exec.ExitError](killErr); ok && exit.ExitCode() == 1 {
+		// An exit that coincides with the kill is checked below, like an earlier one.
+		if _, hasExited := errors.AsType[*exec.ExitError](killErr); hasExited {
 			killErr = nil
 		}
-		if err := errors.Join(ruleErr, killErr); err != nil {
+		stopped, err := f.local.GetNode(f.node.Name)
+		if err := errors.Join(ruleErr, killErr, err, checkDiskErrorExit(stopped.ExitState)); err != nil {
 			return err
 		}
-		stopped, err := f.local.GetNode(f.node.Name)
 		f.cluster.toleratedExitCounts.Store(f.node.Name, stopped.UnexpectedExitCount)
-		return errors.Join(err, f.local.StartNode(ctx, f.node.Name))
+		return f.local.StartNode(ctx, f.node.Name)
 	}
+}
+
+// checkDiskErrorExit accepts status 1 and the injector's SIGKILL. A panic has status 2.
+func checkDiskErrorExit(state *os.ProcessState) error {
+	if state == nil || state.ExitCode() == 1 || state.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL {
+		return nil
+	}
+	return fmt.Errorf("the node ended with %s, expected exit status 1", state)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -36,6 +37,8 @@ type Node struct {
 	Running bool `json:"-"`
 	// UnexpectedExitCount counts exits that KillNode, StopNode and Stop did not cause.
 	UnexpectedExitCount int `json:"-"`
+	// ExitState is nil while the node is running.
+	ExitState *os.ProcessState `json:"-"`
 }
 
 // describeNode derives a node's addresses and command from the layout. The caller holds c.mutex.

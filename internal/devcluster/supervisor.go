@@ -34,6 +34,9 @@ type supervisedNode struct {
 func (n *supervisedNode) getStatus() Node {
 	status := n.description
 	status.PID, status.Running, status.UnexpectedExitCount = n.process.handle.Pid, n.process.isRunning(), n.unexpectedExitCount
+	if !status.Running {
+		status.ExitState = n.process.state
+	}
 	return status
 }
 
