@@ -108,6 +108,7 @@ func TestDrainRefusesTheLastNodesAndCanBeCanceled(t *testing.T) {
 	for _, name := range drained {
 		cluster.runDrain(name)
 	}
+	waitForOutput(t, cluster.Cluster, " drained ", len(drained), "status")
 	for _, name := range []string{"log-0", "query-1", "flush-1", "gateway-1"} {
 		_, err := cluster.Client.DrainNode(t.Context(), name)
 		require.ErrorContains(t, err, "add a node first")

@@ -2339,6 +2339,8 @@ type NodeStatus struct {
 	Role    string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Address string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// "up", "down", "draining" (marked by a drain, and something still depends on it) or "drained" (safe to stop).
+	State string `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
 	// Why the node could not answer. If it is set, the fields below are zero.
 	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// Anonymous memory, which excludes mapped segment files.
@@ -2407,6 +2409,13 @@ func (x *NodeStatus) GetZone() string {
 func (x *NodeStatus) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetState() string {
+	if x != nil {
+		return x.State
 	}
 	return ""
 }
@@ -3017,13 +3026,14 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12+\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x15.veclog.v1.NodeStatusR\x05nodes\x12=\n" +
-	"\vcollections\x18\x04 \x03(\v2\x1b.veclog.v1.CollectionStatusR\vcollections\"\xda\x02\n" +
+	"\vcollections\x18\x04 \x03(\v2\x1b.veclog.v1.CollectionStatusR\vcollections\"\xf0\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05state\x18\v \x01(\tR\x05state\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12!\n" +
 	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\x122\n" +
 	"\x15resident_memory_bytes\x18\a \x01(\x04R\x13residentMemoryBytes\x12,\n" +

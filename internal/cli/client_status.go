@@ -33,11 +33,11 @@ func printStatus(ctx context.Context, c *client.Client, output *printer, _ []str
 	}
 	table := [][]any{{"NODE", "ROLE", "ZONE", "ADDRESS", "STATE", "MEMORY", "SEARCH KERNEL"}}
 	for _, node := range status.Nodes {
-		state, memory := "up", humanize.IBytes(node.MemoryBytes)+" of "+humanize.IBytes(node.MemoryLimitBytes)
+		memory := humanize.IBytes(node.MemoryBytes) + " of " + humanize.IBytes(node.MemoryLimitBytes)
 		if node.Error != "" {
-			state, memory = "down", "-"
+			memory = "-"
 		}
-		table = append(table, []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, state, memory, cmp.Or(node.SearchKernel, "-")})
+		table = append(table, []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, node.State, memory, cmp.Or(node.SearchKernel, "-")})
 	}
 	table = append(table, nil, []any{"COLLECTION", "SHARDS", "LIVE ROWS", "UNSEALED WRITES", "UNAPPLIED WRITES"})
 	for _, collection := range status.Collections {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/placement"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -48,7 +49,9 @@ func (s *service) getStatus(ctx context.Context, _ *veclogv1.GetStatusRequest) (
 
 	// Replicas are read after the heads, so writes in between do not count as lag.
 	replicas := map[replicaID]*querypb.ShardStatus{}
+	assignmentCounts := placement.CountAssignments(snapshot.Placements)
 	for _, report := range s.inspectNodes(ctx, snapshot.Nodes) {
+		report.State = describeNodeState(report.Error == "", snapshot.Draining[report.Name], assignmentCounts[report.Name])
 		response.Nodes = append(response.Nodes, report.NodeStatus)
 		response.Problems = append(response.Problems, listNodeProblems(report)...)
 		for _, replica := range report.replicas {
@@ -116,6 +119,19 @@ func addReplicaStatus(target *veclogv1.ShardStatus, replica *querypb.ShardStatus
 	}
 	if replica.IsFresh {
 		target.FreshReplicaCount++
+	}
+}
+
+func describeNodeState(isAnswering, hasDrainMark bool, assignmentCount int) string {
+	switch {
+	case hasDrainMark && assignmentCount == 0:
+		return "drained"
+	case !isAnswering:
+		return "down"
+	case hasDrainMark:
+		return "draining"
+	default:
+		return "up"
 	}
 }
 

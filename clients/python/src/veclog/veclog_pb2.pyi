@@ -382,11 +382,12 @@ class GetStatusResponse(_message.Message):
     def __init__(self, cluster_id: _Optional[str] = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., collections: _Optional[_Iterable[_Union[CollectionStatus, _Mapping]]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("name", "role", "zone", "address", "error", "memory_bytes", "resident_memory_bytes", "memory_limit_bytes", "search_kernel", "counters")
+    __slots__ = ("name", "role", "zone", "address", "state", "error", "memory_bytes", "resident_memory_bytes", "memory_limit_bytes", "search_kernel", "counters")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
     RESIDENT_MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -397,13 +398,14 @@ class NodeStatus(_message.Message):
     role: str
     zone: str
     address: str
+    state: str
     error: str
     memory_bytes: int
     resident_memory_bytes: int
     memory_limit_bytes: int
     search_kernel: str
     counters: GatewayCounters
-    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., zone: _Optional[str] = ..., address: _Optional[str] = ..., error: _Optional[str] = ..., memory_bytes: _Optional[int] = ..., resident_memory_bytes: _Optional[int] = ..., memory_limit_bytes: _Optional[int] = ..., search_kernel: _Optional[str] = ..., counters: _Optional[_Union[GatewayCounters, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., zone: _Optional[str] = ..., address: _Optional[str] = ..., state: _Optional[str] = ..., error: _Optional[str] = ..., memory_bytes: _Optional[int] = ..., resident_memory_bytes: _Optional[int] = ..., memory_limit_bytes: _Optional[int] = ..., search_kernel: _Optional[str] = ..., counters: _Optional[_Union[GatewayCounters, _Mapping]] = ...) -> None: ...
 
 class GatewayCounters(_message.Message):
     __slots__ = ("acknowledged_row_count", "refused_row_count", "insert_latency", "search_latency")

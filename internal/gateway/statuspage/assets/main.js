@@ -26,7 +26,7 @@ function renderHealth(label, problems) {
 
 function renderNodes(nodes) {
   getElement("nodes").replaceChildren(...nodes.map((node) => {
-    const state = node.error ? "down" : "up";
+    const state = node.state;
     const memory = node.error ? "" : `${formatBytes(node.memory_bytes)} (${Math.round((100 * node.memory_bytes) / node.memory_limit_bytes)}%)`;
     const cells = [node.name, node.role, node.zone, node.address, state, memory, node.search_kernel];
     return createElement("tr", { class: state }, ...cells.map((text) => createElement("td", {}, text || "–")));
