@@ -53,5 +53,16 @@ Not built, and not measured under load.
 ## One repeated manifest
 
 The test that a commit causes no new listing failed once, on a loaded machine: the first manifest arrived twice. About
-1,000 further runs under CPU contention did not repeat it, so the cause is unknown. A reconnection may repeat a manifest, and
-consumers ignore a version that they have, so the test now allows one listing. It still fails on a listing per commit.
+1,000 further runs did not repeat it, and the test was changed to allow one listing. An independent check rejected that change:
+nothing in the test reconnects, so the contract allows no repeat.
+
+etcd cannot cause it. A read-only transaction reports the revision of its own read view, and a watcher skips every event below its
+start revision. Our client had to have ended the watch:
+
+1. A store probes its endpoint as soon as it opens. In the test that is before bootstrap, so the answer has no cluster ID.
+2. The probe's goroutine is delayed while the test bootstraps the cluster and receives the first manifest.
+3. The answer no longer matches the cluster ID. It was recognized as late and raised no alarm, but it still canceled every call on the endpoint.
+
+With 12 instrumented test processes on 2 cores, `GOMAXPROCS=32` and etcd on tmpfs, step 3 occurred in 6 of 365 runs, and one of those
+failed with the original symptom. Holding the first answer in an interceptor reproduces it directly. In production the effect was one
+needless listing and some retried calls, just after bootstrap. A late answer now cancels nothing, and the test again allows no repeat.

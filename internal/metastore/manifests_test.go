@@ -1,10 +1,15 @@
 package metastore_test
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
@@ -88,19 +93,48 @@ func TestWatchManifestsDeliversTheListingAndThenCommits(t *testing.T) {
 
 func TestWatchManifestsDoesNotListAgainAfterCommit(t *testing.T) {
 	t.Parallel()
-	server := metatest.Start(t)
+	requireEachCommitDeliveredOnce(t, metatest.Start(t).Store, func() {})
+}
+
+// A Store probes its endpoint as soon as it opens, and that answer can be processed after later ones.
+func TestLateAnswerFromBeforeBootstrapEndsNoWatch(t *testing.T) {
+	t.Parallel()
+	var isFirstCallAnswered atomic.Bool
+	release := make(chan struct{})
+	delayFirstAnswer := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		if err == nil && !isFirstCallAnswered.Swap(true) {
+			select {
+			case <-release:
+			case <-t.Context().Done():
+			}
+		}
+		return err
+	}
+	store, err := metastore.Open(t.Context(), metastore.Config{
+		Endpoints: metatest.StartEtcd(t), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(delayFirstAnswer)},
+	})
+	require.NoError(t, err)
+	t.Cleanup(store.Close)
+	require.Eventually(t, isFirstCallAnswered.Load, time.Minute, time.Millisecond)
+	_, err = store.InitializeCluster(t.Context())
+	require.NoError(t, err)
+	requireEachCommitDeliveredOnce(t, store, sync.OnceFunc(func() {
+		close(release)
+		waitForHealth(t, store, metastore.Health{Reachable: true})
+	}))
+}
+
+func requireEachCommitDeliveredOnce(t *testing.T, store *metastore.Store, afterDelivery func()) {
 	const shardCount = 8
-	delivered, repeatCount := make(chan uint32, shardCount*shardCount), 0
-	go server.Store.WatchManifests(t.Context(), func(id shard.ID, _ manifest.Manifest) { delivered <- id.Index })
+	delivered := make(chan uint32, shardCount*shardCount)
+	go store.WatchManifests(t.Context(), func(id shard.ID, _ manifest.Manifest) { delivered <- id.Index })
 	for index := range uint32(shardCount) {
 		id := shard.ID{Collection: 1, Index: index}
-		current, err := server.Store.FenceShard(t.Context(), id, "flush-0")
+		current, err := store.FenceShard(t.Context(), id, "flush-0")
 		require.NoError(t, err)
-		require.NoError(t, server.Store.CommitManifest(t.Context(), id, appendSeal(current, 1)))
-		for <-delivered != index {
-			repeatCount++
-		}
+		require.NoError(t, store.CommitManifest(t.Context(), id, appendSeal(current, 1)))
+		require.Equal(t, index, <-delivered)
+		afterDelivery()
 	}
-	// One reconnection may repeat every manifest. A listing after each commit would repeat at least 21.
-	require.Less(t, repeatCount, shardCount)
 }

@@ -142,8 +142,11 @@ func (s *Store) attemptTransaction(ctx context.Context, client *clientv3.Client,
 		return nil, err
 	}
 	if err := s.history.checkAnswer(before, history{string(getFirstValue(response)), response.Header.Revision}); err != nil {
-		// etcd's client resumes a watch on whichever server answers at the address.
-		s.endpoints.cancelCalls(client)
+		// etcd's client resumes a watch on whichever server answers at the address. The answer to a request
+		// from before the cluster ID was known may only be late, which is no reason to end other calls.
+		if before.clusterValue != "" {
+			s.endpoints.cancelCalls(client)
+		}
 		return nil, err
 	}
 	response.Responses = response.Responses[1:]

@@ -19,8 +19,8 @@ type Server struct {
 	Catalog   *metastore.Catalog
 }
 
-// Start starts a Server.
-func Start(t testing.TB) *Server {
+// StartEtcd starts a member that is not bootstrapped, and returns its endpoints.
+func StartEtcd(t testing.TB) []string {
 	t.Helper()
 	member, err := etcdserver.Start(etcdserver.Config{
 		Name:                "meta",
@@ -35,10 +35,15 @@ func Start(t testing.TB) *Server {
 	t.Cleanup(member.Close)
 	require.NoError(t, member.WaitUntilReady(t.Context()))
 	member.AcceptClients()
+	return []string{member.ClientAddress}
+}
 
-	server := &Server{Endpoints: []string{member.ClientAddress}}
+// Start starts a Server.
+func Start(t testing.TB) *Server {
+	t.Helper()
+	server := &Server{Endpoints: StartEtcd(t)}
 	server.Store = server.OpenStore(t)
-	_, err = server.Store.InitializeCluster(t.Context())
+	_, err := server.Store.InitializeCluster(t.Context())
 	require.NoError(t, err)
 	server.Catalog, err = server.Store.OpenCatalog(t.Context())
 	require.NoError(t, err)
