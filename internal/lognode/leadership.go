@@ -25,7 +25,7 @@ func (g *group) isServing() bool { return g.leadership.Load() != nil }
 // beginLeadership runs when a leader applies the first entry of its term, which is then its last entry.
 func (g *group) beginLeadership() {
 	g.proposals.lastIndex, g.election.expectedMatch = g.appliedIndex, g.appliedIndex
-	g.transfer = transferState{}
+	g.transfer = transferState{backoffTicks: initialBackoffTicks}
 	for _, s := range g.shards {
 		s.committedHead.Store(s.head)
 	}

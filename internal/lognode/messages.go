@@ -42,6 +42,10 @@ func (g *group) receiveMessage(sender *peer, message *raftpb.Message) {
 		if !g.admitPreVote(message) {
 			return
 		}
+	case raftpb.MsgTimeoutNow:
+		if g.node.stopping.Load() {
+			return
+		}
 	case raftpb.MsgSnap:
 		g.includeRecipient(message.Snapshot)
 	case raftpb.MsgHeartbeat:

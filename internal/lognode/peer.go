@@ -3,6 +3,7 @@ package lognode
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,7 +31,8 @@ type peer struct {
 	// available is true while the probes succeed in both directions. No Raft message is exchanged with an
 	// unavailable peer, which turns a one-way partition into a symmetric one.
 	available atomic.Bool
-	// diskHeadroom is the result of the peer's getDiskHeadroom, as of its last probe response.
+	// diskHeadroom is the result of the peer's getDiskHeadroom, as of its last probe response. It is unlimited
+	// before the first.
 	diskHeadroom atomic.Int64
 	// disk is nil until the first probe response.
 	disk atomic.Pointer[metapb.LogDisk]
@@ -59,6 +61,7 @@ func (n *logNode) getPeer(name string) *peer {
 	p := &peer{node: n, name: strings.Clone(name), messagesQueued: wait.NewSignal(), probeDue: wait.NewSignal(), cancelReplication: func() {}}
 	p.reachable.Store(true)
 	p.available.Store(true)
+	p.diskHeadroom.Store(math.MaxInt64)
 	n.peers[p.name] = p
 	go p.maintainStream(p.sendMessages, func(error) { p.takeMessages() })
 	go p.maintainStream(p.exchangeProbes, p.handleProbeFailure)

@@ -12,6 +12,9 @@ const (
 	transferTimeoutTicks = 3
 	// transferBackoffTicks follows a transfer to the preferred leader that timed out.
 	transferBackoffTicks = 50
+	// initialBackoffTicks keeps a new leader from returning the group before a probe has shown why the preferred
+	// leader gave it away.
+	initialBackoffTicks = 10
 	// minFitDuration is how long the preferred leader must have been healthy before leadership returns to it.
 	minFitDuration = 3 * time.Second
 	// minSuccessorFitDuration is the same for the successor of a leader with a slow or full disk. If all
