@@ -28,6 +28,10 @@ const (
 	testDimension = 4
 )
 
+// clusterSlots limits the clusters that run at once. All share one scheduler and garbage collector, and with
+// dozens of them, pauses exceed the failure timeout in tests that inject no fault.
+var clusterSlots = make(chan struct{}, 4)
+
 // testCluster runs log nodes in the test's process, with real sockets, disks and metadata.
 type testCluster struct {
 	t             *testing.T
@@ -50,6 +54,8 @@ type testNode struct {
 
 func startTestCluster(t *testing.T, nodeCount int, configure func(*Config)) *testCluster {
 	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	c := &testCluster{t: t, meta: metatest.Start(t), config: DefaultConfig()}
 	c.config.WorkerCount, c.config.FileSize, c.config.CacheSize = 2, 1<<20, 4<<20
 	if configure != nil {
