@@ -60,6 +60,7 @@ func newRoleCommand[Config any, Pointer roleConfig[Config]](
 				return err
 			}
 			defer runtime.Close()
+			runtime.ConfigureGarbageCollector()
 			return ignoreInterruption(command.Context(), runRole(command.Context(), runtime, config))
 		},
 	}

@@ -86,7 +86,7 @@ func Open(config Config) (*Runtime, error) {
 	if config.FaultInjection {
 		r.Faults = new(faults.Injector)
 	}
-	for _, step := range []func() error{r.openSecurity, r.lockDataDirectory, r.applyMemoryLimit, r.serveAdmin} {
+	for _, step := range []func() error{r.openSecurity, r.lockDataDirectory, r.resolveMemoryLimit, r.serveAdmin} {
 		if err := step(); err != nil {
 			r.Close()
 			return nil, err
@@ -116,7 +116,7 @@ func (r *Runtime) lockDataDirectory() error {
 	return nil
 }
 
-func (r *Runtime) applyMemoryLimit() error {
+func (r *Runtime) resolveMemoryLimit() error {
 	if r.MemoryLimit == 0 {
 		size, err := DetectMemory()
 		if err != nil {
@@ -124,12 +124,16 @@ func (r *Runtime) applyMemoryLimit() error {
 		}
 		r.MemoryLimit = ByteSize(float64(size) * defaultMemoryShare)
 	}
-	debug.SetMemoryLimit(int64(r.MemoryLimit))
-	r.heapBallast = make([]byte, min(r.MemoryLimit/heapBallastDivisor, maxHeapBallast))
 	r.Metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "veclog_memory_limit_bytes", Help: "The node's memory limit.",
 	}).Set(float64(r.MemoryLimit))
 	return nil
+}
+
+// ConfigureGarbageCollector applies the memory limit to the whole process, which must run only this node.
+func (r *Runtime) ConfigureGarbageCollector() {
+	debug.SetMemoryLimit(int64(r.MemoryLimit))
+	r.heapBallast = make([]byte, min(r.MemoryLimit/heapBallastDivisor, maxHeapBallast))
 }
 
 // ConnectMeta blocks until it has read the cluster's metadata.
