@@ -17,11 +17,11 @@ build:
 run: build
 	bin/veclog dev --data-dir data --sample
 
-test:
-	$(GO) test -timeout 60m ./...
-
-test-race:
-	$(GO) test -race -timeout 60m ./...
+# The multi-process tests size themselves to the whole machine, so they run after the others, one package at a time.
+test-race: TEST_FLAGS += -race
+test test-race:
+	$(GO) test $(TEST_FLAGS) -timeout 60m $$($(GO) list ./... | grep -v /veclog/test)
+	$(GO) test $(TEST_FLAGS) -timeout 60m -p 1 ./test/...
 
 test-python: build
 	cd clients/python && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy && PYTHONPATH=src $(PYTHON) -m pytest

@@ -34,3 +34,17 @@ limit, tokens ignored, and superseded rows left visible. All four tests aimed at
 The test of slow query nodes failed once, under the race detector on a loaded machine: 200,000 rows went in without a
 refusal. The writer had managed 4 MB/s, and the delayed links allowed about 7 MB/s, so by that arithmetic the query nodes
 were not the slower side. The test keeps its link delay, limits and checks, and now also delays each consumed record.
+
+## Oversubscribed test runs
+
+After one failure in CI, we ran three copies of the suite at once on 32 vCPUs for 12 minutes, two under the race detector.
+Seven tests failed, six of them in `internal/lognode`.
+
+| Cause | Change |
+|---|---|
+| A peer that had not yet answered a probe counted as having a full disk, so a stalled shard refused a write | Its space is unlimited until known |
+| A new leader could return its group to the node that had just given it away, on a stale probe (found by reading) | It waits 1 s first, and a stopping node ignores a transfer |
+| 32 log clusters ran in one process, each node with a 128 MiB heap ballast. All paused together for up to 4 s | At most four run at once, and only `veclog node` allocates the ballast |
+
+Confined to three cores under the race detector, a run of the log tests had about 550 suspected peers, and two of six runs failed. With four
+clusters at a time, each of six runs had two or three probe timeouts, and all passed. No test's limits, timing or checks changed.
