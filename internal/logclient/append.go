@@ -38,6 +38,7 @@ func (e *AppendError) Error() string { return e.Message }
 
 // appendCall collects the results of one Append.
 type appendCall struct {
+	client     *Client
 	collection *metapb.Collection
 	startTime  clock.Instant
 	pending    []pendingWrite
@@ -52,9 +53,10 @@ type appendCall struct {
 // pendingWrite is in at most one of the retry queue, a stream's queue and a stream's in-flight table.
 type pendingWrite struct {
 	*Write
-	call   *appendCall
-	group  groupID
-	result *AppendResult
+	call        *appendCall
+	group       groupID
+	encodedSize int
+	result      *AppendResult
 	// unresolvedAttemptCount counts the attempts that were sent and not definitely rejected.
 	unresolvedAttemptCount int
 	finished               bool
@@ -68,7 +70,7 @@ func (c *Client) Append(ctx context.Context, collection *metapb.Collection, writ
 		return nil
 	}
 	done := make(chan struct{})
-	call := newAppendCall(collection, writes, func([]AppendResult) { close(done) })
+	call := c.newAppendCall(collection, writes, func([]AppendResult) { close(done) })
 	if ctx.Err() == nil {
 		c.dispatchCall(call)
 	}
@@ -84,18 +86,21 @@ func (c *Client) Append(ctx context.Context, collection *metapb.Collection, writ
 // onDone is called once, possibly before StartAppend returns, and at the latest by abort. It runs on a shared
 // goroutine with locks held, so it must neither block nor call abort or the client.
 func (c *Client) StartAppend(collection *metapb.Collection, writes []Write, onDone func([]AppendResult)) (abort func(cause error)) {
-	call := newAppendCall(collection, writes, onDone)
+	call := c.newAppendCall(collection, writes, onDone)
 	c.dispatchCall(call)
 	return call.abort
 }
 
-func newAppendCall(collection *metapb.Collection, writes []Write, onDone func([]AppendResult)) *appendCall {
+func (c *Client) newAppendCall(collection *metapb.Collection, writes []Write, onDone func([]AppendResult)) *appendCall {
 	call := &appendCall{
-		collection: collection, startTime: clock.Now(), onDone: onDone, remainingCount: len(writes),
+		client: c, collection: collection, startTime: clock.Now(), onDone: onDone, remainingCount: len(writes),
 		pending: make([]pendingWrite, len(writes)), results: make([]AppendResult, len(writes)),
 	}
 	for index := range writes {
-		call.pending[index] = pendingWrite{Write: &writes[index], call: call, group: getGroupID(collection, writes[index].Shard), result: &call.results[index]}
+		write := &writes[index]
+		call.pending[index] = pendingWrite{
+			Write: write, call: call, group: getGroupID(collection, write.Shard), encodedSize: write.EncodedSize(), result: &call.results[index],
+		}
 	}
 	return call
 }
@@ -114,6 +119,7 @@ func (c *appendCall) abort(cause error) {
 		message := fmt.Sprintf("no log leader acknowledged the write to shard %d: %v", c.pending[index].Shard, cause)
 		c.pending[index].finish(0, &AppendError{Code: logpb.Code_CODE_NOT_LEADER, Message: message})
 	}
+	c.client.hasAbortedCalls.Store(true)
 }
 
 // beginAttempt reports whether the write may be sent. A write reported as refused is never sent later.
@@ -159,8 +165,8 @@ func (w *pendingWrite) finish(position uint64, err *AppendError) {
 // dispatchWrites queues each write for its leader, with one lock acquisition per leader. It reorders writes.
 func (c *Client) dispatchWrites(writes []*pendingWrite) {
 	for len(writes) > 0 {
-		target, count := c.leaders.partitionByFirstLeader(writes)
-		if target == nil || !target.appends.enqueueWrites(writes[:count]) {
+		target, count, version := c.leaders.partitionByFirstLeader(writes)
+		if target == nil || !target.appends.enqueueWrites(writes[:count], version) {
 			c.deferWrites(writes[:count])
 		}
 		writes = writes[count:]
@@ -168,7 +174,7 @@ func (c *Client) dispatchWrites(writes []*pendingWrite) {
 }
 
 // partitionByFirstLeader moves the count writes that share the leader of writes[0] to the front.
-func (t *leaderTable) partitionByFirstLeader(writes []*pendingWrite) (target *peer, count int) {
+func (t *leaderTable) partitionByFirstLeader(writes []*pendingWrite) (target *peer, count int, version uint64) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	target = t.leaders[writes[0].group].peer
@@ -178,7 +184,7 @@ func (t *leaderTable) partitionByFirstLeader(writes []*pendingWrite) (target *pe
 			count++
 		}
 	}
-	return target, count
+	return target, count, t.version
 }
 
 // retryQueue holds the writes of running Append calls that wait for a leader.

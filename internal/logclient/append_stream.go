@@ -3,7 +3,6 @@ package logclient
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -36,29 +35,60 @@ type appendStream struct {
 	startOnce sync.Once
 	queued    wait.Signal
 
-	mutex       sync.Mutex
-	queue       []*pendingWrite
-	inFlight    map[uint64]*pendingWrite
-	nextWriteID uint64
+	// queueMutex is the only lock that callers take, and nobody holds it for longer than a copy.
+	queueMutex sync.Mutex
+	queue      []*pendingWrite
+	// leadersVersion is the oldest version of the leader table by which a write of this stream was last routed.
+	leadersVersion uint64
+
+	// mutex is taken before queueMutex.
+	mutex sync.Mutex
+	// unsent holds the writes that precede those of queue.
+	unsent   []*pendingWrite
+	inFlight inFlightTable
+	sortKeys []uint64
 }
 
 // enqueueWrites returns false if the peer has been removed.
-func (s *appendStream) enqueueWrites(writes []*pendingWrite) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *appendStream) enqueueWrites(writes []*pendingWrite, leadersVersion uint64) bool {
+	s.queueMutex.Lock()
 	if s.peer.lifetime.Err() != nil {
+		s.queueMutex.Unlock()
 		return false
 	}
 	s.startOnce.Do(func() { s.peer.maintainStream(s.run) })
-	s.queue = append(s.queue, writes...)
+	s.queue, s.leadersVersion = append(s.queue, writes...), min(s.leadersVersion, leadersVersion)
+	s.queueMutex.Unlock()
 	s.queued.Notify()
 	return true
 }
 
-// takeMisrouted moves the writes that have another leader to writes, and discards the finished ones.
-func (s *appendStream) takeMisrouted(writes []*pendingWrite) []*pendingWrite {
+// drainQueueLocked moves the writes of queue to unsent.
+func (s *appendStream) drainQueueLocked() {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	s.unsent = append(s.unsent, s.queue...)
+	clear(s.queue)
+	s.queue = s.queue[:0]
+}
+
+// swapLeadersVersion returns the previous value of leadersVersion.
+func (s *appendStream) swapLeadersVersion(version uint64) uint64 {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	version, s.leadersVersion = s.leadersVersion, version
+	return version
+}
+
+// takeMisrouted moves the writes that have another leader to writes, and discards the finished ones. That visits
+// every write and stops the stream meanwhile, so it does nothing unless a leader has changed or hasAbortedCalls is set.
+func (s *appendStream) takeMisrouted(writes []*pendingWrite, hasAbortedCalls bool) []*pendingWrite {
+	leaders := &s.peer.client.leaders
+	if version := leaders.getVersion(); s.swapLeadersVersion(version) == version && !hasAbortedCalls {
+		return writes
+	}
 	take := func(write *pendingWrite) bool {
-		misrouted := s.peer.client.leaders.getPeer(write.group) != s.peer
+		misrouted := leaders.getPeer(write.group) != s.peer
 		if misrouted {
 			writes = append(writes, write)
 		}
@@ -66,8 +96,9 @@ func (s *appendStream) takeMisrouted(writes []*pendingWrite) []*pendingWrite {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue = slices.DeleteFunc(s.queue, take)
-	maps.DeleteFunc(s.inFlight, func(_ uint64, write *pendingWrite) bool { return take(write) })
+	s.drainQueueLocked()
+	s.unsent = slices.DeleteFunc(s.unsent, take)
+	s.inFlight.removeWrites(take)
 	return writes
 }
 
@@ -85,8 +116,10 @@ func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue = slices.AppendSeq(s.queue, maps.Values(s.inFlight))
-	clear(s.inFlight)
+	s.inFlight.removeWrites(func(write *pendingWrite) bool {
+		s.unsent = append(s.unsent, write)
+		return true
+	})
 	s.queued.Notify()
 	return err
 }
@@ -119,32 +152,38 @@ func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendCl
 func (s *appendStream) hasConcurrentWrites() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.inFlight) > 0 && len(s.queue) > 0
+	s.drainQueueLocked()
+	return !s.inFlight.isEmpty() && len(s.unsent) > 0
 }
 
 // takeBatch moves the queue's leading writes of one collection to the in-flight table, in shard order.
 func (s *appendStream) takeBatch(batch []*pendingWrite) (_ []*pendingWrite, firstWriteID uint64, hasMore bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	size, takenCount := 0, 0
-	for _, write := range s.queue {
-		size += write.EncodedSize()
-		if len(batch) > 0 && (size > targetFrameSize || write.group.collection != batch[0].group.collection) {
+	s.drainQueueLocked()
+	// A sort key holds the shard index in its high half and the index in unsent in its low half. The writes of a
+	// shard therefore keep their order, in which the log's retry table inserts them fastest.
+	size, takenCount, sortKeys := 0, 0, s.sortKeys[:0]
+	for index, write := range s.unsent {
+		size += write.encodedSize
+		if len(sortKeys) > 0 && (size > targetFrameSize || write.group.collection != s.unsent[uint32(sortKeys[0])].group.collection) {
 			break
 		}
 		takenCount++
 		if write.beginAttempt() {
-			batch = append(batch, write)
+			sortKeys = append(sortKeys, uint64(write.Shard)<<32|uint64(index))
 		}
 	}
-	s.queue = slices.Delete(s.queue, 0, takenCount)
-	slices.SortFunc(batch, func(left, right *pendingWrite) int { return cmp.Compare(left.Shard, right.Shard) })
-	firstWriteID = s.nextWriteID
-	for _, write := range batch {
-		s.inFlight[s.nextWriteID] = write
-		s.nextWriteID++
+	slices.Sort(sortKeys)
+	for _, sortKey := range sortKeys {
+		batch = append(batch, s.unsent[uint32(sortKey)])
 	}
-	return batch, firstWriteID, len(s.queue) > 0
+	clear(s.unsent[:takenCount])
+	s.unsent, s.sortKeys = s.unsent[takenCount:], sortKeys
+	if len(batch) > 0 {
+		firstWriteID = s.inFlight.addFrame(batch)
+	}
+	return batch, firstWriteID, len(s.unsent) > 0
 }
 
 // frameEncoder reuses its buffers, because Send has marshaled a frame when it returns.
@@ -202,11 +241,7 @@ func (s *appendStream) receiveResults(stream logpb.Log_AppendClient) error {
 func (s *appendStream) takeInFlight(writes []*pendingWrite, writeIDs []uint64) []*pendingWrite {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, writeID := range writeIDs {
-		writes = append(writes, s.inFlight[writeID])
-		delete(s.inFlight, writeID)
-	}
-	return writes
+	return s.inFlight.takeWrites(writes, writeIDs)
 }
 
 func (s *appendStream) handleFailure(failure *logpb.AppendFailure) {

@@ -56,6 +56,8 @@ type Client struct {
 	leaders       leaderTable
 	retries       retryQueue
 	subscriptions subscriptionTable
+	// hasAbortedCalls is set while the append streams may hold writes of aborted calls.
+	hasAbortedCalls atomic.Bool
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -120,9 +122,9 @@ func (c *Client) followLeaders(ctx context.Context) {
 			c.updatePeers(ctx, peers, snapshot)
 			c.leaders.removeObsolete(snapshot.Dropped)
 		}
-		writes := c.retries.takeWrites()
+		writes, hasAbortedCalls := c.retries.takeWrites(), c.hasAbortedCalls.Swap(false)
 		for _, p := range previousPeers {
-			writes = p.appends.takeMisrouted(writes)
+			writes = p.appends.takeMisrouted(writes, hasAbortedCalls)
 		}
 		c.dispatchWrites(writes)
 		c.reconcileSubscriptions(snapshot.Dropped)
@@ -149,7 +151,7 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapsh
 		}
 		p := &peer{client: c, name: name, link: newLink(c, name)}
 		p.lifetime, p.cancel = context.WithCancel(ctx)
-		p.appends = appendStream{peer: p, inFlight: map[uint64]*pendingWrite{}, queued: wait.NewSignal()}
+		p.appends = appendStream{peer: p, queued: wait.NewSignal()}
 		p.subscriptions = subscriptionStream{peer: p, request: new(logpb.SubscribeRequest), queued: wait.NewSignal()}
 		peers[name] = p
 		c.links.Store(p.link, nil)

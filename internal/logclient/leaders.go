@@ -27,6 +27,8 @@ type leader struct {
 type leaderTable struct {
 	mutex   sync.RWMutex
 	leaders map[groupID]leader
+	// version increases with every change of leaders.
+	version uint64
 	// changed is closed and replaced after every announcement.
 	changed chan struct{}
 }
@@ -36,6 +38,12 @@ func (t *leaderTable) getPeer(group groupID) *peer {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.leaders[group].peer
+}
+
+func (t *leaderTable) getVersion() uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.version
 }
 
 func (t *leaderTable) getChanged() <-chan struct{} {
@@ -55,6 +63,7 @@ func (t *leaderTable) recordLeaderships(p *peer, leaderships []*logpb.Leadership
 			t.leaders[group] = leader{p, leadership.Term}
 		}
 	}
+	t.version++
 	close(t.changed)
 	t.changed = make(chan struct{})
 }
@@ -64,7 +73,11 @@ func (t *leaderTable) removeObsolete(dropped map[uint64]bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.leaders, func(group groupID, current leader) bool {
-		return dropped[group.collection] || current.peer.lifetime.Err() != nil
+		isObsolete := dropped[group.collection] || current.peer.lifetime.Err() != nil
+		if isObsolete {
+			t.version++
+		}
+		return isObsolete
 	})
 }
 
