@@ -144,13 +144,14 @@ func (s capacitySearch) estimateRate(ctx context.Context, t *target, config Conf
 		})
 	}
 	workers.Wait()
-	if ctx.Err() != nil || g.counts.AcknowledgedRowCount+g.counts.CompletedSearchCount == 0 {
-		return nil, fmt.Errorf("closed-loop estimate: %w", cmp.Or(ctx.Err(), g.firstError, errors.New("no request completed")))
+	counts := g.getCounts()
+	if ctx.Err() != nil || counts.AcknowledgedRowCount+counts.CompletedSearchCount == 0 {
+		return nil, fmt.Errorf("closed-loop estimate: %w", cmp.Or(ctx.Err(), g.getFirstError(), errors.New("no request completed")))
 	}
 	seconds := time.Since(start).Seconds()
 	report := &Report{
-		Dimension: config.Dimension, DurationSeconds: seconds, Counts: g.counts,
-		AcknowledgedRowsPerS: float64(g.counts.AcknowledgedRowCount) / seconds, SearchesPerS: float64(g.counts.CompletedSearchCount) / seconds,
+		Dimension: config.Dimension, DurationSeconds: seconds, Counts: counts,
+		AcknowledgedRowsPerS: float64(counts.AcknowledgedRowCount) / seconds, SearchesPerS: float64(counts.CompletedSearchCount) / seconds,
 	}
 	report.setViolations(t.session.Checker)
 	return report, nil

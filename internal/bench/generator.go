@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -65,11 +66,17 @@ type generator struct {
 
 	ack, findable, search, refusal *latencyRecorder
 
-	mutex  sync.Mutex
-	counts Counts
-	// lastWriteAt and lastSearchAt are the times of the last responses.
-	lastWriteAt, lastSearchAt, lastExactCheckAt time.Time
-	firstError                                  error
+	tallies    striped[tally]
+	firstError atomic.Pointer[error]
+
+	exactCheckMutex  sync.Mutex
+	lastExactCheckAt time.Time
+}
+
+// tally is Counts with the times of the last responses.
+type tally struct {
+	Counts
+	lastWriteAt, lastSearchAt time.Time
 }
 
 func newGenerator(config Config, session *load.Session, keys *keyChooser) *generator {
@@ -109,7 +116,7 @@ func (g *generator) newWriteStream(rowRate float64, rowCount int) stream {
 		},
 		skip: func(scheduledAt time.Time) {
 			g.recordFailure(g.ack, scheduledAt)
-			g.updateCounts(nil, func(counts *Counts) { counts.UnsentRowCount += rowCount })
+			g.updateCounts(nil, func(counts *tally) { counts.UnsentRowCount += rowCount })
 		},
 	}
 }
@@ -130,19 +137,19 @@ func (g *generator) sendWrite(ctx context.Context, scheduledAt time.Time, random
 	default:
 		g.recordFailure(g.ack, scheduledAt)
 	}
-	g.updateCounts(err, func(counts *Counts) {
+	g.updateCounts(err, func(counts *tally) {
 		counts.AcknowledgedRowCount += result.AcknowledgedRowCount
 		counts.UnknownRowCount += result.UnknownRowCount
 		if err != nil {
 			counts.FailedWriteCount++
 		}
-		g.lastWriteAt = now
+		counts.lastWriteAt = now
 	})
 }
 
 func (g *generator) observeFailedAttempt(failure *client.Error) {
 	if failure.Code == codes.ResourceExhausted {
-		g.updateCounts(failure, func(counts *Counts) { counts.RefusedRowCount += len(failure.RefusedRows) })
+		g.updateCounts(failure, func(counts *tally) { counts.RefusedRowCount += len(failure.RefusedRows) })
 	}
 }
 
@@ -152,12 +159,12 @@ func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, rando
 	err := g.session.Search(ctx, query, load.Bounded, func([]checker.Hit) {
 		now := time.Now()
 		g.search.recordLatency(now.Sub(scheduledAt))
-		g.updateCounts(nil, func(counts *Counts) {
+		g.updateCounts(nil, func(counts *tally) {
 			counts.CompletedSearchCount++
 			if query.Exact {
 				counts.ExactCheckCount++
 			}
-			g.lastSearchAt = now
+			counts.lastSearchAt = now
 		})
 	})
 	if err != nil {
@@ -167,8 +174,8 @@ func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, rando
 }
 
 func (g *generator) claimExactCheck(scheduledAt time.Time) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	g.exactCheckMutex.Lock()
+	defer g.exactCheckMutex.Unlock()
 	if scheduledAt.Sub(g.lastExactCheckAt) < g.config.ExactCheckInterval {
 		return false
 	}
@@ -178,7 +185,7 @@ func (g *generator) claimExactCheck(scheduledAt time.Time) bool {
 
 func (g *generator) recordFailedSearch(scheduledAt time.Time) {
 	g.recordFailure(g.search, scheduledAt)
-	g.updateCounts(nil, func(counts *Counts) { counts.FailedSearchCount++ })
+	g.updateCounts(nil, func(counts *tally) { counts.FailedSearchCount++ })
 }
 
 func (g *generator) sendProbe(ctx context.Context, scheduledAt time.Time, _ *rand.Rand) {
@@ -220,26 +227,37 @@ func (g *generator) runProbe(ctx context.Context, scheduledAt time.Time) error {
 
 func (g *generator) recordMiss(scheduledAt time.Time) {
 	g.recordFailure(g.findable, scheduledAt)
-	g.updateCounts(nil, func(counts *Counts) { counts.FindableMissCount++ })
+	g.updateCounts(nil, func(counts *tally) { counts.FindableMissCount++ })
 }
 
 func (g *generator) recordFailure(recorder *latencyRecorder, scheduledAt time.Time) {
 	recorder.recordLatency(max(time.Since(scheduledAt), g.config.RequestTimeout))
 }
 
-func (g *generator) recordError(err error) { g.updateCounts(err, func(*Counts) {}) }
+func (g *generator) recordError(err error) { g.updateCounts(err, func(*tally) {}) }
 
-func (g *generator) updateCounts(err error, update func(*Counts)) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	update(&g.counts)
-	if g.firstError == nil {
-		g.firstError = err
+func (g *generator) updateCounts(err error, update func(*tally)) {
+	g.tallies.updateAny(update)
+	if err != nil && g.firstError.Load() == nil {
+		g.firstError.CompareAndSwap(nil, new(err))
 	}
 }
 
-func (g *generator) getCounts() Counts {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.counts
+// getFirstError returns nil if no request has failed.
+func (g *generator) getFirstError() error {
+	if err := g.firstError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
+
+func (g *generator) sumTallies() (sum tally) {
+	g.tallies.updateAll(func(part *tally) {
+		sum.add(part.Counts)
+		sum.lastWriteAt = slices.MaxFunc([]time.Time{sum.lastWriteAt, part.lastWriteAt}, time.Time.Compare)
+		sum.lastSearchAt = slices.MaxFunc([]time.Time{sum.lastSearchAt, part.lastSearchAt}, time.Time.Compare)
+	})
+	return sum
+}
+
+func (g *generator) getCounts() Counts { return g.sumTallies().Counts }

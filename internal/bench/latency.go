@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -50,27 +49,26 @@ func summarizeBuckets(cumulativeCounts map[float64]float64) Latency {
 
 // latencyRecorder accumulates latencies for the whole trial and for the current sampling interval.
 type latencyRecorder struct {
-	mutex           sync.Mutex
-	total, interval *hdrhistogram.Histogram
+	total *hdrhistogram.Histogram
+	// interval holds the latencies since the last call of endInterval.
+	interval striped[[]time.Duration]
 }
 
-func newLatencyRecorder() *latencyRecorder {
-	return &latencyRecorder{total: newHistogram(), interval: newHistogram()}
-}
+func newLatencyRecorder() *latencyRecorder { return &latencyRecorder{total: newHistogram()} }
 
 func (r *latencyRecorder) recordLatency(latency time.Duration) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	// RecordValue fails only outside the histogram's range.
-	_ = r.interval.RecordValue(max(0, min(latency, maxRecordedLatency)).Microseconds())
+	r.interval.updateAny(func(latencies *[]time.Duration) { *latencies = append(*latencies, latency) })
 }
 
 // endInterval adds the current interval to total and summarizes it. Calls must not be concurrent.
 func (r *latencyRecorder) endInterval() Latency {
+	var taken [][]time.Duration
+	r.interval.updateAll(func(latencies *[]time.Duration) { taken, *latencies = append(taken, *latencies), nil })
 	interval := newHistogram()
-	r.mutex.Lock()
-	interval, r.interval = r.interval, interval
-	r.mutex.Unlock()
+	for _, latency := range slices.Concat(taken...) {
+		// RecordValue fails only outside the histogram's range.
+		_ = interval.RecordValue(max(0, min(latency, maxRecordedLatency)).Microseconds())
+	}
 	r.total.Merge(interval)
 	return summarizeHistogram(interval)
 }

@@ -91,10 +91,11 @@ type ApplyLatency struct {
 }
 
 func (r *trial) buildReport() *Report {
+	sum := r.generator.sumTallies()
 	g, config := r.generator, r.config
 	report := &Report{
 		Dimension: config.Dimension, DurationSeconds: r.samples[len(r.samples)-1].ElapsedSeconds,
-		OfferedRowsPerS: config.RowRate, OfferedSearchesPerS: config.SearchRate, Counts: g.counts,
+		OfferedRowsPerS: config.RowRate, OfferedSearchesPerS: config.SearchRate, Counts: sum.Counts,
 		AckLatency:      AckLatency(summarizeHistogram(g.ack.total)),
 		FindableLatency: FindableLatency(summarizeHistogram(g.findable.total)),
 		SearchLatency:   SearchLatency(summarizeHistogram(g.search.total)),
@@ -103,16 +104,16 @@ func (r *trial) buildReport() *Report {
 		RefusalP99Ms: g.refusal.endInterval().P99, FaultCount: len(r.faults), Faults: attributeDelays(r.faults, r.samples),
 	}
 	scheduledSeconds := min(config.Duration.Seconds(), report.DurationSeconds)
-	report.AcknowledgedRowsPerS = float64(g.counts.AcknowledgedRowCount) / max(scheduledSeconds, g.lastWriteAt.Sub(r.start).Seconds())
-	report.SearchesPerS = float64(g.counts.CompletedSearchCount) / max(scheduledSeconds, g.lastSearchAt.Sub(r.start).Seconds())
+	report.AcknowledgedRowsPerS = float64(sum.AcknowledgedRowCount) / max(scheduledSeconds, sum.lastWriteAt.Sub(r.start).Seconds())
+	report.SearchesPerS = float64(sum.CompletedSearchCount) / max(scheduledSeconds, sum.lastSearchAt.Sub(r.start).Seconds())
 	if len(report.Roles) > 0 {
 		report.ServerCPUSeconds = new(r.monitor.getIncrease(cpuMetric))
 		report.HandoffCount = new(int(r.monitor.getIncrease(handoffMetric)))
 		report.SealCount = new(int(r.monitor.getIncrease(sealMetric)))
 		report.ElectionCount = new(int(r.monitor.getIncrease(electionMetric)))
 	}
-	if g.firstError != nil {
-		report.FirstRequestError = g.firstError.Error()
+	if err := g.getFirstError(); err != nil {
+		report.FirstRequestError = err.Error()
 	}
 	return report
 }

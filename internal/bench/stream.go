@@ -76,6 +76,9 @@ func (p *workerPool) dispatchRequest(ctx, sendCtx context.Context, request sched
 }
 
 func (p *workerPool) runWorker(ctx context.Context, request scheduledRequest) {
+	// Every request registers with its context, which takes a lock. Workers therefore do not share one.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var source rand.PCG
 	random := rand.New(&source)
 	for ok := true; ok; request, ok = <-p.requests {
