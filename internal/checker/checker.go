@@ -76,8 +76,8 @@ type Checker struct {
 	// shardHeads holds the highest acknowledged position of each shard.
 	shardHeads []atomic.Uint64
 
-	// requestMutex guards the two lists below. It is held for constant time, and never with a partition's mutex.
-	requestMutex sync.Mutex
+	// requestMutex guards the two lists below. Its holder never waits for a partition's mutex.
+	requestMutex combiningMutex
 	// endedWrites holds the writes whose acknowledged versions are not settled, in order of completion.
 	endedWrites []*Write
 	// activeReads holds *Read values in start order.
@@ -99,6 +99,10 @@ func New(config Config) *Checker {
 
 // GetViolations returns the first violations and the count of all.
 func (c *Checker) GetViolations() (first []Violation, totalCount int) {
+	for index := range uint64(partitionCount) {
+		// This applies the queued updates, which can report violations.
+		c.lockPartition(index * keyRunLength).mutex.Unlock()
+	}
 	c.violationMutex.Lock()
 	defer c.violationMutex.Unlock()
 	return slices.Clone(c.violations), c.violationCount
@@ -117,9 +121,13 @@ func (c *Checker) ReportViolation(kind Kind, format string, arguments ...any) {
 // GetKeyCount returns one more than the highest key index written.
 func (c *Checker) GetKeyCount() uint64 { return c.keyCount.Load() }
 
+func (c *Checker) getPartition(key uint64) *partition {
+	return &c.partitions[key/keyRunLength%partitionCount]
+}
+
 // lockPartition returns the partition of key, whose mutex the caller must unlock.
 func (c *Checker) lockPartition(key uint64) *partition {
-	p := &c.partitions[key/keyRunLength%partitionCount]
+	p := c.getPartition(key)
 	p.mutex.Lock()
 	return p
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -98,7 +97,7 @@ func (a *pagedArray[T]) getElement(index uint64) *T {
 
 // partition stores the versions of a share of the keys without Go pointers. Its methods require its mutex.
 type partition struct {
-	mutex            sync.Mutex
+	mutex            combiningMutex
 	keys             pagedArray[keyState]
 	settledLiveCount uint64
 	// A free element of versions has sequence 0.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -41,15 +42,44 @@ func (c *Checker) BeginWrite(keys []uint64, isDelete bool) *Write {
 	w := &Write{checker: c, Keys: c.FormatKeys(keys), rows: make([]writtenRow, len(keys))}
 	w.firstSequence = c.lastSequence.Add(uint64(len(keys))) - uint64(len(keys)) + 1
 	var keyCount uint64
+	shardHeads := make([]uint64, len(keys))
 	for index, key := range keys {
 		shard := c.routeKey(w.Keys[index])
-		p := c.lockPartition(key)
-		versionIndex := p.addVersion(versionID{key, w.firstSequence + uint64(index)}, isDelete, c.shardHeads[shard].Load())
-		p.mutex.Unlock()
-		w.rows[index], keyCount = writtenRow{key, shard, versionIndex}, max(keyCount, key+1)
+		w.rows[index], shardHeads[index], keyCount = writtenRow{key: key, shard: shard}, c.shardHeads[shard].Load(), max(keyCount, key+1)
 	}
+	w.updateRows(func(p *partition, row *writtenRow, index int) {
+		row.versionIndex = p.addVersion(versionID{row.key, w.firstSequence + uint64(index)}, isDelete, shardHeads[index])
+	})
 	storeMaximum(&c.keyCount, keyCount)
 	return w
+}
+
+// updateRows calls update for each row with the mutex of its partition held, at the latest before the next read
+// of that partition. It never waits.
+func (w *Write) updateRows(update func(p *partition, row *writtenRow, index int)) {
+	for start := 0; start < len(w.rows); {
+		p, end := w.checker.getPartition(w.rows[start].key), start+1
+		for end < len(w.rows) && w.checker.getPartition(w.rows[end].key) == p {
+			end++
+		}
+		w.updateRange(p, start, end, update)
+		start = end
+	}
+}
+
+func (w *Write) updateRange(p *partition, start, end int, update func(*partition, *writtenRow, int)) {
+	if !p.mutex.TryLock() {
+		p.mutex.queueUpdate(func() { w.updateRangeLocked(p, start, end, update) })
+		return
+	}
+	defer p.mutex.Unlock()
+	w.updateRangeLocked(p, start, end, update)
+}
+
+func (w *Write) updateRangeLocked(p *partition, start, end int, update func(*partition, *writtenRow, int)) {
+	for index := start; index < end; index++ {
+		update(p, &w.rows[index], index)
+	}
 }
 
 // FormatKeys returns the primary keys with the given indexes. The strings share one allocation.
@@ -88,46 +118,59 @@ func (w *Write) GetAttributes(rowIndex int) map[string]any {
 func (w *Write) End(outcome Outcome) {
 	c := w.checker
 	w.endedAt = c.config.Clock()
-	for _, index := range outcome.UnknownRows {
-		w.rows[index].versionIndex = 0
-	}
-	for _, index := range outcome.RefusedRows {
-		c.refuseRow(&w.rows[index])
-	}
-	for _, row := range w.rows {
-		if row.versionIndex != 0 {
-			w.acknowledgeRow(row, outcome)
+	results, lastSequence := w.listRowResults(outcome), c.lastSequence.Load()
+	w.updateRows(func(p *partition, row *writtenRow, index int) {
+		switch v, result := p.getVersion(row.versionIndex), results[index]; {
+		case result.isUnknown:
+			row.versionIndex = 0
+		case result.isRefused:
+			c.refuseVersion(p, v)
+			row.versionIndex = 0
+		default:
+			if result.hasPosition {
+				c.assignPosition(v, row.shard, result.position)
+			}
+			p.acknowledgeVersion(v, w.endedAt, lastSequence)
 		}
-	}
-	var buffer [maxSettledWritesPerEnd]*Write
-	for _, old := range c.exchangeEndedWrites(w, buffer[:0]) {
-		old.settleRows()
-	}
-}
-
-func (w *Write) acknowledgeRow(row writtenRow, outcome Outcome) {
-	c := w.checker
-	p := c.lockPartition(row.key)
-	defer p.mutex.Unlock()
-	v := p.getVersion(row.versionIndex)
-	if outcome.GetPosition != nil {
-		c.assignPosition(v, row.shard, outcome.GetPosition(row.shard))
-	}
-	p.acknowledgeVersion(v, w.endedAt, c.lastSequence.Load())
-}
-
-func (c *Checker) refuseRow(row *writtenRow) {
-	if row.versionIndex == 0 {
+	})
+	if !slices.ContainsFunc(results, func(result rowResult) bool { return !result.isUnknown && !result.isRefused }) {
 		return
 	}
-	p := c.lockPartition(row.key)
-	defer p.mutex.Unlock()
-	v := p.getVersion(row.versionIndex)
+	if !c.requestMutex.TryLock() {
+		c.requestMutex.queueUpdate(func() { c.addEndedWrite(w) })
+		return
+	}
+	defer c.requestMutex.Unlock()
+	c.addEndedWrite(w)
+}
+
+// rowResult is the part of an Outcome that concerns one row.
+type rowResult struct {
+	position                          uint64
+	hasPosition, isUnknown, isRefused bool
+}
+
+func (w *Write) listRowResults(outcome Outcome) []rowResult {
+	results := make([]rowResult, len(w.rows))
+	if outcome.GetPosition != nil {
+		for index := range results {
+			results[index] = rowResult{position: outcome.GetPosition(w.rows[index].shard), hasPosition: true}
+		}
+	}
+	for _, index := range outcome.UnknownRows {
+		results[index].isUnknown = true
+	}
+	for _, index := range outcome.RefusedRows {
+		results[index].isRefused = true
+	}
+	return results
+}
+
+func (c *Checker) refuseVersion(p *partition, v *version) {
 	if v.committedBy != math.MaxUint64 {
 		c.ReportViolation(RefusedRow, "%s: version %v was returned by a read and then refused", c.describeKey(v.key), *v)
 	}
 	p.removeVersion(v)
-	row.versionIndex = 0
 }
 
 func (c *Checker) assignPosition(v *version, shard uint32, position uint64) {
@@ -143,29 +186,21 @@ func (c *Checker) assignPosition(v *version, shard uint32, position uint64) {
 // maxSettledWritesPerEnd keeps the end of a slow read from causing a long pause in one write.
 const maxSettledWritesPerEnd = 8
 
-// exchangeEndedWrites queues ended, and moves to buffer the oldest writes that every present and future read must see.
-func (c *Checker) exchangeEndedWrites(ended *Write, buffer []*Write) []*Write {
-	c.requestMutex.Lock()
-	defer c.requestMutex.Unlock()
+// addEndedWrite queues ended, and settles the oldest writes that every present and future read must see.
+// It requires requestMutex.
+func (c *Checker) addEndedWrite(ended *Write) {
 	c.endedWrites = append(c.endedWrites, ended)
 	earliestStart := ended.endedAt
 	if oldest := c.activeReads.Front(); oldest != nil {
 		earliestStart = oldest.Value.(*Read).startedAt
 	}
-	for len(buffer) < cap(buffer) && len(c.endedWrites) > 0 && c.endedWrites[0].endedAt < earliestStart-FreshnessBound {
-		buffer = append(buffer, c.endedWrites[0])
+	for count := 0; count < maxSettledWritesPerEnd && len(c.endedWrites) > 0 && c.endedWrites[0].endedAt < earliestStart-FreshnessBound; count++ {
+		c.endedWrites[0].updateRows(func(p *partition, row *writtenRow, _ int) {
+			if row.versionIndex != 0 {
+				p.settleVersion(p.getVersion(row.versionIndex))
+			}
+		})
 		c.endedWrites[0] = nil
 		c.endedWrites = c.endedWrites[1:]
-	}
-	return buffer
-}
-
-func (w *Write) settleRows() {
-	for _, row := range w.rows {
-		if row.versionIndex != 0 {
-			p := w.checker.lockPartition(row.key)
-			p.settleVersion(p.getVersion(row.versionIndex))
-			p.mutex.Unlock()
-		}
 	}
 }
