@@ -101,7 +101,7 @@ func (r *trial) buildReport() *Report {
 		SearchLatency:   SearchLatency(summarizeHistogram(g.search.total)),
 		ApplyLatency:    ApplyLatency(r.monitor.getApplyLatency()),
 		Roles:           r.monitor.getRoleUsages(), samples: r.samples,
-		RefusalP99Ms: g.refusal.endInterval().P99, FaultCount: len(r.faults), Faults: attributeDelays(r.faults, r.samples),
+		RefusalP99Ms: summarizeHistogram(g.refusal.total).P99, FaultCount: len(r.faults), Faults: attributeDelays(r.faults, r.samples),
 	}
 	scheduledSeconds := min(config.Duration.Seconds(), report.DurationSeconds)
 	report.AcknowledgedRowsPerS = float64(sum.AcknowledgedRowCount) / max(scheduledSeconds, sum.lastWriteAt.Sub(r.start).Seconds())

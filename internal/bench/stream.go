@@ -3,11 +3,15 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
+
+// maxDispatcherRate is the share of a schedule, in requests per second, that one goroutine keeps up with.
+const maxDispatcherRate = 50_000
 
 // stream is an open-loop schedule of one kind of request. Request i is due at a random time within
 // [i/rate, (i+1)/rate), whether or not the earlier ones have completed.
@@ -29,26 +33,37 @@ type scheduledRequest struct {
 func (s stream) run(ctx context.Context, start time.Time, duration time.Duration, sendDeadline time.Time) {
 	sendCtx, cancel := context.WithDeadline(ctx, sendDeadline)
 	defer cancel()
-	pool := workerPool{stream: s, requests: make(chan scheduledRequest)}
-	jitter := rand.New(rand.NewPCG(s.seed, 0))
-	for index := range uint64(s.rate * duration.Seconds()) {
-		scheduledAt := start.Add(time.Duration((float64(index) + jitter.Float64()) / s.rate * float64(time.Second)))
-		if sleepUntil(ctx, scheduledAt) != nil {
-			break
-		}
-		if !pool.dispatchRequest(ctx, sendCtx, scheduledRequest{index + 1, scheduledAt}) {
-			s.skip(scheduledAt)
-		}
+	dispatcherCount := min(1+int(s.rate/maxDispatcherRate), s.maxPending, runtime.GOMAXPROCS(0))
+	var dispatchers sync.WaitGroup
+	for dispatcherIndex := range uint64(dispatcherCount) {
+		dispatchers.Go(func() {
+			pool := workerPool{stream: s, finished: make(chan worker, s.maxPending/dispatcherCount)}
+			defer pool.stopWorkers()
+			jitter := rand.New(rand.NewPCG(s.seed, dispatcherIndex))
+			for index := dispatcherIndex; index < uint64(s.rate*duration.Seconds()); index += uint64(dispatcherCount) {
+				scheduledAt := start.Add(time.Duration((float64(index) + jitter.Float64()) / s.rate * float64(time.Second)))
+				if sleepUntil(ctx, scheduledAt) != nil {
+					return
+				}
+				if !pool.dispatchRequest(ctx, sendCtx, scheduledRequest{index + 1, scheduledAt}) {
+					s.skip(scheduledAt)
+				}
+			}
+		})
 	}
-	close(pool.requests)
-	pool.workers.Wait()
+	dispatchers.Wait()
 }
 
-// workerPool reuses goroutines, because a new one must grow its stack for every gRPC call.
+// worker passes one request at a time to a goroutine.
+type worker chan scheduledRequest
+
+// workerPool reuses the goroutines of one dispatcher, because a new one must grow its stack for every gRPC call.
 type workerPool struct {
 	stream
-	requests    chan scheduledRequest
-	workers     sync.WaitGroup
+	// finished receives each worker after its request. Its capacity is the limit of workerCount.
+	finished chan worker
+	// idle is a stack, so that the workers in use stay few and in the CPU's caches.
+	idle        []worker
 	workerCount int
 }
 
@@ -57,33 +72,48 @@ func (p *workerPool) dispatchRequest(ctx, sendCtx context.Context, request sched
 	if sendCtx.Err() != nil {
 		return false
 	}
-	select {
-	case p.requests <- request:
-		return true
-	default:
+	for range len(p.finished) {
+		p.idle = append(p.idle, <-p.finished)
 	}
-	if p.workerCount < p.maxPending {
+	var next worker
+	switch last := len(p.idle) - 1; {
+	case last >= 0:
+		next, p.idle = p.idle[last], p.idle[:last]
+	case p.workerCount < cap(p.finished):
+		next = make(worker, 1)
 		p.workerCount++
-		p.workers.Go(func() { p.runWorker(ctx, request) })
-		return true
+		go p.runWorker(ctx, next)
+	default:
+		select {
+		case next = <-p.finished:
+		case <-sendCtx.Done():
+			return false
+		}
 	}
-	select {
-	case p.requests <- request:
-		return true
-	case <-sendCtx.Done():
-		return false
+	next <- request
+	return true
+}
+
+// stopWorkers waits for the pending requests.
+func (p *workerPool) stopWorkers() {
+	for len(p.idle) < p.workerCount {
+		p.idle = append(p.idle, <-p.finished)
+	}
+	for _, requests := range p.idle {
+		close(requests)
 	}
 }
 
-func (p *workerPool) runWorker(ctx context.Context, request scheduledRequest) {
+func (p *workerPool) runWorker(ctx context.Context, requests worker) {
 	// Every request registers with its context, which takes a lock. Workers therefore do not share one.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var source rand.PCG
 	random := rand.New(&source)
-	for ok := true; ok; request, ok = <-p.requests {
+	for request := range requests {
 		source.Seed(p.seed, request.index*0x9e3779b97f4a7c15)
 		p.send(ctx, request.scheduledAt, random)
+		p.finished <- requests
 	}
 }
 

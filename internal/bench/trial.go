@@ -21,6 +21,7 @@ type Sample struct {
 	Ack      Latency               `json:"ack"`
 	Findable Latency               `json:"findable"`
 	Search   Latency               `json:"search"`
+	Refusal  Latency               `json:"refusal"`
 	Nodes    map[string]NodeSample `json:"nodes,omitempty"`
 }
 
@@ -131,7 +132,7 @@ func (r *trial) takeSample(ctx context.Context) error {
 	g := r.generator
 	sample := Sample{
 		ElapsedSeconds: time.Since(r.start).Seconds(), Counts: g.getCounts(),
-		Ack: g.ack.endInterval(), Findable: g.findable.endInterval(), Search: g.search.endInterval(),
+		Ack: g.ack.endInterval(), Findable: g.findable.endInterval(), Search: g.search.endInterval(), Refusal: g.refusal.endInterval(),
 	}
 	r.samples = append(r.samples, sample)
 	sample.Nodes = r.monitor.sampleNodes(ctx)
