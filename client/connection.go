@@ -19,6 +19,9 @@ import (
 // Setting it also turns off gRPC's bandwidth probing, which costs a ping per burst of frames.
 const flowControlWindowSize = 16 << 20
 
+// writeBufferSize lets one system call send several requests. gRPC takes the buffer from a pool while it writes.
+const writeBufferSize = 256 << 10
+
 // keepaliveParameters replace a connection on which calls get no byte in return. TCP alone takes about 15 minutes.
 var keepaliveParameters = keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}
 
@@ -36,6 +39,7 @@ func dialGateway(address string, config Config) (*grpc.ClientConn, error) {
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallSendMsgSize(MaxMessageSize), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(flowControlWindowSize),
 		grpc.WithStaticConnWindowSize(flowControlWindowSize),
+		grpc.WithWriteBufferSize(writeBufferSize),
 		grpc.WithDisableServiceConfig(),
 		grpc.WithKeepaliveParams(keepaliveParameters),
 		grpc.WithConnectParams(grpc.ConnectParams{

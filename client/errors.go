@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -91,7 +92,7 @@ func convertError(err error) *Error {
 }
 
 func convertIndexes(indexes []uint32) []int {
-	var result []int
+	result := slices.Grow([]int(nil), len(indexes))
 	for _, index := range indexes {
 		result = append(result, int(index))
 	}

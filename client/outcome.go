@@ -96,6 +96,9 @@ func (o *writeOutcome) getResult() WriteResult {
 // annotateError replaces the row lists and position of the last attempt's error with those of all attempts.
 func (o *writeOutcome) annotateError(failure *Error) *Error {
 	failure.RefusedRows, failure.UnknownRows, failure.Position = nil, nil, ""
+	if o.rows == nil {
+		failure.RefusedRows = slices.Grow(failure.RefusedRows, o.rowCount)
+	}
 	for index := range o.rowCount {
 		switch {
 		case o.rows == nil || o.rows[index] == rowRefused:

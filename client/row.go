@@ -1,12 +1,12 @@
 package client
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
+	"sync"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 // Row is a vector with its primary key and attributes.
@@ -18,27 +18,40 @@ type Row struct {
 	Attributes map[string]any `json:"attributes,omitempty"`
 }
 
-func encodeInsertRequest(collection string, rows []Row) (*veclogv1.InsertRequest, *Error) {
-	request := &veclogv1.InsertRequest{Collection: collection, Rows: make([]*veclogv1.Row, len(rows)), PackedVectors: packVectors(rows)}
-	messages := make([]veclogv1.Row, len(rows))
+// maxPooledRequestSize keeps the storage of an occasional large request from staying allocated.
+const maxPooledRequestSize = 1 << 20
+
+// insertEncoder is the reusable storage of an InsertRequest. gRPC has marshaled a request when its call returns.
+type insertEncoder struct {
+	messages      []veclogv1.Row
+	pointers      []*veclogv1.Row
+	packedVectors []byte
+}
+
+var insertEncoders = sync.Pool{New: func() any { return new(insertEncoder) }}
+
+// encodeRequest returns a request that is valid until release.
+func (e *insertEncoder) encodeRequest(collection string, rows []Row) (*veclogv1.InsertRequest, *Error) {
+	e.messages, e.pointers = slices.Grow(e.messages[:0], len(rows))[:len(rows)], e.pointers[:0]
+	packedVectors := e.packVectors(rows)
 	for index, row := range rows {
 		object, err := attributes.FromMap(row.Attributes)
 		if err != nil {
 			return nil, newInvalidArgumentError("rows[%d].%v", index, err)
 		}
-		message := &messages[index]
+		message := &e.messages[index]
 		message.Key, message.Attributes = row.Key, object
-		if request.PackedVectors == nil {
+		if packedVectors == nil {
 			message.Vector = row.Vector
 		}
-		request.Rows[index] = message
+		e.pointers = append(e.pointers, message)
 	}
-	return request, nil
+	return &veclogv1.InsertRequest{Collection: collection, Rows: e.pointers, PackedVectors: packedVectors}, nil
 }
 
 // packVectors returns the vectors in the form that the gateway need not decode. It returns nil for
 // a single row, which gains nothing, and for empty or unequal vectors, so that the gateway can name the invalid row.
-func packVectors(rows []Row) []byte {
+func (e *insertEncoder) packVectors(rows []Row) []byte {
 	if len(rows) < 2 {
 		return nil
 	}
@@ -46,13 +59,18 @@ func packVectors(rows []Row) []byte {
 	if dimension == 0 || slices.ContainsFunc(rows, func(row Row) bool { return len(row.Vector) != dimension }) {
 		return nil
 	}
-	packed := make([]byte, 0, 4*dimension*len(rows))
+	e.packedVectors = slices.Grow(e.packedVectors[:0], 4*dimension*len(rows))
 	for _, row := range rows {
-		for _, component := range row.Vector {
-			packed = binary.LittleEndian.AppendUint32(packed, math.Float32bits(component))
-		}
+		e.packedVectors = append(e.packedVectors, vector.AsBytes(row.Vector)...)
 	}
-	return packed
+	return e.packedVectors
+}
+
+func (e *insertEncoder) release() {
+	if cap(e.packedVectors) <= maxPooledRequestSize && len(e.messages) <= MaxRowCount {
+		clear(e.messages)
+		insertEncoders.Put(e)
+	}
 }
 
 func decodeRow(row *veclogv1.Row) Row {

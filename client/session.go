@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/token"
@@ -16,17 +17,19 @@ const maxIDsPerName = 4
 // A name maps to several collection IDs after it is dropped and created again. Responses can arrive
 // out of order, so the session cannot tell which is current: it keeps all until a read finds out.
 type session struct {
-	mutex           sync.Mutex
+	// Positions of known shards advance under the read lock, so concurrent writes do not wait for one another.
+	mutex           sync.RWMutex
 	positionsByName map[string][]*collectionPositions
 }
 
 type collectionPositions struct {
 	id          uint64
 	formattedID string
-	// positions is indexed by shard.
+	// positions is indexed by shard. Under the read lock, its elements are accessed atomically.
 	positions []uint64
-	// encoded caches the token of positions. It is empty after a change.
-	encoded string
+	// encoded is the token of positions, unless isChanged is set.
+	encoded   string
+	isChanged atomic.Bool
 }
 
 // addPosition merges a token from a response. It ignores an empty one.
@@ -35,20 +38,40 @@ func (s *session) addPosition(name, position string) {
 		return
 	}
 	decoded, err := token.Decode(position)
-	if err != nil {
+	if err != nil || s.advanceKnownShards(name, decoded) {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	collection := s.findOrAddCollection(name, decoded.CollectionID)
-	for _, entry := range decoded.Entries {
-		for int(entry.Shard) >= len(collection.positions) {
-			collection.positions = append(collection.positions, 0)
-		}
-		if entry.Position > collection.positions[entry.Shard] {
-			collection.positions[entry.Shard], collection.encoded = entry.Position, ""
+	for !collection.advancePositions(decoded.Entries) {
+		collection.positions = append(collection.positions, 0)
+	}
+}
+
+// advanceKnownShards returns false, without a change, unless the session has every shard of position.
+func (s *session) advanceKnownShards(name string, position token.Token) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.ContainsFunc(s.positionsByName[name], func(collection *collectionPositions) bool {
+		return collection.id == position.CollectionID && collection.advancePositions(position.Entries)
+	})
+}
+
+// advancePositions returns false, without a change, if positions is too short for the ascending entries.
+func (c *collectionPositions) advancePositions(entries []token.Entry) bool {
+	if len(entries) > 0 && int(entries[len(entries)-1].Shard) >= len(c.positions) {
+		return false
+	}
+	for _, entry := range entries {
+		target := &c.positions[entry.Shard]
+		for current := atomic.LoadUint64(target); current < entry.Position; current = atomic.LoadUint64(target) {
+			if atomic.CompareAndSwapUint64(target, current, entry.Position) && !c.isChanged.Load() {
+				c.isChanged.Store(true)
+			}
 		}
 	}
+	return true
 }
 
 func (s *session) findOrAddCollection(name string, id uint64) *collectionPositions {
@@ -74,7 +97,7 @@ func (s *session) getPositions(name string) (collectionIDs, positions []string) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, collection := range s.positionsByName[name] {
-		if collection.encoded == "" {
+		if collection.isChanged.Swap(false) || collection.encoded == "" {
 			collection.encoded = token.FromPositions(collection.id, collection.positions).Encode()
 		}
 		collectionIDs, positions = append(collectionIDs, collection.formattedID), append(positions, collection.encoded)

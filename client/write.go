@@ -22,7 +22,9 @@ type WriteResult struct {
 // Insert inserts rows, replacing those with the same keys. It succeeds only if every row is durable;
 // otherwise the *Error lists the rows that are not. If rows repeats a key, the last occurrence wins.
 func (c *Client) Insert(ctx context.Context, collection string, rows []Row, options ...WriteOption) (WriteResult, error) {
-	request, failure := encodeInsertRequest(collection, rows)
+	encoder := insertEncoders.Get().(*insertEncoder)
+	defer encoder.release()
+	request, failure := encoder.encodeRequest(collection, rows)
 	if failure != nil {
 		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
 	}

@@ -156,23 +156,29 @@ func (s *writeStream) receiveResults() {
 			s.failWrites(err)
 			return
 		}
-		s.applyFrame(frame)
+		for _, write := range s.takeAnswered(frame) {
+			close(write.done)
+		}
 	}
 }
 
-func (s *writeStream) applyFrame(frame *veclogv1.WriteStreamResponse) {
+// takeAnswered sets the results of frame and returns their writes. Waking the callers takes far longer, and
+// would keep new writes out of the queue if it were done with the mutex held.
+func (s *writeStream) takeAnswered(frame *veclogv1.WriteStreamResponse) []*streamedWrite {
+	answered := make([]*streamedWrite, 0, len(frame.Results))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, result := range frame.Results {
 		if write := s.inFlight[result.Id]; write != nil {
 			delete(s.inFlight, result.Id)
 			write.response, write.err = convertStreamedResult(result)
-			close(write.done)
+			answered = append(answered, write)
 		}
 	}
 	if frame.IsDraining {
 		s.closeLocked()
 	}
+	return answered
 }
 
 func (s *writeStream) failWrites(cause error) {

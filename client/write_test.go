@@ -112,7 +112,7 @@ func TestRefusalIsReturnedWhenRetryIsImpossible(t *testing.T) {
 
 func TestVectorsOfUnequalLengthAreNotPacked(t *testing.T) {
 	// Packed, these would pass as two valid vectors of dimension 2.
-	request, failure := encodeInsertRequest("photos", []Row{{Key: "a", Vector: []float32{1}}, {Key: "b", Vector: []float32{2, 3, 4}}})
+	request, failure := new(insertEncoder).encodeRequest("photos", []Row{{Key: "a", Vector: []float32{1}}, {Key: "b", Vector: []float32{2, 3, 4}}})
 	require.Nil(t, failure)
 	require.Nil(t, request.PackedVectors)
 	require.Equal(t, []float32{2, 3, 4}, request.Rows[1].Vector)
@@ -123,7 +123,7 @@ func TestAttributeEncoding(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]any{"tags": []string{"a"}, "width": float64(1 << 53), "ratio": 1e300, "safe": true}, attributes.ToMap(encoded))
 	for _, value := range []any{1<<53 + 1, uint64(1 << 63), json.Number("-9007199254740993"), json.Number("123456789012345678901234567890")} {
-		_, failure := encodeInsertRequest("photos", []Row{{}, {Attributes: map[string]any{"id": value}}})
+		_, failure := new(insertEncoder).encodeRequest("photos", []Row{{}, {Attributes: map[string]any{"id": value}}})
 		require.ErrorContains(t, failure, `rows[1].attributes["id"]: integer`)
 	}
 }
