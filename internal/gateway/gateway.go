@@ -105,7 +105,7 @@ func newPublicServers(api *service, allowedHosts []string, policy security.Polic
 	}
 	healthServer := health.NewServer()
 	httpServer := newHTTPServer(protectOrigin(addStaticRoutes(requireAPIKey(policy, handler)), allowedHosts))
-	return &publicServers{newGRPCServer(api, api.limiters, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
+	return &publicServers{newGRPCServer(api, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
 }
 
 // serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	gzipencoding "google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/mem"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 )
 
@@ -31,7 +33,7 @@ type transportStream interface {
 
 // requestReceiver replaces RecvMsg for the public API. RecvMsg buffers the whole message of every
 // concurrent call before any limit can apply, and reports a decoding error as INTERNAL.
-type requestReceiver struct{ bodyLimiter *byteLimiter }
+type requestReceiver struct{ service *service }
 
 func (r requestReceiver) wrapUnaryHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(server any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
@@ -61,7 +63,7 @@ func (r requestReceiver) receiveRequest(ctx context.Context, request decode.Requ
 	if err != nil {
 		return err
 	}
-	limiter := r.bodyLimiter
+	limiter := r.service.limiters.body
 	if size != unknownSize && size <= smallRequestSize {
 		limiter = &byteLimiter{limit: smallRequestSize}
 	}
@@ -70,6 +72,11 @@ func (r requestReceiver) receiveRequest(ctx context.Context, request decode.Requ
 		return err
 	}
 	defer limiter.release(cap(body))
+	if _, isInsert := request.(*veclogv1.InsertRequest); isInsert {
+		if err := r.service.shedEncodedInsert(body, time.Now()); err != nil {
+			return r.service.recordFailure("Insert", err)
+		}
+	}
 	if err := decode.Wire(body, request); err != nil {
 		return newInvalidError("%v", err)
 	}

@@ -25,8 +25,8 @@ const (
 )
 
 // newGRPCServer returns the public gRPC server.
-func newGRPCServer(api veclogv1.VeclogServer, limiters limiters, healthServer *health.Server, authorization ...grpc.ServerOption) *grpc.Server {
-	receiver := requestReceiver{limiters.body}
+func newGRPCServer(api *service, healthServer *health.Server, authorization ...grpc.ServerOption) *grpc.Server {
+	receiver := requestReceiver{api}
 	server := grpc.NewServer(append(authorization,
 		grpc.ForceServerCodecV2(codec.Codec{}),
 		grpc.MaxRecvMsgSize(smallRequestSize), // This applies to health checks and reflection only.
@@ -44,7 +44,7 @@ func newGRPCServer(api veclogv1.VeclogServer, limiters limiters, healthServer *h
 	for index, method := range description.Methods {
 		description.Methods[index].Handler = limitTrailerSize(receiver.wrapUnaryHandler(method.Handler))
 		if method.MethodName == "Search" || method.MethodName == "Get" {
-			description.Methods[index].Handler = limiters.response.WrapHandler(description.Methods[index].Handler)
+			description.Methods[index].Handler = api.limiters.response.WrapHandler(description.Methods[index].Handler)
 		}
 	}
 	server.RegisterService(&description, api)

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -18,10 +19,23 @@ func (c *collection) admitInsert(now time.Time, rows []*veclogv1.Row, size int) 
 		return refuseAllRows(err, len(rows))
 	}
 	if !c.insertLimiter.Acquire(now, size) {
-		return refuseAllRows(newError(codes.ResourceExhausted,
-			"collection %q is overloaded: inserts arrive faster than the log commits them", c.schema.Name), len(rows))
+		return c.newOverloadError(len(rows))
 	}
 	return nil
+}
+
+// shedEncodedInsert returns the refusal that admitInsert would, before the request is decoded.
+func (s *service) shedEncodedInsert(data []byte, now time.Time) error {
+	name, rowCount := decode.PeekInsert(data)
+	if target := s.collections.findCached(string(name)); rowCount > 0 && target != nil && target.insertLimiter.Refuse(now) {
+		return target.newOverloadError(rowCount)
+	}
+	return nil
+}
+
+func (c *collection) newOverloadError(rowCount int) error {
+	return refuseAllRows(newError(codes.ResourceExhausted,
+		"collection %q is overloaded: inserts arrive faster than the log commits them", c.schema.Name), rowCount)
 }
 
 func (c *collection) checkShardBackoff(now time.Time, rows []*veclogv1.Row) error {

@@ -118,6 +118,10 @@ func decodeStreamedWrite(message *veclogv1.StreamedWrite) (method string, _ writ
 // start does not block. Unless it returns an error, it arranges for complete to be called.
 func (w *streamedWrite) start(message *veclogv1.StreamedWrite, now time.Time) (err error) {
 	s := w.owner.service
+	if err := s.shedEncodedInsert(message.InsertRequest, now); err != nil {
+		w.method = "Insert"
+		return err
+	}
 	var request writeRequest
 	if w.method, request, err = decodeStreamedWrite(message); err != nil {
 		return err

@@ -7,12 +7,13 @@ package shedding
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	windowDuration = 100 * time.Millisecond
-	// The limit applies after overloadWindowCount consecutive windows with a mean queueing delay above
+	// The limit applies in a surge, or after overloadWindowCount consecutive windows with a mean queueing delay above
 	// overloadDelay. The backlog of a failover or of one slow sync drains sooner than that.
 	overloadDelay       = 500 * time.Millisecond
 	overloadWindowCount = 4
@@ -22,6 +23,8 @@ const (
 	releaseTimeout = time.Second
 	// minLimitBytes is always available, so a light user is not refused because of a heavy one.
 	minLimitBytes = 1 << 20
+	// minSurgeBytes keeps a few requests on a slow machine from counting as a surge.
+	minSurgeBytes = 32 << 20
 	// minRequestCount requests may always be in flight, so that large ones stay pipelined.
 	minRequestCount = 16
 	// throughputWeight is the weight of the newest window in the moving average.
@@ -48,26 +51,53 @@ type Limiter struct {
 	baseLatency time.Duration
 	// peakBytesPerSecond is the highest bytesPerSecond since the limit began or baseLatency was raised.
 	peakBytesPerSecond float64
+	surge              surgeDetector
+	// hasLimit is limitBytes > 0, for readers without the mutex.
+	hasLimit atomic.Bool
 
 	// These describe the requests that have succeeded since windowStart. Latencies are weighted by size.
 	windowStart                    time.Time
 	windowBytes, windowByteSeconds float64
+	// windowStartBytes is inFlightBytes at windowStart.
+	windowStartBytes int64
 }
 
 // Acquire reports whether a request of size bytes may start. If so, the caller must call Release.
 func (l *Limiter) Acquire(now time.Time, size int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now.Sub(l.lastNeeded) > releaseTimeout {
-		l.limitBytes = 0
-	}
-	if l.limitBytes > 0 && l.inFlightBytes >= l.limitBytes && l.inFlightCount >= minRequestCount {
-		l.lastNeeded = now
+	if l.refuseLocked(now) {
 		return false
 	}
 	l.inFlightBytes += int64(size)
 	l.inFlightCount++
 	return true
+}
+
+// Refuse reports whether Acquire would fail, in which case the caller must refuse a request.
+func (l *Limiter) Refuse(now time.Time) bool {
+	if !l.hasLimit.Load() {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.refuseLocked(now)
+}
+
+func (l *Limiter) refuseLocked(now time.Time) bool {
+	if l.limitBytes > 0 && now.Sub(l.lastNeeded) > releaseTimeout {
+		l.setLimit(0)
+	}
+	if l.limitBytes == 0 || l.inFlightBytes < l.limitBytes || l.inFlightCount < minRequestCount {
+		return false
+	}
+	l.lastNeeded = now
+	return true
+}
+
+func (l *Limiter) setLimit(limitBytes int64) {
+	l.limitBytes = limitBytes
+	l.hasLimit.Store(limitBytes > 0)
 }
 
 // Release ends a request that started at startTime. The latency of a failed request is ignored,
@@ -83,26 +113,36 @@ func (l *Limiter) Release(startTime, now time.Time, size int, succeeded bool) {
 	l.windowBytes += float64(size)
 	l.windowByteSeconds += float64(size) * now.Sub(startTime).Seconds()
 	if elapsed := now.Sub(l.windowStart); elapsed >= windowDuration {
-		l.bytesPerSecond += throughputWeight * (l.windowBytes/elapsed.Seconds() - l.bytesPerSecond)
-		l.updateLimit(now, time.Duration(l.windowByteSeconds/l.windowBytes*float64(time.Second)))
-		l.windowStart, l.windowBytes, l.windowByteSeconds = now, 0, 0
+		l.endWindow(now, elapsed)
 	}
 }
 
-func (l *Limiter) updateLimit(now time.Time, meanLatency time.Duration) {
+func (l *Limiter) endWindow(now time.Time, elapsed time.Duration) {
+	l.bytesPerSecond += throughputWeight * (l.windowBytes/elapsed.Seconds() - l.bytesPerSecond)
+	arrivedBytes := l.windowBytes + float64(l.inFlightBytes-l.windowStartBytes)
+	isSurge := l.surge.recordWindow(elapsed, arrivedBytes, l.windowBytes, l.bytesPerSecond)
+	if isSurge && l.limitBytes == 0 {
+		l.bytesPerSecond = max(l.bytesPerSecond, l.windowBytes/elapsed.Seconds())
+	}
+	isSurge = isSurge && l.inFlightBytes >= max(minSurgeBytes, int64(l.bytesPerSecond*targetDelay.Seconds()))
+	l.updateLimit(now, time.Duration(l.windowByteSeconds/l.windowBytes*float64(time.Second)), isSurge)
+	l.windowStart, l.windowStartBytes, l.windowBytes, l.windowByteSeconds = now, l.inFlightBytes, 0, 0
+}
+
+func (l *Limiter) updateLimit(now time.Time, meanLatency time.Duration, isSurge bool) {
 	l.baseLatency = min(l.baseLatency, meanLatency)
 	l.slowWindowCount++
 	if meanLatency <= l.baseLatency+overloadDelay {
 		l.slowWindowCount = 0
 	}
 	if l.limitBytes == 0 {
-		if l.slowWindowCount < overloadWindowCount {
+		if l.slowWindowCount < overloadWindowCount && !isSurge {
 			return
 		}
 		l.lastNeeded, l.peakBytesPerSecond = now, 0
 	}
 	l.updateBaseLatency(meanLatency)
-	l.limitBytes = max(minLimitBytes, int64(l.bytesPerSecond*(l.baseLatency+targetDelay).Seconds()))
+	l.setLimit(max(minLimitBytes, int64(l.bytesPerSecond*(l.baseLatency+targetDelay).Seconds())))
 }
 
 // updateBaseLatency prevents a collapse. If the latency stays above the target although the throughput

@@ -81,6 +81,23 @@ func TestFailoverCausesNoRefusal(t *testing.T) {
 	require.Zero(t, s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, capacity / 3, capacity}).refusedCount)
 }
 
+func TestSurgeIsLimitedBeforeTheQueueIsLong(t *testing.T) {
+	for _, idleDuration := range []time.Duration{0, time.Minute} {
+		s := newSimulation()
+		s.runPhase(phase{idleDuration, 5 * time.Millisecond, 0, capacity})
+		result := s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, 3 * capacity, capacity})
+		require.Less(t, result.maxLatency, 700*time.Millisecond)
+		require.Greater(t, result.completedCount, capacity*4900)
+	}
+}
+
+func TestPartialOutageIsNoSurge(t *testing.T) {
+	s := newSimulation()
+	s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity - 1, capacity})
+	require.Zero(t, s.runPhase(phase{700 * time.Millisecond, 5 * time.Millisecond, capacity - 1, capacity / 2}).refusedCount)
+	require.Zero(t, s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, capacity - 1, capacity}).refusedCount)
+}
+
 func TestRefusalsEndWhenLatencyIsNotQueueing(t *testing.T) {
 	s := newSimulation()
 	slow := phase{40 * time.Second, 700 * time.Millisecond, capacity / 3, capacity}
