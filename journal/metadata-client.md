@@ -64,5 +64,5 @@ start revision. Our client had to have ended the watch:
 3. The answer no longer matches the cluster ID. It was recognized as late and raised no alarm, but it still canceled every call on the endpoint.
 
 With 12 instrumented test processes on 2 cores, `GOMAXPROCS=32` and etcd on tmpfs, step 3 occurred in 6 of 365 runs, and one of those
-failed with the original symptom. Holding the first answer in an interceptor reproduces it directly. In production the effect was one
+failed by repeating the first manifest. Holding the first answer in an interceptor reproduces it directly. In production the effect was one
 needless listing and some retried calls, just after bootstrap. A late answer now cancels nothing, and the test again allows no repeat.

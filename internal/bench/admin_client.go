@@ -10,9 +10,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
+	"github.com/gunnarsen-visual/veclog/internal/scrape"
 	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
@@ -39,8 +37,7 @@ func (a adminClient) scrapeNode(ctx context.Context, adminAddress string) NodeSa
 	if err != nil {
 		return NodeSample{}
 	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
+	families, err := scrape.ParseFamilies(bytes.NewReader(body))
 	if err != nil {
 		return NodeSample{}
 	}
@@ -49,11 +46,8 @@ func (a adminClient) scrapeNode(ctx context.Context, adminAddress string) NodeSa
 		if !strings.HasPrefix(name, "veclog_") && !strings.HasPrefix(name, "process_") {
 			continue
 		}
-		for _, metric := range family.Metric {
-			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-			if (metric.Counter != nil || metric.Gauge != nil) && !math.IsNaN(value) && !math.IsInf(value, 0) {
-				values[name] += value
-			}
+		if sum, isSummable := scrape.SumFamily(family); isSummable && !math.IsNaN(sum) && !math.IsInf(sum, 0) {
+			values[name] = sum
 		}
 	}
 	sample := NodeSample{Metrics: values, applyBuckets: map[float64]float64{}}

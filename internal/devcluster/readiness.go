@@ -121,10 +121,8 @@ func (c *Cluster) pollReadiness(ctx context.Context, names []string) error {
 		if err != nil {
 			return err
 		}
-		for !c.isReady(ctx, node) {
-			if wait.Sleep(ctx, pollInterval) != nil {
-				return fmt.Errorf("node %s is not ready: %w; %s ends with:\n%s", name, ctx.Err(), node.LogFile, readLogTail(node.LogFile))
-			}
+		if err := wait.PollUntil(ctx, pollInterval, func() bool { return c.isReady(ctx, node) }); err != nil {
+			return fmt.Errorf("node %s is not ready: %w; %s ends with:\n%s", name, err, node.LogFile, readLogTail(node.LogFile))
 		}
 	}
 	return nil

@@ -18,7 +18,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/scrape"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wait/waittest"
 	"github.com/gunnarsen-visual/veclog/internal/wal"
 	"github.com/gunnarsen-visual/veclog/internal/wal/crashfs"
 )
@@ -147,9 +149,7 @@ func (c *testCluster) newContext() context.Context {
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		require.True(c.t, time.Now().Before(deadline), "timeout waiting until %s", description)
-	}
+	waittest.WaitUntil(c.t, testTimeout, 5*time.Millisecond, description, condition)
 }
 
 func (c *testCluster) createCollection(shardCount, groupCount uint32) *metapb.Collection {
@@ -224,7 +224,8 @@ func (c *testCluster) getMetric(n *testNode, name string) float64 {
 	require.NoError(c.t, err)
 	for _, family := range families {
 		if family.GetName() == name {
-			return family.Metric[0].GetCounter().GetValue() + family.Metric[0].GetGauge().GetValue()
+			sum, _ := scrape.SumFamily(family)
+			return sum
 		}
 	}
 	return 0

@@ -27,6 +27,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/wait/waittest"
 )
 
 const (
@@ -122,7 +123,7 @@ func (f *fixture) startNode() *fixture {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	require.Eventually(f.t, condition, testTimeout, 2*time.Millisecond, description)
+	waittest.WaitUntil(f.t, testTimeout, 2*time.Millisecond, description, condition)
 }
 
 // makeKey returns a key of shardIndex that is distinct for each keyIndex.

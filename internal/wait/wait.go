@@ -52,3 +52,13 @@ func JoinContexts(parent, other context.Context) (context.Context, context.Cance
 		cancel()
 	}
 }
+
+// PollUntil calls condition every interval until it holds, or returns the error of ctx.
+func PollUntil(ctx context.Context, interval time.Duration, condition func() bool) error {
+	for !condition() {
+		if err := Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/wait/waittest"
 )
 
 // Timeout bounds every wait. It detects a hang; tests do not assert speed.
@@ -99,9 +100,7 @@ func NewContext(t *testing.T) context.Context {
 // WaitUntil polls condition on the calling goroutine, and fails the test after Timeout.
 func WaitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(25 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timed out after %s waiting until %s", Timeout, description)
-	}
+	waittest.WaitUntil(t, Timeout, 25*time.Millisecond, description, condition)
 }
 
 // NewClient returns a client with its own session. Addresses defaults to all gateways, and Timeout to this package's.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/scrape"
 )
 
 // HTTPClient ignores proxy settings and keeps no connection to a node that may be killed.
@@ -19,14 +19,12 @@ func (c *Cluster) SumMetric(target, name string) (sum float64) {
 	for _, node := range c.selectRunningNodes(target) {
 		response, err := HTTPClient.Get("http://" + node.AdminAddress + "/metrics")
 		require.NoError(c.t, err)
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(response.Body)
+		families, err := scrape.ParseFamilies(response.Body)
 		response.Body.Close()
 		require.NoError(c.t, err)
-		require.NotNil(c.t, families[name], "node %s does not export the metric %s", node.Name, name)
-		for _, metric := range families[name].Metric {
-			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-		}
+		value, isExported := scrape.SumFamily(families[name])
+		require.True(c.t, isExported, "node %s does not export the counter or gauge %s", node.Name, name)
+		sum += value
 	}
 	return sum
 }
