@@ -42,6 +42,11 @@ func newImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if options.KeyPrefix == "" && !flags.Changed("key-prefix") {
+			if err := bulk.CheckIndexKeys(ctx, c, collection.Name, arguments[1], options.ReadOptions); err != nil {
+				return err
+			}
+		}
 		display := newProgressDisplay()
 		options.ReportProgress, options.ReportRetry = display.showProgress, display.showRetry
 		rowCount, err := bulk.ImportFile(ctx, c, collection, arguments[1], options)

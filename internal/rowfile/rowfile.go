@@ -114,3 +114,9 @@ func NewWriter(output io.Writer, path string, dimension int) (Writer, error) {
 	// The wrapper hides any Close method, which the Parquet library would call.
 	return fileFormat.newWriter(struct{ io.Writer }{output}, dimension)
 }
+
+// HasIndexKeys reports whether ReadFile would use each row's index as its key.
+func HasIndexKeys(path string, options ReadOptions) bool {
+	fileFormat, err := findFormat(path)
+	return err == nil && fileFormat.newWriter == nil && options.KeysFile == ""
+}

@@ -149,3 +149,17 @@ def test_invalid_row_is_named(
     for text in ["row index 1: ", expected_text, "Rows written: 1, through row index 0"]:
         assert text in result.stderr
     assert client.count(collection, consistency="strong").row_count == 1
+
+
+def test_second_numpy_file_does_not_replace_the_first(
+    cluster: Cluster, client: veclog.Client, collection: str, tmp_path: Path
+) -> None:
+    first, second = tmp_path / "first.npy", tmp_path / "second.npy"
+    np.save(first, [[1.0, 2.0]])
+    np.save(second, [[3.0, 4.0]])
+    for _ in range(2):
+        assert cluster.run_command("import", collection, first).returncode == 0
+    assert "--key-prefix" in cluster.run_command("import", collection, second).stderr
+    assert client.get(collection, ["0"], consistency="strong").vectors.tolist() == [[1, 2]]
+    assert cluster.run_command("import", collection, second, "--key-prefix=").returncode == 0
+    assert client.get(collection, ["0"], consistency="strong").vectors.tolist() == [[3, 4]]
