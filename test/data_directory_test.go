@@ -81,6 +81,8 @@ func TestDataDirectoryStartsWhenOnePortIsTaken(t *testing.T) {
 func TestCopyOfDataDirectoryRefusesSharedObjectStore(t *testing.T) {
 	t.Parallel()
 	original := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, ObjectStore: "file://" + t.TempDir(), ExtraFlags: smallWALFlags})
-	_, err := devcluster.Start(harness.NewContext(t), devcluster.Config{Binary: harness.GetBinary(t), DataDirectory: copyDataDirectory(t, original)})
+	directory := copyDataDirectory(t, original)
+	original.Stop()
+	_, err := devcluster.Start(harness.NewContext(t), devcluster.Config{Binary: harness.GetBinary(t), DataDirectory: directory})
 	require.ErrorContains(t, err, "uses the same object store")
 }

@@ -97,6 +97,9 @@ func (c *Cluster) startAllNodes(ctx context.Context) (err error) {
 		return err
 	}
 	c.layout.ObjectStore = cmp.Or(c.config.ObjectStore, c.layout.ObjectStore)
+	if err := c.layout.claimObjectStore(c.config.DataDirectory); err != nil {
+		return err
+	}
 	if err := c.acquireStoredPorts(ctx); err != nil {
 		return err
 	}

@@ -42,15 +42,6 @@ func (c *Cluster) checkPortsCanChange(ctx context.Context) error {
 		}
 		lock.Close()
 	}
-	if c.layout.ObjectStore == "" {
-		return nil
-	}
-	// A copy has the cluster ID of its original, so the object store would accept both.
-	for _, directory := range c.ports.listOtherOwners(c.layout.listPorts()) {
-		if other, err := readLayout(directory); err == nil && other.ObjectStore == c.layout.ObjectStore {
-			return fmt.Errorf("the cluster in %s uses the same object store; copy the store and pass --object-store", directory)
-		}
-	}
 	return nil
 }
 

@@ -44,16 +44,6 @@ func (a *portAllocator) lockPorts(ports []int) error {
 	return nil
 }
 
-// listOtherOwners returns the data directories that reserve the blocks of ports that this allocator does not hold.
-func (a *portAllocator) listOtherOwners(ports []int) (directories []string) {
-	for _, port := range ports {
-		if target, err := os.Readlink(getReservationPath(port - port%portBlockSize)); err == nil && filepath.Dir(target) != a.dataDirectory {
-			directories = append(directories, filepath.Dir(target))
-		}
-	}
-	return slices.Compact(directories)
-}
-
 // allocatePorts returns portCount free ports that are not among usedPorts.
 func (a *portAllocator) allocatePorts(portCount int, usedPorts []int) ([]int, error) {
 	for {
