@@ -97,11 +97,16 @@ func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint
 	if expectedID != AnyCollectionID && collection.Id != expectedID {
 		return notFound
 	}
-	// Every key below contains the ID, so the transaction cannot affect a successor, however late it commits.
-	tombstoneKey := formatCollectionKey(tombstonePrefix, collection.Id)
-	txn := buildPutIfAbsent(tombstoneKey, nil)
-	txn.onSuccess = append(txn.onSuccess, buildDropDeletions(collection.Id)...)
-	response, err := s.commitTransaction(ctx, txn)
+	abandonment, _, err := s.buildAbandonment(ctx, collection.Id)
+	if err != nil {
+		return err
+	}
+	// No key below contains the name, so the transaction cannot affect a successor, however late it commits.
+	response, err := s.commitTransaction(ctx, transaction{
+		conditions: []clientv3.Cmp{requireNotDropped(collection.Id)},
+		onSuccess:  append(abandonment, buildDropOperations(collection.Id)...),
+		onFailure:  []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, collection.Id))},
+	})
 	if err != nil {
 		return err
 	}
@@ -112,10 +117,11 @@ func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint
 	return nil
 }
 
-// buildDropDeletions returns the operations that accompany a tombstone.
-func buildDropDeletions(collectionID uint64) (deletions []clientv3.Op) {
+// buildDropOperations returns the write of a tombstone and the deletions that accompany it.
+func buildDropOperations(collectionID uint64) []clientv3.Op {
+	operations := []clientv3.Op{clientv3.OpPut(formatCollectionKey(tombstonePrefix, collectionID), "")}
 	for _, prefix := range []string{manifestPrefix, fencePrefix, freezePrefix} {
-		deletions = append(deletions, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
+		operations = append(operations, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
 	}
-	return deletions
+	return operations
 }

@@ -12,8 +12,8 @@ import (
 
 // fenceWrites returns once no live gateway can acknowledge a write to the collection. Absent log nodes that
 // return later may form a quorum, and the replacement would lack what they commit.
-func (c Cluster) fenceWrites(ctx context.Context, collectionID uint64) error {
-	if err := c.Meta.FreezeCollection(ctx, collectionID); err != nil {
+func (c Cluster) fenceWrites(ctx context.Context, collectionID, replacementID uint64) error {
+	if err := c.Meta.FreezeCollection(ctx, collectionID, replacementID); err != nil {
 		return err
 	}
 	snapshot, err := c.Catalog.Sync(ctx)

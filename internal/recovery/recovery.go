@@ -182,7 +182,9 @@ func (c Cluster) describeReplicas(ctx context.Context, node string, collectionID
 // may stay frozen, and a new recovery can complete it.
 func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	damaged := accepted.Collection
-	if err := c.fenceWrites(ctx, damaged.Id); err != nil {
+	replacement := damaged.CloneVT()
+	replacement.Id = metastore.NewCollectionID()
+	if err := c.fenceWrites(ctx, damaged.Id, replacement.Id); err != nil {
 		return nil, err
 	}
 	plan, err := c.buildPlan(ctx, damaged, accepted.PresentNodes, true)
@@ -192,8 +194,6 @@ func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
 	if len(plan.AbsentNodes) > 0 {
 		return nil, fmt.Errorf("freeze the logs of node %s: %w", plan.AbsentNodes[0].Name, plan.AbsentNodes[0].Err)
 	}
-	replacement := damaged.CloneVT()
-	replacement.Id = metastore.NewCollectionID()
 	manifests, err := c.copyShards(ctx, plan, replacement.Id)
 	if err == nil {
 		err = c.checkStillAbsent(ctx, accepted)
