@@ -3,6 +3,8 @@ package test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
 	"github.com/gunnarsen-visual/veclog/test/harness"
@@ -42,5 +44,17 @@ func TestNodesCutOffFromOneLogLeaderReachItThroughAnother(t *testing.T) {
 			background.WaitForProgress()
 			background.StopAndVerify()
 		})
+	}
+}
+
+func TestFlushCallSucceedsWhileGatewayCannotReachFlushNodes(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	collection := cluster.CreateCollection(client.Collection{})
+	cluster.PartitionNodes("gateway", "flush")
+	collection.InsertKeys(0, 100)
+	collection.Flush()
+	for _, shard := range collection.ListShards() {
+		require.Equal(t, shard.Head, shard.Checkpoint)
 	}
 }

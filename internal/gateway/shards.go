@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
@@ -68,9 +69,13 @@ func (s *service) flushCollection(ctx context.Context, request *veclogv1.FlushRe
 		return nil, err
 	}
 	pending := slices.DeleteFunc(slices.Clone(target.allShards), func(shardIndex uint32) bool { return heads[shardIndex] == 0 })
+	manifestChecks := rate.Sometimes{Interval: sealAttemptTimeout}
 	for {
 		var sealErr error
-		if pending, sealErr = s.sealShards(ctx, target, pending, heads); len(pending) == 0 {
+		if pending, sealErr = s.sealShards(ctx, target, pending, heads); len(pending) > 0 {
+			manifestChecks.Do(func() { pending = s.removeFlushedShards(ctx, target, pending, heads) })
+		}
+		if len(pending) == 0 {
 			return &veclogv1.FlushResponse{Position: token.FromPositions(target.schema.Id, heads).Encode()}, nil
 		}
 		if err := s.collections.checkNotDropped(target); err != nil {
@@ -80,6 +85,18 @@ func (s *service) flushCollection(ctx context.Context, request *veclogv1.FlushRe
 			return nil, newError(convertError(err).code, "%d shards, including shard %d, are not yet in object storage: %v", len(pending), pending[0], sealErr)
 		}
 	}
+}
+
+// removeFlushedShards removes the shards whose checkpoint has reached heads. An owner that this gateway cannot reach
+// still seals at the collection's interval.
+func (s *service) removeFlushedShards(ctx context.Context, target *collection, shards []uint32, heads []uint64) []uint32 {
+	ctx, cancel := context.WithTimeout(ctx, sealAttemptTimeout)
+	defer cancel()
+	manifests, err := s.store.ListManifests(ctx, target.schema.Id)
+	if err != nil {
+		return shards
+	}
+	return slices.DeleteFunc(shards, func(shardIndex uint32) bool { return manifests[shardIndex].Checkpoint >= heads[shardIndex] })
 }
 
 // sealShards asks the owners of shards to seal them through heads. It returns the shards that are not sealed, and why.
