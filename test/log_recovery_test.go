@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -224,8 +225,17 @@ func TestRecoverReadsQuarantinedWALs(t *testing.T) {
 		waltest.DamageBytes(t, filepath.Join(cluster.SelectNodes(name)[0].DataDirectory, "wal"), []byte(key))
 	}
 	cluster.StartNodes("log")
+	require.False(t, isNodeReady(t, cluster, "log-2"), "an operator would go on to replace the next disk")
 	output, err := runRecover(t, cluster, "--accept-data-loss")
 	require.NoError(t, err)
 	require.Contains(t, output, "log-0/quarantine-")
+	harness.WaitUntil(t, "log-2 is ready", func() bool { return isNodeReady(t, cluster, "log-2") })
 	model.requireContents(t, cluster.NewClient(client.Config{}))
+}
+
+func isNodeReady(t *testing.T, cluster *harness.Cluster, name string) bool {
+	response, err := harness.HTTPClient.Get("http://" + cluster.SelectNodes(name)[0].AdminAddress + "/readyz")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }

@@ -1,8 +1,10 @@
 package devcluster
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/metamember"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
@@ -88,7 +91,7 @@ func (c *Cluster) waitUntilServing(ctx context.Context, names []string) error {
 	return c.pollReadiness(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return snapshot.Draining[name] }))
 }
 
-// WaitUntilReady waits until each named node passes /readyz. It fails if one of them is not running.
+// WaitUntilReady waits until each named node passes /readyz or reports a lost quorum. It fails if one of them is not running.
 func (c *Cluster) WaitUntilReady(ctx context.Context, names ...string) error {
 	return c.runUntilExit(ctx, names, func(ctx context.Context) error { return c.pollReadiness(ctx, names) })
 }
@@ -121,7 +124,7 @@ func (c *Cluster) pollReadiness(ctx context.Context, names []string) error {
 		if err != nil {
 			return err
 		}
-		if err := wait.PollUntil(ctx, pollInterval, func() bool { return c.isReady(ctx, node) }); err != nil {
+		if err := wait.PollUntil(ctx, pollInterval, func() bool { return c.isReady(ctx, node.AdminAddress) }); err != nil {
 			return fmt.Errorf("node %s is not ready: %w; %s ends with:\n%s", name, err, node.LogFile, readLogTail(node.LogFile))
 		}
 	}
@@ -137,10 +140,10 @@ func findExitedNode(nodes []Node) error {
 	return nil
 }
 
-func (c *Cluster) isReady(ctx context.Context, node Node) bool {
+func (c *Cluster) isReady(ctx context.Context, adminAddress string) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.AdminAddress+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+adminAddress+"/readyz", nil)
 	if err != nil {
 		return false
 	}
@@ -148,6 +151,8 @@ func (c *Cluster) isReady(ctx context.Context, node Node) bool {
 	if err != nil {
 		return false
 	}
-	response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	defer response.Body.Close()
+	// A cluster that has lost a quorum must start, so that it can be recovered.
+	body, _ := io.ReadAll(response.Body)
+	return response.StatusCode == http.StatusOK || bytes.HasPrefix(body, []byte(node.NoQuorumMessage))
 }

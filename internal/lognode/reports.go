@@ -10,8 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
-// joinTimeout is how long a replica that no leader has added delays readiness. After that, unless a
-// live peer is unreachable, its group has no quorum, and an unready node would only obstruct the recovery.
+// joinTimeout is how long a node waits for a leader to add a replica. After that, unless a live peer is
+// unreachable, the node reports that the group has no quorum.
 const joinTimeout = 15 * time.Second
 
 // reportServer serves the coordinator.
@@ -46,30 +46,47 @@ func (s *reportServer) GetReplicaReport(ctx context.Context, request *metapb.Get
 // restart does not stop the next node too early.
 func (n *logNode) reportReadiness() {
 	for start := time.Now(); n.ctx.Err() == nil; time.Sleep(tickInterval / 2) {
-		if n.awaitsReplica(time.Since(start)) {
+		missing := n.listMissingReplicas()
+		if n.awaitsReplica(missing, time.Since(start)) {
 			continue
 		}
-		behind, err := collectFromGroups(n.ctx, n, func(g *group) (struct{}, bool) { return struct{}{}, g.isCatchingUp() })
-		if err == nil && len(behind) == 0 {
+		// behind has an element for each replica that is not a caught-up voter, which is true if it is catching up.
+		behind, err := collectFromGroups(n.ctx, n, func(g *group) (bool, bool) { return g.isCatchingUp(), g.isCatchingUp() || g.lacksLeader() })
+		if err != nil || slices.Contains(behind, true) {
+			continue
+		}
+		lacksQuorum := len(missing)+len(behind) > 0
+		if n.runtime.LacksQuorum.Store(lacksQuorum); !lacksQuorum {
 			n.runtime.SetReady(!n.stopping.Load())
 			return
 		}
 	}
 }
 
-// awaitsReplica reports whether a leader may still add a replica that the placement assigns to this node.
-func (n *logNode) awaitsReplica(waited time.Duration) bool {
-	liveNodes := n.runtime.Catalog.Snapshot().LiveNodes
-	isPartitioned := func(node string) bool { return node != n.name && liveNodes[node] && n.getPeer(node).getDisk() == nil }
+// listMissingReplicas returns the placements that assign this node a replica that it does not hold.
+func (n *logNode) listMissingReplicas() (missing []*metapb.GroupPlacement) {
 	for _, c := range n.catalog.Load().collections {
 		for index, placement := range c.placement.Load().Groups {
-			if c.groups[index].Load() == nil && slices.Contains(placement.Nodes, n.name) &&
-				(waited < joinTimeout || slices.ContainsFunc(placement.Nodes, isPartitioned)) {
-				return true
+			if c.groups[index].Load() == nil && slices.Contains(placement.Nodes, n.name) {
+				missing = append(missing, placement)
 			}
 		}
 	}
-	return false
+	return missing
+}
+
+// awaitsReplica reports whether a leader may still add one of the missing replicas.
+func (n *logNode) awaitsReplica(missing []*metapb.GroupPlacement, waited time.Duration) bool {
+	liveNodes := n.runtime.Catalog.Snapshot().LiveNodes
+	isPartitioned := func(node string) bool { return node != n.name && liveNodes[node] && n.getPeer(node).getDisk() == nil }
+	return slices.ContainsFunc(missing, func(placement *metapb.GroupPlacement) bool {
+		return waited < joinTimeout || slices.ContainsFunc(placement.Nodes, isPartitioned)
+	})
+}
+
+// lacksLeader is false for a replica that the placement no longer assigns to this node.
+func (g *group) lacksLeader() bool {
+	return g.leaderID == raft.None && slices.Contains(g.getPlacement().Nodes, g.node.name)
 }
 
 // isCatchingUp is false for a group without a quorum, because the replica has nothing to catch up with.

@@ -14,6 +14,9 @@ import (
 
 const adminHeaderTimeout = 10 * time.Second
 
+// NoQuorumMessage is the body of /readyz while Runtime.LacksQuorum is set.
+const NoQuorumMessage = "not ready: a log group has no quorum"
+
 // serveAdmin starts the HTTP server of metrics, health checks and profiles.
 func (r *Runtime) serveAdmin() error {
 	listener, err := r.Security.ListenAdmin(r.AdminAddress)
@@ -41,6 +44,10 @@ func (r *Runtime) serveAdmin() error {
 }
 
 func (r *Runtime) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if r.LacksQuorum.Load() {
+		http.Error(writer, NoQuorumMessage, http.StatusServiceUnavailable)
+		return
+	}
 	if !r.ready.Load() || r.isDrainedGateway() {
 		http.Error(writer, "not ready", http.StatusServiceUnavailable)
 		return

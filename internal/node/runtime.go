@@ -57,6 +57,8 @@ type Runtime struct {
 	// Meta and Catalog are set by ConnectMeta.
 	Meta    *metastore.Store
 	Catalog *metastore.Catalog
+	// LacksQuorum is set while a log node has started but cannot turn ready without other nodes or a recovery.
+	LacksQuorum atomic.Bool
 	// Registration is set by Serve.
 	Registration *metastore.Registration
 
