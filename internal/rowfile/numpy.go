@@ -163,11 +163,16 @@ func (m *numPyMatrix) readRows(handleRow func(Row) error) error {
 func newKeyScanner(file *os.File, expectedCount int64) (*bufio.Scanner, error) {
 	scanner, keyCount := newLineScanner(file), int64(0)
 	for lineNumber := int64(1); scanner.Scan(); lineNumber++ {
-		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+		trimmed := bytes.TrimSpace(scanner.Bytes())
+		if len(trimmed) == 0 {
 			continue
 		}
 		if keyCount++; keyCount != lineNumber {
 			return nil, fmt.Errorf("line %d is blank, expected a key", keyCount)
+		}
+		// Keeping or trimming the space could both store the row under a key that its owner does not know.
+		if len(trimmed) != len(scanner.Bytes()) {
+			return nil, fmt.Errorf("line %d: key %.64q starts or ends with white space; remove it, or import a .jsonl file to keep it", lineNumber, scanner.Bytes())
 		}
 	}
 	if err := scanner.Err(); err != nil {

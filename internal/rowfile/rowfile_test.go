@@ -124,7 +124,9 @@ func TestNumPyKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []client.Row{{Key: "0", Vector: []float32{1, 0x1p-24}}, {Key: "1", Vector: []float32{2, -1}}}, rows)
 
-	for keys, expectedError := range map[string]string{"\uFEFFa\r\nb\r\n\r\n": "", "key\na\nb\n": "has 3 keys", "a\n\nb": "line 2 is blank"} {
+	for keys, expectedError := range map[string]string{
+		"\uFEFFa\r\nb\r\n\r\n": "", "key\na\nb\n": "has 3 keys", "a\n\nb": "line 2 is blank", "a\nb \n": `line 2: key "b "`,
+	} {
 		require.NoError(t, os.WriteFile(keysFile, []byte(keys), 0o600))
 		rows, err := readContent(t, path, columnMajorNumPyFile, ReadOptions{KeysFile: keysFile})
 		if expectedError != "" {
