@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -16,6 +18,13 @@ type visibleRows struct{ keys []byte }
 
 func (visibleRows) IsVisible(int) bool      { return true }
 func (r visibleRows) GetKey(row int) []byte { return r.keys[8*row:][:8] }
+
+func newVisibleRows(random *rand.Rand, count int) (rows visibleRows) {
+	for range count {
+		rows.keys = binary.BigEndian.AppendUint64(rows.keys, random.Uint64())
+	}
+	return rows
+}
 
 func buildFullBlock(space Space, vectors []float32) *Block {
 	rowCount := len(vectors) / space.Dimension
@@ -32,10 +41,7 @@ func generateDataSet(space Space, distributionName string, rowCount, sourceCount
 	for index := range sources {
 		group.Go(func() {
 			random, count := rand.New(rand.NewPCG(1, uint64(index))), rowCount/sourceCount
-			var rows visibleRows
-			for range count {
-				rows.keys = binary.BigEndian.AppendUint64(rows.keys, random.Uint64())
-			}
+			rows := newVisibleRows(random, count)
 			sources[index] = Source{Block: buildFullBlock(space, generateVectors(random, space, distributions[distributionName], center, count)), End: count, Rows: rows}
 		})
 	}
@@ -43,9 +49,9 @@ func generateDataSet(space Space, distributionName string, rowCount, sourceCount
 	return sources, generateVectors(rand.New(rand.NewPCG(2, 0)), space, distributions[distributionName], center, 1024)
 }
 
-func runSearches(b *testing.B, space Space, sources []Source, queryVectors []float32, batchSize, topK int, skipBound bool) {
+func runSearches(b *testing.B, space Space, sources []Source, queryVectors []float32, batchSize, topK int, skippedStages stageSet) {
 	scanner, queries, next := NewScanner(runtime.GOMAXPROCS(0)), make([]Query, batchSize), 0
-	scanner.skipBound = skipBound
+	scanner.skippedStages = skippedStages
 	for b.Loop() {
 		for index := range queries {
 			queries[index] = Query{Vector: queryVectors[next:][:space.Dimension], TopK: topK}
@@ -57,10 +63,14 @@ func runSearches(b *testing.B, space Space, sources []Source, queryVectors []flo
 	b.ReportMetric(float64(b.N*batchSize*len(sources)*sources[0].End)/b.Elapsed().Seconds()/1e6, "Mpairs/s")
 }
 
+var scanVariants = map[string]stageSet{
+	"no_sketches": sketchStage, "no_estimates": estimateStage, "no_extrapolation": extrapolationStage, "float32": ^stageSet(0),
+}
+
 // BenchmarkSearch is a large matrix; select cases with -bench.
 func BenchmarkSearch(b *testing.B) {
 	for _, size := range []struct{ dimension, rowCount, sourceCount int }{{64, 1_000_000, 256}, {64, 1_000_000, 1}, {768, 200_000, 256}} {
-		for _, distributionName := range []string{"gaussian", "clustered", "near_duplicates"} {
+		for _, distributionName := range []string{"gaussian", "clustered", "unit_clusters", "near_duplicates"} {
 			b.Run(fmt.Sprintf("dimension=%d/sources=%d/%s", size.dimension, size.sourceCount, distributionName), func(b *testing.B) {
 				space := Space{size.dimension, L2}
 				sources, queryVectors := generateDataSet(space, distributionName, size.rowCount, size.sourceCount)
@@ -70,10 +80,14 @@ func BenchmarkSearch(b *testing.B) {
 						for _, kernel := range supportedKernels {
 							b.Run(name+kernel.name, func(b *testing.B) {
 								activateKernel(b, kernel)
-								runSearches(b, space, sources, queryVectors, batchSize, topK, false)
+								runSearches(b, space, sources, queryVectors, batchSize, topK, 0)
 							})
 						}
-						b.Run(name+"float32", func(b *testing.B) { runSearches(b, space, sources, queryVectors, batchSize, topK, true) })
+						for _, variant := range slices.Sorted(maps.Keys(scanVariants)) {
+							b.Run(name+variant, func(b *testing.B) {
+								runSearches(b, space, sources, queryVectors, batchSize, topK, scanVariants[variant])
+							})
+						}
 					}
 				}
 			})

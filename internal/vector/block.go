@@ -3,11 +3,14 @@ package vector
 import (
 	"io"
 	"slices"
+	"sync"
 	"unsafe"
 )
 
-// codeChunkSize bounds the buffer of WriteCodes.
-const codeChunkSize = 256 << 10
+// codeBuffer holds the codes of at least sketchRowCount rows of any dimension.
+type codeBuffer [maxTileSize]byte
+
+var codeBuffers = sync.Pool{New: func() any { return new(codeBuffer) }}
 
 // Block is a run of row-major vectors with their quantized codes.
 type Block struct {
@@ -16,22 +19,43 @@ type Block struct {
 	// A panel is written once, when its last row or the block's last row is added, so that a search
 	// never reads memory that the writer is changing.
 	panels []panelLine
+	// sketches covers only full sketch panels.
+	sketches []sketchLine
 	// quantizedRowCount is accessed only by the writer.
 	quantizedRowCount int
 }
 
-// GetCodeSize returns the size in bytes of the codes of a block of rowCount rows. It is a multiple of 128.
+// GetCodeSize returns the size in bytes of the codes and sketches of a block of rowCount rows. It is a multiple of 64.
 func (s Space) GetCodeSize(rowCount int) int {
+	return s.getPanelsSize(rowCount) + s.getSketchesSize(rowCount)
+}
+
+func (s Space) getPanelsSize(rowCount int) int {
 	return getPanelCount(rowCount) * s.getPanelLineCount() * int(unsafe.Sizeof(panelLine{}))
+}
+
+func (s Space) getSketchesSize(rowCount int) int {
+	return s.getSketchLineCount(rowCount) * len(sketchLine{})
 }
 
 // WriteCodes writes the GetCodeSize bytes that OpenBlock needs for vectors.
 func (s Space) WriteCodes(writer io.Writer, vectors []float32) error {
-	chunkRowCount := codeChunkSize / s.GetCodeSize(1) * PanelRowCount
-	buffer := make([]byte, s.GetCodeSize(min(chunkRowCount, len(vectors)/s.Dimension)))
-	for chunk := range slices.Chunk(vectors, chunkRowCount*s.Dimension) {
-		codes := buffer[:s.GetCodeSize(len(chunk)/s.Dimension)]
-		s.encodePanels(castSlice[panelLine](codes), chunk)
+	if err := writeLines(writer, vectors, s.Dimension, s.getPanelsSize, s.encodePanels); err != nil {
+		return err
+	}
+	return writeLines(writer, vectors, s.Dimension, s.getSketchesSize, s.encodeSketches)
+}
+
+func writeLines[Line any](writer io.Writer, vectors []float32, dimension int, getSize func(rowCount int) int, encode func([]Line, []float32)) error {
+	if getSize(len(vectors)/dimension) == 0 {
+		return nil
+	}
+	buffer := codeBuffers.Get().(*codeBuffer)
+	defer codeBuffers.Put(buffer)
+	for chunk := range slices.Chunk(vectors, len(buffer)/getSize(sketchRowCount)*sketchRowCount*dimension) {
+		codes := buffer[:getSize(len(chunk)/dimension)]
+		clear(codes)
+		encode(castSlice[Line](codes), chunk)
 		if _, err := writer.Write(codes); err != nil {
 			return err
 		}
@@ -42,21 +66,31 @@ func (s Space) WriteCodes(writer io.Writer, vectors []float32) error {
 // OpenBlock returns a full block over vectors and the output of WriteCodes, without copying either.
 // Scans are fastest if codes is aligned to 64 bytes.
 func OpenBlock(space Space, vectors []float32, codes []byte) *Block {
-	return &Block{space, vectors, castSlice[panelLine](codes), len(vectors) / space.Dimension}
+	block := NewBlock(space, vectors, codes)
+	block.quantizedRowCount = len(vectors) / space.Dimension
+	return block
 }
 
 // NewBlock returns an empty block over storage, whose length is its capacity. One writer extends it
 // while searches read its earlier rows. codes has the GetCodeSize of the capacity, and any content.
 func NewBlock(space Space, storage []float32, codes []byte) *Block {
-	return &Block{space: space, storage: storage, panels: castSlice[panelLine](codes)}
+	panelsSize := space.getPanelsSize(len(storage) / space.Dimension)
+	return &Block{space: space, storage: storage, panels: castSlice[panelLine](codes[:panelsSize]), sketches: castSlice[sketchLine](codes[panelsSize:])}
 }
 
 // Extend makes the rows below rowCount searchable. They must not change afterwards.
 func (b *Block) Extend(rowCount int) {
 	if start, end := b.quantizedRowCount, b.getQuantizedEnd(rowCount); start < end {
 		b.space.encodePanels(b.getPanels(start), b.storage[start*b.space.Dimension:end*b.space.Dimension])
+		start -= start % sketchRowCount
+		b.space.encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension])
 		b.quantizedRowCount = end
 	}
+}
+
+// getSketches returns the full sketch panels between the row start, which begins one, and the row end.
+func (b *Block) getSketches(start, end int) []sketchLine {
+	return b.sketches[b.space.getSketchLineCount(start):b.space.getSketchLineCount(end)]
 }
 
 // getQuantizedEnd returns the number of rows that have codes once the block holds rowCount rows.

@@ -2,7 +2,7 @@ package vector
 
 import "math"
 
-// The first pass keeps a row x for a query q if
+// The pass over the codes keeps a row x for a query q if
 //
 //	dot(codes of q, codes of x) * row.scale * query.scale + row.slack * query.weight + row.bias >= query.cutoff
 //
@@ -56,4 +56,29 @@ func (s Space) computeCutoff(querySquaredNorm float64, threshold float32) float3
 		cutoff += 1 - 2*margin
 	}
 	return math.Nextafter32(float32(cutoff-underflowMargin), float32(math.Inf(-1)))
+}
+
+// computeDistance converts the results of kernel.computeSums.
+func (s Space) computeDistance(queryNorm, sum, rowSquaredNorm float32) float32 {
+	switch s.Metric {
+	case L2:
+		return sum
+	case Cosine:
+		return 1 - sum/(queryNorm*computeSqrt(rowSquaredNorm))
+	default:
+		return 0 - sum
+	}
+}
+
+// computeMinDistance converts the results of kernel.estimateSums to a lower bound on the distance. Two orders
+// of summation differ by at most the rounding margin times the sum of the terms' magnitudes.
+func (s Space) computeMinDistance(queryNorm, sum, rowSquaredNorm float32) float32 {
+	magnitude := sum
+	switch s.Metric {
+	case Cosine:
+		magnitude = 2
+	case Dot:
+		magnitude = weightMargin * (queryNorm + minCodeScale) * (computeSqrt(rowSquaredNorm) + minCodeScale)
+	}
+	return s.computeDistance(queryNorm, sum, rowSquaredNorm) - magnitude*float32(s.getRoundingMargin()) - underflowMargin
 }

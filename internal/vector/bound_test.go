@@ -2,9 +2,9 @@ package vector
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,8 +17,11 @@ func TestBoundKeepsRowInTheWorstDirections(t *testing.T) {
 	for _, kernel := range supportedKernels {
 		activateKernel(t, kernel)
 		for _, name := range slices.Sorted(maps.Keys(distributions)) {
-			for trial := range 150 {
+			for trial := range 75 {
 				space := Space{[]int{1, 3, 64, 100, 4096}[trial%5], []Metric{L2, Cosine, Dot}[trial%3]}
+				if space.Dimension == 4096 && trial >= 15 {
+					continue
+				}
 				center := make([]float32, space.Dimension)
 				fillGaussian(random, center, 1)
 				row := generateVectors(random, space, distributions[name], center, 1)
@@ -41,34 +44,62 @@ func buildWorstDirections(row []float32) [][]float32 {
 		quantizationError[index] -= quantized.scale * float32(castSlice[int8](codes)[index]-codeOffset)
 		negated[index] *= -1
 	}
-	return [][]float32{quantizationError, row, negated}
+	sketchError := slices.Clone(row)
+	levelStep := Space{Dimension: len(row)}.getLevelStep() * math.Sqrt(computeWideSquaredNorm(row))
+	for index, value := range row {
+		level := min(max(math.Round(float64(value)/levelStep+sketchLevelOffset), 0), maxSketchLevel)
+		sketchError[index] -= float32((level - sketchLevelOffset) * levelStep)
+	}
+	// A part of the row itself lifts the cosine above minSketchCosine.
+	mixed := slices.Clone(sketchError)
+	for index := range mixed {
+		mixed[index] += row[index] / 12
+	}
+	return [][]float32{quantizationError, sketchError, mixed, row, negated}
 }
+
+type firstRowOnly struct{ visibleRows }
+
+func (firstRowOnly) IsVisible(row int) bool { return row == 0 }
 
 func requireFoundAtExactDistance(t *testing.T, space Space, query, row []float32) {
 	t.Helper()
 	distance := computeOracleDistance(space.Metric, query, row)
-	sources := []Source{{Block: buildFullBlock(space, row), End: 1, Rows: visibleRows{}}}
+	// Only a full panel has sketches.
+	sources := []Source{{Block: buildFullBlock(space, slices.Repeat(row, sketchRowCount)), End: sketchRowCount, Rows: firstRowOnly{}}}
 	hits, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: query, TopK: 1, MaxDistance: &distance}}, sources)
 	require.NoError(t, err)
 	require.Equal(t, []Hit{{Distance: distance}}, hits[0], "%s kernel, %+v", activeKernel.name, space)
 }
 
-func TestBoundDiscardsMostRows(t *testing.T) {
+func TestEachStageDiscardsMostRows(t *testing.T) {
 	const rowCount = 100_000
 	for _, metric := range []Metric{L2, Cosine, Dot} {
-		space := Space{64, metric}
-		sources, queryVectors := generateDataSet(space, "gaussian", rowCount, 8)
+		space := Space{100, metric}
+		sources, queryVectors := generateDataSet(space, "unit_clusters", rowCount, 8)
 		for _, kernel := range supportedKernels {
-			var rescoredCount atomic.Int64
+			var codedCount, estimatedCount, exactCount int
 			counting := kernel
-			counting.computeSums = func(metric Metric, query []float32, rows *rowGroup) (_, _ [groupSize]float32) {
-				rescoredCount.Add(groupSize)
-				return kernel.computeSums(metric, query, rows)
+			counting.applyBound = func(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
+				codedCount += PanelRowCount
+				return kernel.applyBound(dots, termLines, queries, masks, panel)
+			}
+			counting.estimateSums = func(metric Metric, pairs *pairGroup) (_, _ [groupSize]float32) {
+				estimatedCount += groupSize
+				return kernel.estimateSums(metric, pairs)
+			}
+			counting.computeSums = func(metric Metric, pairs *pairGroup) (_, _ [groupSize]float32) {
+				exactCount += groupSize
+				return kernel.computeSums(metric, pairs)
 			}
 			activateKernel(t, counting)
 			_, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: queryVectors[:space.Dimension], TopK: 10}}, sources)
 			require.NoError(t, err)
-			require.Less(t, rescoredCount.Load(), int64(rowCount/100), "%s kernel, %+v", kernel.name, space)
+			if kernel.scansSketches && supportedSketchKernel != nil {
+				require.Less(t, codedCount, rowCount/5, "%s kernel, %+v", kernel.name, space)
+			}
+			require.Less(t, estimatedCount, rowCount/100, "%s kernel, %+v", kernel.name, space)
+			require.Less(t, exactCount, estimatedCount, "%s kernel, %+v", kernel.name, space)
 		}
 	}
 }

@@ -1,10 +1,10 @@
 package vector
 
-// groupSize is the number of rows whose exact distances a kernel computes together.
-const groupSize = 8
+// groupSize is the number of float32 distances that a kernel computes together.
+const groupSize = 4
 
-// rowGroup holds the vectors of any groupSize rows.
-type rowGroup [groupSize][]float32
+// pairGroup holds the operands of groupSize distances.
+type pairGroup struct{ queries, rows [groupSize][]float32 }
 
 // kernel is the implementation of the inner loops for one instruction set.
 //
@@ -17,13 +17,20 @@ type kernel struct {
 	// addSpan sets dots to previous plus the code dot products over one span of a panel.
 	addSpan func(lines []panelLine, span *querySpan, previous, dots *panelDots)
 	// applyBound clears the mask bits of the rows that cannot reach their query's cutoff.
-	applyBound func(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks)
+	applyBound func(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32)
 	// computeSums returns squared distances for L2, and dot products otherwise. squaredNorms is set for Cosine.
-	computeSums func(metric Metric, query []float32, rows *rowGroup) (sums, squaredNorms [groupSize]float32)
+	computeSums func(metric Metric, pairs *pairGroup) (sums, squaredNorms [groupSize]float32)
+	// estimateSums is computeSums with any order and fusion of the operations. squaredNorms is also set for Dot.
+	estimateSums  func(metric Metric, pairs *pairGroup) (sums, squaredNorms [groupSize]float32)
+	scansSketches bool
 }
 
 // supportedKernels lists the kernels that this build and CPU can run, fastest first.
-var supportedKernels = append(detectSIMDKernels(), kernel{"portable", quantizePortable, addSpanPortable, applyBoundPortable, computeSumsPortable})
+var supportedKernels = append(detectSIMDKernels(),
+	kernel{"portable", quantizePortable, addSpanPortable, applyBoundPortable, computeSumsPortable, computeSumsPortable, false})
+
+// supportedSketchKernel is nil if this build or CPU has none.
+var supportedSketchKernel = detectSketchKernel()
 
 var activeKernel = supportedKernels[0]
 

@@ -7,10 +7,10 @@ import "simd/archsimd"
 func detectSIMDKernels() []kernel {
 	var kernels []kernel
 	if archsimd.X86.AVX512() {
-		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, applyBoundAVX512, computeSumsAVX2})
+		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, applyBoundAVX512, computeSumsAVX2, estimateSumsAVX2, true})
 	}
 	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
-		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, applyBoundAVX2, computeSumsAVX2})
+		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, applyBoundAVX2, computeSumsAVX2, estimateSumsAVX2, false})
 	}
 	return kernels
 }
@@ -47,7 +47,7 @@ func addSpanAVX2(lines []panelLine, span *querySpan, previous, dots *panelDots) 
 	archsimd.ClearAVXUpperBits()
 }
 
-func applyBoundAVX2(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks) {
+func applyBoundAVX2(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
 	terms, quarters := castPointer[[termLineCount][4][8]float32](termLines), castPointer[[quadSize][4][8]int32](dots)
 	for index := range quadSize {
 		query, queryDots := &queries[index], &quarters[index]
@@ -57,47 +57,10 @@ func applyBoundAVX2(dots *panelDots, termLines *[termLineCount]panelLine, querie
 			score := archsimd.LoadInt32x8(&queryDots[quarter]).ConvertToFloat32().Mul(archsimd.LoadFloat32x8(&terms[scaleLine][quarter]))
 			return uint32(score.MulAdd(scale, margin).GreaterEqual(cutoff).ToBits()) << (8 * quarter)
 		}
-		masks[index] &= boundQuarter(0) | boundQuarter(1) | boundQuarter(2) | boundQuarter(3)
+		discardedRows |= masks[index].retainRows(panel, boundQuarter(0)|boundQuarter(1)|boundQuarter(2)|boundQuarter(3))
 	}
 	archsimd.ClearAVXUpperBits()
-}
-
-// computeSumsAVX2 transposes four components of eight rows at a time, so that each lane sums one row in index order.
-func computeSumsAVX2(metric Metric, query []float32, rows *rowGroup) (sums, squaredNorms [groupSize]float32) {
-	steps := castSlice[[4]float32](query)
-	getSteps := func(row int) [][4]int32 { return castSlice[[4]int32](rows[row])[:len(steps)] }
-	row0, row1, row2, row3 := getSteps(0), getSteps(1), getSteps(2), getSteps(3)
-	row4, row5, row6, row7 := getSteps(4), getSteps(5), getSteps(6), getSteps(7)
-	var sum, squaredNorm archsimd.Float32x8
-	for step := range steps {
-		rows04, rows15 := loadRowPair(&row0[step], &row4[step]), loadRowPair(&row1[step], &row5[step])
-		rows26, rows37 := loadRowPair(&row2[step], &row6[step]), loadRowPair(&row3[step], &row7[step])
-		evenLow, evenHigh := rows04.InterleaveLoGrouped(rows26), rows04.InterleaveHiGrouped(rows26)
-		oddLow, oddHigh := rows15.InterleaveLoGrouped(rows37), rows15.InterleaveHiGrouped(rows37)
-		x0, x1 := evenLow.InterleaveLoGrouped(oddLow).AsFloat32x8(), evenLow.InterleaveHiGrouped(oddLow).AsFloat32x8()
-		x2, x3 := evenHigh.InterleaveLoGrouped(oddHigh).AsFloat32x8(), evenHigh.InterleaveHiGrouped(oddHigh).AsFloat32x8()
-		values := &steps[step]
-		q0, q1 := archsimd.BroadcastFloat32x8(values[0]), archsimd.BroadcastFloat32x8(values[1])
-		q2, q3 := archsimd.BroadcastFloat32x8(values[2]), archsimd.BroadcastFloat32x8(values[3])
-		switch metric {
-		case L2:
-			x0, x1, x2, x3 = q0.Sub(x0), q1.Sub(x1), q2.Sub(x2), q3.Sub(x3)
-			sum = sum.Add(x0.Mul(x0)).Add(x1.Mul(x1)).Add(x2.Mul(x2)).Add(x3.Mul(x3))
-			continue
-		case Cosine:
-			squaredNorm = squaredNorm.Add(x0.Mul(x0)).Add(x1.Mul(x1)).Add(x2.Mul(x2)).Add(x3.Mul(x3))
-		}
-		sum = sum.Add(q0.Mul(x0)).Add(q1.Mul(x1)).Add(q2.Mul(x2)).Add(q3.Mul(x3))
-	}
-	sum.Store(&sums)
-	squaredNorm.Store(&squaredNorms)
-	archsimd.ClearAVXUpperBits()
-	addComponents(metric, query, rows, 4*len(steps), &sums, &squaredNorms)
-	return sums, squaredNorms
-}
-
-func loadRowPair(low, high *[4]int32) (pair archsimd.Int32x8) {
-	return pair.SetLo(archsimd.LoadInt32x4(low)).SetHi(archsimd.LoadInt32x4(high))
+	return discardedRows
 }
 
 // lowByteIndexes gathers the low byte of each of four words into the first word, in both register halves.

@@ -41,7 +41,7 @@ func addSpanAVX512(lines []panelLine, span *querySpan, previous, dots *panelDots
 	archsimd.ClearAVXUpperBits()
 }
 
-func applyBoundAVX512(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks) {
+func applyBoundAVX512(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
 	terms, halves := castPointer[[termLineCount][2][16]float32](termLines), castPointer[[quadSize][2][16]int32](dots)
 	lowScale, highScale := archsimd.LoadFloat32x16(&terms[scaleLine][0]), archsimd.LoadFloat32x16(&terms[scaleLine][1])
 	lowSlack, highSlack := archsimd.LoadFloat32x16(&terms[slackLine][0]), archsimd.LoadFloat32x16(&terms[slackLine][1])
@@ -51,11 +51,12 @@ func applyBoundAVX512(dots *panelDots, termLines *[termLineCount]panelLine, quer
 		scale, weight, cutoff := archsimd.BroadcastFloat32x16(query.scale), archsimd.BroadcastFloat32x16(query.weight), archsimd.BroadcastFloat32x16(query.cutoff)
 		low := archsimd.LoadInt32x16(&halves[index][0]).ConvertToFloat32().Mul(lowScale).MulAdd(scale, lowSlack.MulAdd(weight, lowBias))
 		high := archsimd.LoadInt32x16(&halves[index][1]).ConvertToFloat32().Mul(highScale).MulAdd(scale, highSlack.MulAdd(weight, highBias))
-		masks[index] &= uint32(low.GreaterEqual(cutoff).ToBits()) | uint32(high.GreaterEqual(cutoff).ToBits())<<16
+		discardedRows |= masks[index].retainRows(panel, uint32(low.GreaterEqual(cutoff).ToBits())|uint32(high.GreaterEqual(cutoff).ToBits())<<16)
 	}
 	boundQuery(0)
 	boundQuery(1)
 	boundQuery(2)
 	boundQuery(3)
 	archsimd.ClearAVXUpperBits()
+	return discardedRows
 }

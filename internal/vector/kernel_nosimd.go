@@ -3,3 +3,5 @@
 package vector
 
 func detectSIMDKernels() []kernel { return nil }
+
+func detectSketchKernel() *sketchKernel { return nil }

@@ -44,10 +44,10 @@ func sumPackedLane(codes []uint8, lane *packedLane, sums *[4]uint64) {
 	*sums = [4]uint64{sum0, sum1, sum2, sum3}
 }
 
-func applyBoundPortable(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks) {
+func applyBoundPortable(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
 	terms := castPointer[[termLineCount][PanelRowCount]float32](termLines)
 	for index, query := range queries {
-		if masks[index] == 0 {
+		if masks[index].getPanelMasks()[panel] == 0 {
 			continue
 		}
 		var rows uint32
@@ -56,38 +56,39 @@ func applyBoundPortable(dots *panelDots, termLines *[termLineCount]panelLine, qu
 				rows |= 1 << row
 			}
 		}
-		masks[index] &= rows
+		discardedRows |= masks[index].retainRows(panel, rows)
 	}
+	return discardedRows
 }
 
-func computeSumsPortable(metric Metric, query []float32, rows *rowGroup) (sums, squaredNorms [groupSize]float32) {
-	addComponents(metric, query, rows, 0, &sums, &squaredNorms)
+func computeSumsPortable(metric Metric, pairs *pairGroup) (sums, squaredNorms [groupSize]float32) {
+	addComponents(metric, pairs, 0, &sums, &squaredNorms)
 	return sums, squaredNorms
 }
 
-// addComponents continues the sums of computeSums from component start. It takes two rows at a time to
+// addComponents continues the sums of computeSums from component start. It takes two pairs at a time to
 // overlap their additions. The float32 conversions forbid fused multiply-add.
-func addComponents(metric Metric, query []float32, rows *rowGroup, start int, sums, squaredNorms *[groupSize]float32) {
-	query = query[start:]
-	for row := 0; row < groupSize && len(query) > 0; row += 2 {
-		row0, row1 := rows[row][start:][:len(query)], rows[row+1][start:][:len(query)]
-		sum0, sum1 := sums[row], sums[row+1]
+func addComponents(metric Metric, pairs *pairGroup, start int, sums, squaredNorms *[groupSize]float32) {
+	for pair := 0; pair < groupSize && start < len(pairs.rows[0]); pair += 2 {
+		row0 := pairs.rows[pair][start:]
+		row1, query0, query1 := pairs.rows[pair+1][start:][:len(row0)], pairs.queries[pair][start:][:len(row0)], pairs.queries[pair+1][start:][:len(row0)]
+		sum0, sum1 := sums[pair], sums[pair+1]
 		if metric == L2 {
-			for index, value := range query {
-				delta0, delta1 := value-row0[index], value-row1[index]
+			for index := range row0 {
+				delta0, delta1 := query0[index]-row0[index], query1[index]-row1[index]
 				sum0 += float32(delta0 * delta0)
 				sum1 += float32(delta1 * delta1)
 			}
 		} else {
-			norm0, norm1 := squaredNorms[row], squaredNorms[row+1]
-			for index, value := range query {
-				sum0 += float32(value * row0[index])
-				sum1 += float32(value * row1[index])
+			norm0, norm1 := squaredNorms[pair], squaredNorms[pair+1]
+			for index := range row0 {
+				sum0 += float32(query0[index] * row0[index])
+				sum1 += float32(query1[index] * row1[index])
 				norm0 += float32(row0[index] * row0[index])
 				norm1 += float32(row1[index] * row1[index])
 			}
-			squaredNorms[row], squaredNorms[row+1] = norm0, norm1
+			squaredNorms[pair], squaredNorms[pair+1] = norm0, norm1
 		}
-		sums[row], sums[row+1] = sum0, sum1
+		sums[pair], sums[pair+1] = sum0, sum1
 	}
 }

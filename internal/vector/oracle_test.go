@@ -40,11 +40,7 @@ func searchOracle(space Space, query Query, sources []Source) []Hit {
 	for index, source := range sources {
 		for row := source.Start; row < source.End; row++ {
 			distance := computeOracleDistance(space.Metric, query.Vector, source.Block.storage[row*space.Dimension:][:space.Dimension])
-			mask := []uint32{1 << (row % PanelRowCount)}
-			if query.Select != nil {
-				query.Select(index, row-row%PanelRowCount, mask)
-			}
-			if mask[0] != 0 && source.Rows.IsVisible(row) && (query.Accept == nil || query.Accept(index, row)) && (query.MaxDistance == nil || distance <= *query.MaxDistance) {
+			if source.Rows.IsVisible(row) && (query.Accept == nil || query.Accept(index, row)) && (query.MaxDistance == nil || distance <= *query.MaxDistance) {
 				hits = append(hits, Hit{index, row, distance})
 			}
 		}
@@ -72,6 +68,12 @@ func newPerturbation(scale float64) distribution {
 			vector[index] += center[index]
 		}
 	}
+}
+
+func fillClusterMember(random *rand.Rand, vector []float32, clusterCount uint64) {
+	center := make([]float32, len(vector))
+	fillGaussian(rand.New(rand.NewPCG(3, random.Uint64N(clusterCount))), center, 1)
+	newPerturbation(0.5)(random, center, vector)
 }
 
 var distributions = map[string]distribution{
@@ -103,10 +105,14 @@ var distributions = map[string]distribution{
 		}
 	},
 	// Members of one of 256 clusters have a cosine similarity of about 0.8.
-	"clustered": func(random *rand.Rand, _, vector []float32) {
-		center := make([]float32, len(vector))
-		fillGaussian(rand.New(rand.NewPCG(3, random.Uint64N(256))), center, 1)
-		newPerturbation(0.5)(random, center, vector)
+	"clustered": func(random *rand.Rand, _, vector []float32) { fillClusterMember(random, vector, 256) },
+	// The same with unit vectors in 1,024 clusters, like the data of the benchmark command.
+	"unit_clusters": func(random *rand.Rand, _, vector []float32) {
+		fillClusterMember(random, vector, 1024)
+		norm := float32(math.Sqrt(computeWideSquaredNorm(vector)))
+		for index := range vector {
+			vector[index] /= norm
+		}
 	},
 	"one_cluster":      newPerturbation(0.05),
 	"near_duplicates":  newPerturbation(1e-6),

@@ -5,11 +5,6 @@ import "slices"
 // quadSize is the number of queries that a kernel bounds in one pass over a panel.
 const quadSize = 4
 
-// quadMasks holds one bit per row of a panel for each query of a quad.
-type quadMasks [quadSize]uint32
-
-func (m *quadMasks) isEmpty() bool { return m[0]|m[1]|m[2]|m[3] == 0 }
-
 // panelDots holds the dot products of the codes of a quad and of a panel.
 type panelDots [quadSize][PanelRowCount]int32
 

@@ -21,8 +21,9 @@ type Query struct {
 	TopK   int
 	// MaxDistance, if not nil, is an inclusive bound on the distance of a hit.
 	MaxDistance *float32
-	// Select, if not nil, filters rows in bulk before the scan: it clears bit i of masks[p] to exclude
-	// row firstRow + p*PanelRowCount + i. firstRow is a multiple of PanelRowCount. It is called concurrently.
+	// Select, if not nil, excludes in bulk some rows that Accept rejects: it clears bit i of masks[p] for row
+	// firstRow + p*PanelRowCount + i. firstRow is a multiple of PanelRowCount. It is called concurrently, and
+	// only where that is worthwhile.
 	Select func(source, firstRow int, masks []uint32)
 	// Accept, if not nil, filters the visible rows that would enter the top-k. It is called concurrently.
 	Accept func(source, row int) bool

@@ -6,21 +6,25 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 )
 
+// stageSet is a set of the scan's optimizations, which tests and benchmarks disable for comparison.
+type stageSet uint8
+
 const (
-	// MaxTileRowCount is a power of two. The rows of one Query.Select call never cross a multiple of it.
-	MaxTileRowCount = 2048
-	// maxTileSize limits the codes of a tile, which stay in the CPU cache while all queries pass over them.
-	maxTileSize = 256 << 10
+	sketchStage stageSet = 1 << iota
+	codeStage
+	estimateStage
+	extrapolationStage
 )
 
 // Scanner searches sources by brute force.
 type Scanner struct {
 	// workerSlots is a semaphore that limits the running workers of all concurrent searches.
-	workerSlots chan struct{}
-	// skipBound computes the float32 distance of every row. Tests and benchmarks compare the bound against it.
-	skipBound bool
+	workerSlots   chan struct{}
+	skippedStages stageSet
 }
 
 // NewScanner returns a scanner whose searches share workerCount cores. A lone search uses all of them.
@@ -28,48 +32,69 @@ func NewScanner(workerCount int) *Scanner {
 	return &Scanner{workerSlots: make(chan struct{}, workerCount)}
 }
 
-// tile is the unit of work: the rows [start, end) of a source.
-type tile struct {
-	source, start, end int
-}
-
-// scan is the state that the workers of one Search share.
+// scan is the state that the workers of one pass over the sources share.
 type scan struct {
-	space      Space
-	sources    []Source
-	collectors []collector
+	space       Space
+	deficitUnit float64
+	sources     []Source
+	tiles       []tile
+	collectors  []collector
 	// quads[i] holds the queries of collectors[i*quadSize:].
-	quads     []queryQuad
-	skipBound bool
+	quads         []queryQuad
+	skippedStages stageSet
+
+	_                cpu.CacheLinePad
+	startedTileCount atomic.Int64
+	_                cpu.CacheLinePad
 }
 
-// Search returns the exact hits of every query, ordered by distance and then by key. It reads each
-// row from memory once for all queries, and does not access sources after it returns.
+// Search returns the exact hits of every query, ordered by distance and then by key. The queries share
+// their memory reads. It does not access sources after it returns.
 func (s *Scanner) Search(ctx context.Context, space Space, queries []Query, sources []Source) ([][]Hit, error) {
-	shared := &scan{space: space, sources: sources, collectors: make([]collector, len(queries)), skipBound: s.skipBound}
+	collectors := s.runScan(ctx, space, queries, sources, s.skippedStages)
+	results := s.sortResults(collectors)
+	var repeatedQueries []Query
+	var repeatedIndexes []int
+	for index := range collectors {
+		if !collectors[index].isComplete() {
+			repeatedQueries, repeatedIndexes = append(repeatedQueries, queries[index]), append(repeatedIndexes, index)
+		}
+	}
+	if len(repeatedQueries) > 0 {
+		for index, hits := range s.sortResults(s.runScan(ctx, space, repeatedQueries, sources, s.skippedStages|extrapolationStage)) {
+			results[repeatedIndexes[index]] = hits
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// runScan stops early if ctx ends.
+func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sources []Source, skippedStages stageSet) []collector {
+	shared := &scan{
+		space: space, deficitUnit: space.getDeficitUnit(), sources: sources, tiles: splitSources(sources, space.getTileRowCount()),
+		collectors: make([]collector, len(queries)), skippedStages: skippedStages,
+	}
 	for index, query := range queries {
-		shared.collectors[index].initialize(query, sources)
+		shared.collectors[index].initialize(space, query, sources)
 	}
 	for collectors := range slices.Chunk(shared.collectors, quadSize) {
 		shared.quads = append(shared.quads, space.newQueryQuad(collectors))
 	}
-
-	s.scanTiles(ctx, shared, splitSources(sources, space.getTileRowCount()))
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	return s.sortResults(shared.collectors), nil
+	s.scanTiles(ctx, shared)
+	return shared.collectors
 }
 
 // timeSlice is how long a worker keeps its slot before it lets the workers of other searches run.
 const timeSlice = time.Millisecond
 
-func (s *Scanner) scanTiles(ctx context.Context, shared *scan, tiles []tile) {
+func (s *Scanner) scanTiles(ctx context.Context, shared *scan) {
 	// scanning ends when the last tile is taken, which releases the workers that wait for a slot.
 	scanning, stop := context.WithCancel(ctx)
 	defer stop()
-	var nextTile atomic.Int64
-	runWorkers(min(cap(s.workerSlots), len(tiles)), func() {
+	runWorkers(min(cap(s.workerSlots), len(shared.tiles)), func() {
 		worker := newWorker(shared)
 		for scanning.Err() == nil {
 			select {
@@ -78,15 +103,14 @@ func (s *Scanner) scanTiles(ctx context.Context, shared *scan, tiles []tile) {
 				continue
 			}
 			for start := time.Now(); scanning.Err() == nil && time.Since(start) < timeSlice; {
-				if index := int(nextTile.Add(1)) - 1; index < len(tiles) {
-					worker.scanTile(tiles[index], index)
+				if index := int(shared.startedTileCount.Add(1)) - 1; index < len(shared.tiles) {
+					worker.scanTile(index)
 				} else {
 					stop()
 				}
 			}
 			<-s.workerSlots
 		}
-		worker.rescoreRemaining()
 	})
 }
 
@@ -116,24 +140,4 @@ func runWorkers(count int, work func()) {
 	}
 	work()
 	group.Wait()
-}
-
-func (s Space) getTileRowCount() int {
-	rowCount := MaxTileRowCount
-	for s.GetCodeSize(rowCount) > maxTileSize {
-		rowCount /= 2
-	}
-	return rowCount
-}
-
-func splitSources(sources []Source, tileRowCount int) []tile {
-	tiles := make([]tile, 0, 2*len(sources))
-	for index, source := range sources {
-		for start := source.Start; start < source.End; {
-			end := min(start-start%tileRowCount+tileRowCount, source.End)
-			tiles = append(tiles, tile{index, start, end})
-			start = end
-		}
-	}
-	return tiles
 }

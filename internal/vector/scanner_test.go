@@ -43,6 +43,10 @@ func drawQueries(t *rapid.T, space Space, generate func(count int) []float32, so
 		}
 		if rapid.IntRange(0, 3).Draw(t, "hasSelect") == 3 {
 			pattern := rapid.Uint32().Draw(t, "selectPattern")
+			accept := query.Accept
+			query.Accept = func(source, row int) bool {
+				return pattern*uint32(source+row/PanelRowCount)>>(row%PanelRowCount)&1 != 0 && (accept == nil || accept(source, row))
+			}
 			query.Select = func(source, firstRow int, masks []uint32) {
 				for panel := range masks {
 					masks[panel] &= pattern * uint32(source+firstRow/PanelRowCount+panel)
@@ -77,7 +81,9 @@ func activateKernel(t testing.TB, kernel kernel) {
 func checkSearchMatchesOracle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		scanner := NewScanner(rapid.IntRange(1, 8).Draw(t, "workerCount"))
-		scanner.skipBound = rapid.IntRange(0, 9).Draw(t, "skipBound") == 9
+		if rapid.IntRange(0, 3).Draw(t, "skipsStages") == 3 {
+			scanner.skippedStages = stageSet(rapid.Uint8().Draw(t, "skippedStages"))
+		}
 		space := Space{
 			Dimension: rapid.OneOf(rapid.IntRange(1, 130), rapid.IntRange(1, 4096), rapid.SampledFrom([]int{64, 768, 4096})).Draw(t, "dimension"),
 			Metric:    rapid.SampledFrom([]Metric{L2, Cosine, Dot}).Draw(t, "metric"),
@@ -96,6 +102,46 @@ func checkSearchMatchesOracle(t *testing.T) {
 			require.Equal(t, searchOracle(space, query, sources), append([]Hit{}, results[index]...))
 		}
 	})
+}
+
+// The source with all hits comes early in the scan for some of the queries, whose first threshold is then too low.
+func TestSearchIsExactIfOneSourceHoldsAllHits(t *testing.T) {
+	space, random := Space{16, L2}, rand.New(rand.NewPCG(1, 0))
+	var sources []Source
+	var queries []Query
+	for range 20 {
+		center := generateVectors(random, space, distributions["gaussian"], nil, 1)
+		block := buildFullBlock(space, generateVectors(random, space, distributions["one_cluster"], center, 200))
+		sources = append(sources, Source{Block: block, End: 200, Rows: newVisibleRows(random, 200)})
+		queries = append(queries, Query{Vector: center, TopK: 100})
+	}
+	scanner, incompleteCount := NewScanner(1), 0
+	collectors := scanner.runScan(t.Context(), space, queries, sources, 0)
+	results, err := scanner.Search(t.Context(), space, queries, sources)
+	require.NoError(t, err)
+	for index, query := range queries {
+		require.Equal(t, searchOracle(space, query, sources), results[index])
+		if !collectors[index].isComplete() {
+			incompleteCount++
+		}
+	}
+	require.Positive(t, incompleteCount)
+}
+
+func TestExtrapolationRarelyRepeatsScanOfShuffledRows(t *testing.T) {
+	space := Space{8, L2}
+	sources, queryVectors := generateDataSet(space, "gaussian", 6400, 100)
+	var queries []Query
+	for vector := range slices.Chunk(queryVectors, space.Dimension) {
+		queries = append(queries, Query{Vector: vector, TopK: 100})
+	}
+	collectors, incompleteCount := NewScanner(1).runScan(t.Context(), space, queries, sources, 0), 0
+	for index := range collectors {
+		if !collectors[index].isComplete() {
+			incompleteCount++
+		}
+	}
+	require.LessOrEqual(t, incompleteCount, 1)
 }
 
 func TestValidateNamesTheCause(t *testing.T) {

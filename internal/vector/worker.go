@@ -6,207 +6,256 @@ import (
 	"slices"
 )
 
-// minQueriesToQuantizeTail is the batch size at which quantizing a row costs less than its exact distances.
-const minQueriesToQuantizeTail = 6
-
-// worker scans tiles for all queries of a scan.
+// worker scans tiles for all queries of a scan. A row passes up to four stages, each more precise and more
+// expensive than the last: its sketch (sketch.go), its codes (bound.go), then its estimated and exact distances
+// (rescore.go). Skipping any stage but the last affects only the speed.
 type worker struct {
+	*kernelOperands
 	*scan
-	states   []queryState
-	bypasses []boundBypass
-	// rowMasks selects the current tile's rows; queryMasks and quadMasks are its filtered copies.
-	rowMasks, queryMasks []uint32
-	quadMasks            []quadMasks
-	terms                quadTerms
-	candidates           quadMasks
-	// dots is a separate allocation, which aligns it to a cache line.
-	dots      *panelDots
-	rows      rowGroup
-	tailPanel []panelLine
+	cutoffs    []cachedCutoff
+	codeStates []codeScanState
+	rescorer
+
+	// These fields describe the current tile. Bit 0 of a mask is firstRow.
+	tile
+	tileIndex, firstRow int
+	block               *Block
+	tileMask            tileMask
+	sketches            []sketchLine
+	// norms is the zero value until a query needs it.
+	norms normRange
+	// codedPanelCount excludes the rows after a growing block's last full panel.
+	codedPanelCount int
 }
 
-// queryState is one worker's state for one query.
-type queryState struct {
-	// candidates[:candidateCount] passed the bound. They are rescored together, which overlaps their cache misses.
-	candidates     [groupSize]Hit
-	candidateCount int
-	// cutoff was computed from threshold, which is NaN at first.
-	threshold, cutoff float32
+// kernelOperands has no pointers, so that it has no allocation header and is aligned to a cache line.
+type kernelOperands struct {
+	dots     panelDots
+	deficits quadDeficits
+	masks    quadMasks
+	terms    quadTerms
 }
 
-// boundBypass skips the bound of one quad while the data defeats it.
-type boundBypass struct {
-	// failureCount is the number of consecutive panels in which the bound discarded no row.
+// cachedCutoff holds the cutoff of threshold, which is NaN at first.
+type cachedCutoff struct{ threshold, cutoff float32 }
+
+// bypass skips a stage while the data defeats it.
+type bypass struct {
+	// failureCount is the number of consecutive attempts in which the stage discarded no row.
 	failureCount int
-	// panelCount is the number of panels before the next attempt.
-	panelCount int
+	skipCount    int
 }
 
-// The bypass grows slowly, because the bound also discards nothing until a query has top-k hits.
+// A bypass grows slowly, because a stage also discards nothing until a query has top-k hits.
 const (
-	failuresPerBypassedPanel = 4
-	maxBypassedPanels        = 16
+	failuresPerSkip = 4
+	maxSkipCount    = 16
 )
 
-func (b *boundBypass) recordResult(discardedRows bool) {
+func (b *bypass) shouldSkip() bool {
+	b.skipCount--
+	return b.skipCount >= 0
+}
+
+func (b *bypass) recordResult(discardedRows bool) {
 	if b.failureCount++; discardedRows {
 		b.failureCount = 0
 	}
-	b.panelCount = min(b.failureCount/failuresPerBypassedPanel, maxBypassedPanels)
+	b.skipCount = min(b.failureCount/failuresPerSkip, maxSkipCount)
 }
 
 func newWorker(shared *scan) *worker {
-	w := &worker{scan: shared, dots: new(panelDots), bypasses: make([]boundBypass, len(shared.quads)), states: make([]queryState, len(shared.collectors))}
-	for index := range w.states {
-		w.states[index].threshold = float32(math.NaN())
+	w := &worker{
+		kernelOperands: new(kernelOperands), scan: shared,
+		codeStates: make([]codeScanState, len(shared.quads)), cutoffs: make([]cachedCutoff, len(shared.collectors)),
+	}
+	for index := range w.cutoffs {
+		w.cutoffs[index].threshold = float32(math.NaN())
 	}
 	return w
 }
 
-// scanTile passes every query over t. Tiles start with different quads, so that concurrent workers
+// scanTile passes every query over a tile. Tiles start with different quads, so that concurrent workers
 // rarely share a collector and profit from each other's thresholds.
-func (w *worker) scanTile(t tile, tileIndex int) {
-	firstRow := t.start - t.start%PanelRowCount
-	w.rowMasks = w.rowMasks[:0]
-	for row := firstRow; row < t.end; row += PanelRowCount {
-		w.rowMasks = append(w.rowMasks, math.MaxUint32>>max(0, row+PanelRowCount-t.end))
-	}
-	w.rowMasks[0] &= math.MaxUint32 << (t.start - firstRow)
-
-	block, storedCount := w.sources[t.source].Block, 0
-	if !w.skipBound {
-		storedCount = min(len(w.rowMasks), getPanelCount(block.getQuantizedEnd(w.sources[t.source].End)-firstRow))
-	}
-	// The rows after a growing block's last full panel have no stored codes.
-	tailRow := firstRow + storedCount*PanelRowCount
-	boundTail := !w.skipBound && tailRow < t.end && len(w.collectors) >= minQueriesToQuantizeTail
-	if boundTail {
-		w.tailPanel = slices.Grow(w.tailPanel[:0], w.space.getPanelLineCount())[:w.space.getPanelLineCount()]
-		w.space.encodePanels(w.tailPanel, block.storage[tailRow*w.space.Dimension:t.end*w.space.Dimension])
-	}
+func (w *worker) scanTile(tileIndex int) {
+	w.tile, w.tileIndex, w.norms = w.tiles[tileIndex], tileIndex, normRange{}
+	source := &w.sources[w.source]
+	w.firstRow, w.block = w.getFirstRow(), source.Block
+	w.tileMask.selectTile(w.tile)
+	w.prefetchedRows = tileMask{}
+	w.sketches = w.block.getSketches(w.firstRow, w.end)
+	w.codedPanelCount = getPanelCount(min(w.end, w.block.getQuantizedEnd(source.End)) - w.firstRow)
 	for offset := range w.quads {
-		quad := (tileIndex + offset) % len(w.quads)
-		masks := w.selectRows(quad, t.source, firstRow)
-		w.boundPanels(quad, t.source, firstRow, block.getPanels(firstRow), masks[:storedCount])
-		if boundTail {
-			w.boundPanels(quad, t.source, tailRow, w.tailPanel, masks[storedCount:])
-			continue
-		}
-		for panel := storedCount; panel < len(masks); panel++ {
-			w.addCandidates(quad, t.source, firstRow+panel*PanelRowCount, &masks[panel])
+		w.scanQuad((tileIndex + offset) % len(w.quads))
+	}
+	w.rescoreCandidates()
+}
+
+func (w *worker) scanQuad(quad int) {
+	firstQuery, queryCount := quad*quadSize, min(quadSize, len(w.collectors)-quad*quadSize)
+	for index := range queryCount {
+		w.masks[index] = w.tileMask
+	}
+	isSketched := w.applySketches(firstQuery, queryCount)
+	var buffer [quadSize]int
+	denseQueries := buffer[:0]
+	for index := range queryCount {
+		if !w.addSparseRows(firstQuery+index, isSketched[index]) {
+			denseQueries = append(denseQueries, firstQuery+index)
 		}
 	}
+	if len(denseQueries) == 0 {
+		return
+	}
+	for index := range w.masks {
+		if !slices.Contains(denseQueries, firstQuery+index) {
+			w.masks[index] = tileMask{}
+		}
+	}
+	w.scanCodes(quad, denseQueries)
 }
+
+// minSketchCosine is about the slack of a sketch, so a lower bound on the cosine discards few rows.
+const minSketchCosine = 0.45
+
+// applySketches discards rows for those queries of a quad whose threshold is tight enough.
+func (w *worker) applySketches(firstQuery, queryCount int) (isSketched [quadSize]bool) {
+	if len(w.sketches) == 0 || !activeKernel.scansSketches || w.skippedStages&sketchStage != 0 {
+		return isSketched
+	}
+	var tables quadTables
+	var anyTables []sketchLine
+	for index := range queryCount {
+		minCosine := w.computeMinCosine(firstQuery + index)
+		if isSketched[index] = minCosine >= minSketchCosine; isSketched[index] {
+			sketch := w.collectors[firstQuery+index].getSketch()
+			w.deficits.setInitial(index, int16((minCosine-sketch.maxCosine)/w.deficitUnit)-1)
+			tables[index], anyTables = sketch.tables, sketch.tables
+		}
+	}
+	if anyTables == nil {
+		return isSketched
+	}
+	for index := range isSketched {
+		if !isSketched[index] {
+			w.deficits.setInitial(index, math.MinInt16)
+			tables[index] = anyTables
+		}
+	}
+	supportedSketchKernel.applyBound(w.sketches, tables, &w.deficits, &w.masks)
+	return isSketched
+}
+
+func (w *worker) computeMinCosine(query int) float64 {
+	collector := &w.collectors[query]
+	if w.tileIndex < int(collector.sketchBackoff.resumeIndex.Load()) {
+		return 0
+	}
+	if w.norms == (normRange{}) {
+		// The check spares the cache misses of the norms while the threshold is still loose.
+		if w.getCutoff(query) <= 0 {
+			return 0
+		}
+		w.norms = w.space.getNormRange(w.sketches)
+	}
+	return w.space.computeMinCosine(collector.wideNorm, w.getCutoff(query), w.norms)
+}
+
+// rowsPerSparseRow is the number of rows whose codes cost a lone query as much as one row's estimate.
+const rowsPerSparseRow = 8
+
+// addSparseRows applies the query's filter if many rows remain. If few do, it adds them as candidates and returns true.
+func (w *worker) addSparseRows(query int, isSketched bool) (isSparse bool) {
+	collector, mask, tileRowCount := &w.collectors[query], &w.masks[query%quadSize], w.end-w.firstRow
+	elements := mask[:w.getElementCount()]
+	costPerRow := rowsPerSparseRow * min(len(w.collectors), quadSize)
+	rowCount, nonzeroElements := countRows(elements)
+	if isSketched {
+		collector.sketchBackoff.recordResult(w.tileIndex, (rowCount-tileRowCount%sketchRowCount)*costPerRow <= tileRowCount)
+	}
+	if collector.Select != nil && (!isSketched || rowCount > maxUnselectedRowCount) {
+		collector.Select(w.source, w.firstRow, mask.getPanelMasks()[:getPanelCount(tileRowCount)])
+		rowCount, nonzeroElements = countRows(elements)
+	}
+	if rowCount*costPerRow > tileRowCount {
+		return false
+	}
+	w.addMaskedRows(query, nonzeroElements)
+	return true
+}
+
+// maxUnselectedRowCount is the number of rows whose estimates cost about as much as a call of Query.Select.
+const maxUnselectedRowCount = 6
 
 // zeroDots is the sum before the first span. Reading it is cheaper than clearing the sums of every panel.
 var zeroDots = new(panelDots)
 
-// boundPanels adds the masked rows that pass the bound as candidates.
-func (w *worker) boundPanels(quad, source, firstRow int, panels []panelLine, masks []quadMasks) {
-	lineCount := w.space.getPanelLineCount()
-	spans, bypass := w.quads[quad].spans, &w.bypasses[quad]
+// codeScanState is a worker's state for the codes and one quad.
+type codeScanState struct {
+	bypass
+	// runLength is the number of mask elements that are bounded with the same thresholds. It is short while
+	// many rows pass, because those will tighten the thresholds.
+	runLength int
+}
+
+// scanCodes adds as candidates the masked rows of queries, all of quad, that pass the bound of the codes.
+func (w *worker) scanCodes(quad int, queries []int) {
+	state, elementCount := &w.codeStates[quad], w.getElementCount()
 	w.terms = w.quads[quad].terms
-	w.updateCutoffs(quad)
-	for index := range masks {
-		if masks[index].isEmpty() {
+	for start, end := 0, 0; start < elementCount; start = end {
+		end = min(start+max(state.runLength, 1), elementCount)
+		if w.skippedStages&codeStage == 0 && !state.shouldSkip() {
+			for _, query := range queries {
+				w.terms[query%quadSize].cutoff = w.getCutoff(query)
+			}
+			state.recordResult(w.applyCodes(w.quads[quad].spans, start*panelsPerElement, min(end*panelsPerElement, w.codedPanelCount)))
+		}
+		passedCount := 0
+		for _, query := range queries {
+			rowCount, nonzeroElements := countRows(w.masks[query%quadSize][start:end])
+			w.addMaskedRows(query, nonzeroElements<<start)
+			passedCount += rowCount
+		}
+		if passedCount > 2*maxCandidateCount {
+			state.runLength /= 2
+		} else {
+			state.runLength = min(2*state.runLength+1, len(tileMask{}))
+		}
+	}
+}
+
+// applyCodes clears the mask bits of the panels [start, end) that fail the bound. It returns false if it
+// bounded some rows and all passed.
+func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool) {
+	lineCount, panels := w.space.getPanelLineCount(), w.block.getPanels(w.firstRow)
+	var boundedRows, discardedRows uint32
+	for panel := start; panel < end; panel++ {
+		rows := w.masks.getPanelUnion(panel)
+		if rows == 0 {
 			continue
 		}
-		if w.candidates = masks[index]; bypass.panelCount > 0 {
-			bypass.panelCount--
-		} else {
-			steps, previous := panels[index*lineCount:][:lineCount-termLineCount], zeroDots
-			for span := range spans {
-				activeKernel.addSpan(steps[span*spanSteps:min((span+1)*spanSteps, len(steps))], &spans[span], previous, w.dots)
-				previous = w.dots
-			}
-			activeKernel.applyBound(w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.candidates)
-			if w.candidates.isEmpty() {
-				bypass.failureCount = 0
-				continue
-			}
-			bypass.recordResult(w.candidates != masks[index])
+		steps, previous := panels[panel*lineCount:][:lineCount-termLineCount], zeroDots
+		for span := range spans {
+			activeKernel.addSpan(steps[span*spanSteps:min((span+1)*spanSteps, len(steps))], &spans[span], previous, &w.dots)
+			previous = &w.dots
 		}
-		w.addCandidates(quad, source, firstRow+index*PanelRowCount, &w.candidates)
-		w.updateCutoffs(quad)
+		discardedRows |= activeKernel.applyBound(&w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.masks, panel)
+		boundedRows |= rows
+	}
+	return discardedRows != 0 || boundedRows == 0
+}
+
+func (w *worker) addMaskedRows(query int, elements uint64) {
+	for mask := &w.masks[query%quadSize]; elements != 0; elements &= elements - 1 {
+		index := bits.TrailingZeros64(elements)
+		w.addCandidates(query, w.firstRow+index*sketchRowCount, mask[index])
 	}
 }
 
-func (w *worker) getQueryRange(quad int) (start, end int) {
-	return quad * quadSize, min((quad+1)*quadSize, len(w.collectors))
-}
-
-// selectRows returns, for each panel of the current tile, the rows that each query of quad considers.
-func (w *worker) selectRows(quad, source, firstRow int) []quadMasks {
-	w.quadMasks = append(w.quadMasks[:0], make([]quadMasks, len(w.rowMasks))...)
-	for query, end := w.getQueryRange(quad); query < end; query++ {
-		masks := w.rowMasks
-		if selectRows := w.collectors[query].Select; selectRows != nil {
-			w.queryMasks = append(w.queryMasks[:0], masks...)
-			masks = w.queryMasks
-			selectRows(source, firstRow, masks)
-		}
-		destination := w.quadMasks[:len(masks)]
-		for panel, mask := range masks {
-			destination[panel][uint(query)%quadSize] = mask
-		}
+func (w *worker) getCutoff(query int) float32 {
+	cached, collector := &w.cutoffs[query], &w.collectors[query]
+	if threshold := collector.getThreshold(); threshold != cached.threshold {
+		*cached = cachedCutoff{threshold, w.space.computeCutoff(collector.squaredNorm, threshold)}
 	}
-	return w.quadMasks
-}
-
-func (w *worker) updateCutoffs(quad int) {
-	for query, end := w.getQueryRange(quad); query < end; query++ {
-		state, collector := &w.states[query], &w.collectors[query]
-		if threshold := collector.getThreshold(); threshold != state.threshold {
-			state.threshold, state.cutoff = threshold, w.space.computeCutoff(collector.squaredNorm, threshold)
-		}
-		w.terms[query%quadSize].cutoff = state.cutoff
-	}
-}
-
-func (w *worker) addCandidates(quad, source, firstRow int, candidates *quadMasks) {
-	for query, end := w.getQueryRange(quad); query < end; query++ {
-		state := &w.states[query]
-		for mask := candidates[query%quadSize]; mask != 0; mask &= mask - 1 {
-			state.candidates[state.candidateCount] = Hit{Source: source, Row: firstRow + bits.TrailingZeros32(mask)}
-			if state.candidateCount++; state.candidateCount == groupSize {
-				w.rescoreCandidates(query)
-			}
-		}
-	}
-}
-
-func (w *worker) rescoreRemaining() {
-	for query := range w.states {
-		if w.states[query].candidateCount > 0 {
-			w.rescoreCandidates(query)
-		}
-	}
-}
-
-// rescoreCandidates computes the exact distances of a query's candidates and collects those that qualify.
-func (w *worker) rescoreCandidates(query int) {
-	state, collector := &w.states[query], &w.collectors[query]
-	candidates := state.candidates[:state.candidateCount]
-	state.candidateCount = 0
-	for index := range w.rows {
-		candidate := &candidates[min(index, len(candidates)-1)]
-		w.rows[index] = w.sources[candidate.Source].Block.getRow(candidate.Row)
-	}
-	distances, squaredNorms := activeKernel.computeSums(w.space.Metric, collector.Vector, &w.rows)
-	hits, threshold := candidates[:0], collector.getThreshold()
-	for index := range candidates {
-		distance := distances[index]
-		switch w.space.Metric {
-		case Cosine:
-			distance = 1 - distance/(collector.norm*computeSqrt(squaredNorms[index]))
-		case Dot:
-			distance = 0 - distance
-		}
-		if source, row := candidates[index].Source, candidates[index].Row; distance <= threshold && collector.isEligible(source, row) {
-			hits = append(hits, Hit{source, row, distance})
-		}
-	}
-	if len(hits) > 0 {
-		collector.addHits(hits)
-	}
+	return cached.cutoff
 }
