@@ -49,6 +49,7 @@ func (r *Read) End() {
 	r.checker.requestMutex.Lock()
 	defer r.checker.requestMutex.Unlock()
 	r.checker.activeReads.Remove(r.element)
+	r.checker.settleWrites(r.checker.config.Clock())
 }
 
 func (r *Read) String() string {

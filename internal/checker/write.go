@@ -186,11 +186,15 @@ func (c *Checker) assignPosition(v *version, shard uint32, position uint64) {
 // maxSettledWritesPerEnd keeps the end of a slow read from causing a long pause in one write.
 const maxSettledWritesPerEnd = 8
 
-// addEndedWrite queues ended, and settles the oldest writes that every present and future read must see.
-// It requires requestMutex.
+// addEndedWrite requires requestMutex.
 func (c *Checker) addEndedWrite(ended *Write) {
 	c.endedWrites = append(c.endedWrites, ended)
-	earliestStart := ended.endedAt
+	c.settleWrites(ended.endedAt)
+}
+
+// settleWrites settles the oldest writes that every present and future read must see. It requires requestMutex.
+func (c *Checker) settleWrites(now time.Duration) {
+	earliestStart := now
 	if oldest := c.activeReads.Front(); oldest != nil {
 		earliestStart = oldest.Value.(*Read).startedAt
 	}

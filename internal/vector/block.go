@@ -18,8 +18,7 @@ type Block struct {
 	storage []float32
 	// A panel is written once, when its last row or the block's last row is added, so that a search
 	// never reads memory that the writer is changing.
-	panels []panelLine
-	// sketches covers only full sketch panels.
+	panels   []panelLine
 	sketches []sketchLine
 	// quantizedRowCount is accessed only by the writer.
 	quantizedRowCount int
@@ -27,6 +26,9 @@ type Block struct {
 
 // GetCodeSize returns the size in bytes of the codes and sketches of a block of rowCount rows. It is a multiple of 64.
 func (s Space) GetCodeSize(rowCount int) int {
+	if !hasSketches(rowCount) {
+		return s.getPanelsSize(rowCount)
+	}
 	return s.getPanelsSize(rowCount) + s.getSketchesSize(rowCount)
 }
 
@@ -40,16 +42,13 @@ func (s Space) getSketchesSize(rowCount int) int {
 
 // WriteCodes writes the GetCodeSize bytes that OpenBlock needs for vectors.
 func (s Space) WriteCodes(writer io.Writer, vectors []float32) error {
-	if err := writeLines(writer, vectors, s.Dimension, s.getPanelsSize, s.encodePanels); err != nil {
+	if err := writeLines(writer, vectors, s.Dimension, s.getPanelsSize, s.encodePanels); err != nil || !hasSketches(len(vectors)/s.Dimension) {
 		return err
 	}
 	return writeLines(writer, vectors, s.Dimension, s.getSketchesSize, s.encodeSketches)
 }
 
 func writeLines[Line any](writer io.Writer, vectors []float32, dimension int, getSize func(rowCount int) int, encode func([]Line, []float32)) error {
-	if getSize(len(vectors)/dimension) == 0 {
-		return nil
-	}
 	buffer := codeBuffers.Get().(*codeBuffer)
 	defer codeBuffers.Put(buffer)
 	for chunk := range slices.Chunk(vectors, len(buffer)/getSize(sketchRowCount)*sketchRowCount*dimension) {
@@ -82,14 +81,29 @@ func NewBlock(space Space, storage []float32, codes []byte) *Block {
 func (b *Block) Extend(rowCount int) {
 	if start, end := b.quantizedRowCount, b.getQuantizedEnd(rowCount); start < end {
 		b.space.encodePanels(b.getPanels(start), b.storage[start*b.space.Dimension:end*b.space.Dimension])
-		start -= start % sketchRowCount
-		b.space.encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension])
 		b.quantizedRowCount = end
+		start, end = b.getSketchedEnd(start), b.getSketchedEnd(end)
+		b.space.encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension])
 	}
 }
 
-// getSketches returns the full sketch panels between the row start, which begins one, and the row end.
+// getSketchedEnd returns the number of rows that have sketches once the block holds rowCount rows.
+func (b *Block) getSketchedEnd(rowCount int) int {
+	switch {
+	case len(b.sketches) == 0:
+		return 0
+	case rowCount*b.space.Dimension == len(b.storage):
+		return rowCount
+	default:
+		return rowCount - rowCount%sketchRowCount
+	}
+}
+
+// getSketches returns the sketch panels of the rows [start, end). start begins a panel.
 func (b *Block) getSketches(start, end int) []sketchLine {
+	if start >= end {
+		return nil
+	}
 	return b.sketches[b.space.getSketchLineCount(start):b.space.getSketchLineCount(end)]
 }
 
@@ -104,8 +118,4 @@ func (b *Block) getQuantizedEnd(rowCount int) int {
 // getPanels returns the panels from the one that holds row.
 func (b *Block) getPanels(row int) []panelLine {
 	return b.panels[row/PanelRowCount*b.space.getPanelLineCount():]
-}
-
-func (b *Block) getRow(row int) []float32 {
-	return b.storage[row*b.space.Dimension:][:b.space.Dimension]
 }

@@ -70,15 +70,15 @@ func (s Space) computeDistance(queryNorm, sum, rowSquaredNorm float32) float32 {
 	}
 }
 
-// computeMinDistance converts the results of kernel.estimateSums to a lower bound on the distance. Two orders
-// of summation differ by at most the rounding margin times the sum of the terms' magnitudes.
-func (s Space) computeMinDistance(queryNorm, sum, rowSquaredNorm float32) float32 {
-	magnitude := sum
+// boundTermMagnitudes returns an upper bound on the sum of the magnitudes of a distance's terms. Two orders of
+// summation differ by at most that times the rounding margin. minCodeScale covers norms that underflow.
+func (s Space) boundTermMagnitudes(queryNorm, sum, rowSquaredNorm float32) float32 {
 	switch s.Metric {
+	case L2:
+		return sum
 	case Cosine:
-		magnitude = 2
-	case Dot:
-		magnitude = weightMargin * (queryNorm + minCodeScale) * (computeSqrt(rowSquaredNorm) + minCodeScale)
+		return 2
+	default:
+		return weightMargin * (queryNorm + minCodeScale) * (computeSqrt(rowSquaredNorm) + minCodeScale)
 	}
-	return s.computeDistance(queryNorm, sum, rowSquaredNorm) - magnitude*float32(s.getRoundingMargin()) - underflowMargin
 }

@@ -84,13 +84,13 @@ func TestEachStageDiscardsMostRows(t *testing.T) {
 				codedCount += PanelRowCount
 				return kernel.applyBound(dots, termLines, queries, masks, panel)
 			}
-			counting.estimateSums = func(metric Metric, pairs *pairGroup) (_, _ [groupSize]float32) {
-				estimatedCount += groupSize
-				return kernel.estimateSums(metric, pairs)
+			counting.estimateSums = func(list *pairList) {
+				estimatedCount += list.count
+				kernel.estimateSums(list)
 			}
-			counting.computeSums = func(metric Metric, pairs *pairGroup) (_, _ [groupSize]float32) {
-				exactCount += groupSize
-				return kernel.computeSums(metric, pairs)
+			counting.computeSums = func(list *pairList) {
+				exactCount += list.count
+				kernel.computeSums(list)
 			}
 			activateKernel(t, counting)
 			_, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: queryVectors[:space.Dimension], TopK: 10}}, sources)

@@ -3,8 +3,22 @@ package vector
 // groupSize is the number of float32 distances that a kernel computes together.
 const groupSize = 4
 
-// pairGroup holds the operands of groupSize distances.
-type pairGroup struct{ queries, rows [groupSize][]float32 }
+// pairList holds the operands and results of float32 distances.
+type pairList struct {
+	space Space
+	// queries and rows are row-major vectors.
+	queries, rows []float32
+	pairs         [maxCandidateCount]candidate
+	count         int
+	// sums holds squared distances for L2, and dot products otherwise. squaredNorms are those of the rows.
+	sums, squaredNorms [maxCandidateCount]float32
+}
+
+// getVectors returns the operands of the pair at index. The last pair repeats to fill a group.
+func (l *pairList) getVectors(index int) (query, row []float32) {
+	pair, dimension := l.pairs[min(index, l.count-1)], l.space.Dimension
+	return l.queries[pair.query*dimension:][:dimension], l.rows[pair.row*dimension:][:dimension]
+}
 
 // kernel is the implementation of the inner loops for one instruction set.
 //
@@ -18,10 +32,10 @@ type kernel struct {
 	addSpan func(lines []panelLine, span *querySpan, previous, dots *panelDots)
 	// applyBound clears the mask bits of the rows that cannot reach their query's cutoff.
 	applyBound func(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32)
-	// computeSums returns squared distances for L2, and dot products otherwise. squaredNorms is set for Cosine.
-	computeSums func(metric Metric, pairs *pairGroup) (sums, squaredNorms [groupSize]float32)
-	// estimateSums is computeSums with any order and fusion of the operations. squaredNorms is also set for Dot.
-	estimateSums  func(metric Metric, pairs *pairGroup) (sums, squaredNorms [groupSize]float32)
+	// computeSums sets the sums, and for Cosine the squared norms.
+	computeSums func(*pairList)
+	// estimateSums is computeSums with any order and fusion of the operations. It also sets the norms for Dot.
+	estimateSums  func(*pairList)
 	scansSketches bool
 }
 

@@ -61,19 +61,22 @@ func applyBoundPortable(dots *panelDots, termLines *[termLineCount]panelLine, qu
 	return discardedRows
 }
 
-func computeSumsPortable(metric Metric, pairs *pairGroup) (sums, squaredNorms [groupSize]float32) {
-	addComponents(metric, pairs, 0, &sums, &squaredNorms)
-	return sums, squaredNorms
-}
+func computeSumsPortable(list *pairList) { addComponents(list, 0) }
 
 // addComponents continues the sums of computeSums from component start. It takes two pairs at a time to
 // overlap their additions. The float32 conversions forbid fused multiply-add.
-func addComponents(metric Metric, pairs *pairGroup, start int, sums, squaredNorms *[groupSize]float32) {
-	for pair := 0; pair < groupSize && start < len(pairs.rows[0]); pair += 2 {
-		row0 := pairs.rows[pair][start:]
-		row1, query0, query1 := pairs.rows[pair+1][start:][:len(row0)], pairs.queries[pair][start:][:len(row0)], pairs.queries[pair+1][start:][:len(row0)]
+func addComponents(list *pairList, start int) {
+	sums, squaredNorms := &list.sums, &list.squaredNorms
+	if start == 0 {
+		clear(sums[:])
+		clear(squaredNorms[:])
+	}
+	for pair := 0; pair < list.count && start < list.space.Dimension; pair += 2 {
+		query0, row0 := list.getVectors(pair)
+		query1, row1 := list.getVectors(pair + 1)
+		query0, row0, query1, row1 = query0[start:], row0[start:], query1[start:], row1[start:]
 		sum0, sum1 := sums[pair], sums[pair+1]
-		if metric == L2 {
+		if list.space.Metric == L2 {
 			for index := range row0 {
 				delta0, delta1 := query0[index]-row0[index], query1[index]-row1[index]
 				sum0 += float32(delta0 * delta0)

@@ -10,9 +10,7 @@ type candidate struct{ query, row int }
 
 // rescorer is a worker's state for the two float32 stages.
 type rescorer struct {
-	candidates     [maxCandidateCount]candidate
-	candidateCount int
-	pairs          pairGroup
+	candidates     pairList
 	estimateBypass bypass
 	hits           [maxCandidateCount]Hit
 	prefetchedRows tileMask
@@ -22,8 +20,8 @@ type rescorer struct {
 
 func (w *worker) addCandidates(query, firstRow int, rows uint64) {
 	for ; rows != 0; rows &= rows - 1 {
-		w.candidates[w.candidateCount] = candidate{query, firstRow + bits.TrailingZeros64(rows)}
-		if w.candidateCount++; w.candidateCount == maxCandidateCount {
+		w.candidates.pairs[w.candidates.count] = candidate{query, firstRow + bits.TrailingZeros64(rows)}
+		if w.candidates.count++; w.candidates.count == maxCandidateCount {
 			w.rescoreCandidates()
 		}
 	}
@@ -31,14 +29,17 @@ func (w *worker) addCandidates(query, firstRow int, rows uint64) {
 
 // rescoreCandidates collects the candidates that are within their query's threshold.
 func (w *worker) rescoreCandidates() {
-	candidates := w.candidates[:w.candidateCount]
-	w.prefetchRows(candidates)
-	if len(candidates) > 0 && w.skippedStages&estimateStage == 0 && !w.estimateBypass.shouldSkip() {
-		candidates = w.discardByEstimate(candidates)
-		w.estimateBypass.recordResult(len(candidates) < w.candidateCount)
+	count := w.candidates.count
+	if count == 0 {
+		return
 	}
-	w.collectHits(candidates)
-	w.candidateCount = 0
+	w.prefetchRows(w.candidates.pairs[:count])
+	if w.skippedStages&estimateStage == 0 && !w.estimateBypass.shouldSkip() {
+		w.discardByEstimate()
+		w.estimateBypass.recordResult(w.candidates.count < count)
+	}
+	w.collectHits()
+	w.candidates.count = 0
 }
 
 // prefetchRows loads a component from each cache line of the rows. Go has no prefetch instruction, but this
@@ -63,42 +64,28 @@ func (w *worker) prefetchRows(candidates []candidate) {
 	w.prefetchedBits = loadedBits
 }
 
-// loadPairs fills w.pairs from the first candidates, and returns those.
-func (w *worker) loadPairs(candidates []candidate) []candidate {
-	group := candidates[:min(groupSize, len(candidates))]
-	for index := range groupSize {
-		candidate := group[min(index, len(group)-1)]
-		w.pairs.queries[index], w.pairs.rows[index] = w.collectors[candidate.query].Vector, w.block.getRow(candidate.row)
-	}
-	return group
-}
-
-func (w *worker) discardByEstimate(candidates []candidate) []candidate {
-	remaining := candidates[:0]
-	for start := 0; start < len(candidates); start += groupSize {
-		group := w.loadPairs(candidates[start:])
-		sums, squaredNorms := activeKernel.estimateSums(w.space.Metric, &w.pairs)
-		for index, candidate := range group {
-			collector := &w.collectors[candidate.query]
-			if w.space.computeMinDistance(float32(collector.wideNorm), sums[index], squaredNorms[index]) <= collector.getThreshold() {
-				remaining = append(remaining, candidate)
-			}
+func (w *worker) discardByEstimate() {
+	list, margin, remainingCount := &w.candidates, float32(w.space.getRoundingMargin()), 0
+	activeKernel.estimateSums(list)
+	for index, candidate := range list.pairs[:list.count] {
+		collector := &w.collectors[candidate.query]
+		sum, squaredNorm := list.sums[index], list.squaredNorms[index]
+		maxError := w.space.boundTermMagnitudes(collector.norm, sum, squaredNorm)*margin + underflowMargin
+		list.pairs[remainingCount] = candidate
+		if w.space.computeDistance(collector.norm, sum, squaredNorm)-maxError <= collector.getThreshold() {
+			remainingCount++
 		}
 	}
-	return remaining
+	list.count = remainingCount
 }
 
 // collectHits computes exact distances, and locks a collector once for each run of its candidates.
-func (w *worker) collectHits(candidates []candidate) {
-	var sums, squaredNorms [groupSize]float32
-	hits := w.hits[:0]
+func (w *worker) collectHits() {
+	activeKernel.computeSums(&w.candidates)
+	candidates, hits := w.candidates.pairs[:w.candidates.count], w.hits[:0]
 	for index, candidate := range candidates {
-		if index%groupSize == 0 {
-			w.loadPairs(candidates[index:])
-			sums, squaredNorms = activeKernel.computeSums(w.space.Metric, &w.pairs)
-		}
 		collector := &w.collectors[candidate.query]
-		distance := w.space.computeDistance(collector.norm, sums[index%groupSize], squaredNorms[index%groupSize])
+		distance := w.space.computeDistance(collector.norm, w.candidates.sums[index], w.candidates.squaredNorms[index])
 		if distance <= collector.getThreshold() && collector.isEligible(w.source, candidate.row) {
 			hits = append(hits, Hit{w.source, candidate.row, distance})
 		}

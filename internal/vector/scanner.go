@@ -34,11 +34,12 @@ func NewScanner(workerCount int) *Scanner {
 
 // scan is the state that the workers of one pass over the sources share.
 type scan struct {
-	space       Space
-	deficitUnit float64
-	sources     []Source
-	tiles       []tile
-	collectors  []collector
+	space        Space
+	deficitUnit  float64
+	sources      []Source
+	tiles        []tile
+	collectors   []collector
+	queryVectors []float32
 	// quads[i] holds the queries of collectors[i*quadSize:].
 	quads         []queryQuad
 	skippedStages stageSet
@@ -75,10 +76,11 @@ func (s *Scanner) Search(ctx context.Context, space Space, queries []Query, sour
 func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sources []Source, skippedStages stageSet) []collector {
 	shared := &scan{
 		space: space, deficitUnit: space.getDeficitUnit(), sources: sources, tiles: splitSources(sources, space.getTileRowCount()),
-		collectors: make([]collector, len(queries)), skippedStages: skippedStages,
+		collectors: make([]collector, len(queries)), queryVectors: make([]float32, 0, len(queries)*space.Dimension), skippedStages: skippedStages,
 	}
 	for index, query := range queries {
 		shared.collectors[index].initialize(space, query, sources)
+		shared.queryVectors = append(shared.queryVectors, query.Vector...)
 	}
 	for collectors := range slices.Chunk(shared.collectors, quadSize) {
 		shared.quads = append(shared.quads, space.newQueryQuad(collectors))

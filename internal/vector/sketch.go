@@ -88,13 +88,14 @@ func (s Space) getSketchStepCount() int {
 	return (s.Dimension + 2*sketchStepSize - 1) / (2 * sketchStepSize) * 2
 }
 
-// getSketchLineCount returns the size of the sketches of rowCount rows. Only full panels are stored, and
-// none on a CPU that cannot scan them.
+// getSketchLineCount returns the size of the panels that hold rowCount rows.
 func (s Space) getSketchLineCount(rowCount int) int {
-	if supportedSketchKernel == nil {
-		return 0
-	}
-	return rowCount / sketchRowCount * (sketchHeaderLineCount + s.getSketchStepCount())
+	return (rowCount + sketchRowCount - 1) / sketchRowCount * (sketchHeaderLineCount + s.getSketchStepCount())
+}
+
+// hasSketches reports whether a block of capacity rows stores sketches.
+func hasSketches(capacity int) bool {
+	return supportedSketchKernel != nil && capacity >= sketchRowCount
 }
 
 func (s Space) getLevelStep() float64 { return gaussianLevelStep / math.Sqrt(float64(s.Dimension)) }
@@ -104,7 +105,7 @@ func (s Space) getDeficitUnit() float64 {
 	return saturatingDeficit / math.MaxUint8 * min(1, sketchSpanSteps*sketchStepSize/float64(s.Dimension))
 }
 
-// encodeSketches fills the full panels of vectors, whose first row starts a panel.
+// encodeSketches fills panels from vectors, whose first row starts a panel.
 func (s Space) encodeSketches(panels []sketchLine, vectors []float32) {
 	panels = panels[:s.getSketchLineCount(len(vectors)/s.Dimension)]
 	if len(panels) == 0 {
@@ -115,7 +116,7 @@ func (s Space) encodeSketches(panels []sketchLine, vectors []float32) {
 	for ; len(panels) > 0; panels = panels[sketchHeaderLineCount+stepCount:] {
 		header := castPointer[sketchHeader](&panels[0])
 		*header = sketchHeader{norms: emptyNormRange}
-		for row := range sketchRowCount {
+		for row := range min(sketchRowCount, len(vectors)/s.Dimension) {
 			norm, slack := supportedSketchKernel.quantize(vectors[:s.Dimension], levelStep, levels)
 			if vectors = vectors[s.Dimension:]; norm >= minSketchNorm {
 				header.norms.includeRange(normRange{norm, norm})

@@ -72,7 +72,12 @@ func lookUpDeficits(tables *[2]sketchLine, first, second archsimd.Uint8x64) arch
 func quantizeSketchAVX512(vector []float32, levelStep float32, levels []uint8) (norm, slack float32) {
 	groups := castSlice[[16]float32](vector)
 	tail := vector[16*len(groups):]
-	tailValues := archsimd.LoadFloat32x16SlicePart(tail)
+	var tailValues archsimd.Float32x16
+	if len(tail) > 0 {
+		var padded [16]float32
+		copy(padded[:], tail)
+		tailValues = archsimd.LoadFloat32x16(&padded)
+	}
 	squares := tailValues.Mul(tailValues)
 	for index := range groups {
 		values := archsimd.LoadFloat32x16(&groups[index])

@@ -24,8 +24,8 @@ type worker struct {
 	sketches            []sketchLine
 	// norms is the zero value until a query needs it.
 	norms normRange
-	// codedPanelCount excludes the rows after a growing block's last full panel.
-	codedPanelCount int
+	// The rows after a growing block's last full panel have no codes or sketches.
+	codedPanelCount, unsketchedRowCount int
 }
 
 // kernelOperands has no pointers, so that it has no allocation header and is aligned to a cache line.
@@ -69,6 +69,7 @@ func newWorker(shared *scan) *worker {
 		kernelOperands: new(kernelOperands), scan: shared,
 		codeStates: make([]codeScanState, len(shared.quads)), cutoffs: make([]cachedCutoff, len(shared.collectors)),
 	}
+	w.candidates.space, w.candidates.queries = shared.space, shared.queryVectors
 	for index := range w.cutoffs {
 		w.cutoffs[index].threshold = float32(math.NaN())
 	}
@@ -82,8 +83,9 @@ func (w *worker) scanTile(tileIndex int) {
 	source := &w.sources[w.source]
 	w.firstRow, w.block = w.getFirstRow(), source.Block
 	w.tileMask.selectTile(w.tile)
-	w.prefetchedRows = tileMask{}
-	w.sketches = w.block.getSketches(w.firstRow, w.end)
+	w.candidates.rows, w.prefetchedRows = w.block.storage, tileMask{}
+	sketchedEnd := min(w.end, w.block.getSketchedEnd(source.End))
+	w.sketches, w.unsketchedRowCount = w.block.getSketches(w.firstRow, sketchedEnd), w.end-sketchedEnd
 	w.codedPanelCount = getPanelCount(min(w.end, w.block.getQuantizedEnd(source.End)) - w.firstRow)
 	for offset := range w.quads {
 		w.scanQuad((tileIndex + offset) % len(w.quads))
@@ -171,7 +173,7 @@ func (w *worker) addSparseRows(query int, isSketched bool) (isSparse bool) {
 	costPerRow := rowsPerSparseRow * min(len(w.collectors), quadSize)
 	rowCount, nonzeroElements := countRows(elements)
 	if isSketched {
-		collector.sketchBackoff.recordResult(w.tileIndex, (rowCount-tileRowCount%sketchRowCount)*costPerRow <= tileRowCount)
+		collector.sketchBackoff.recordResult(w.tileIndex, (rowCount-w.unsketchedRowCount)*costPerRow <= tileRowCount)
 	}
 	if collector.Select != nil && (!isSketched || rowCount > maxUnselectedRowCount) {
 		collector.Select(w.source, w.firstRow, mask.getPanelMasks()[:getPanelCount(tileRowCount)])
