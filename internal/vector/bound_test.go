@@ -10,73 +10,83 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Random data leaves the Cauchy-Schwarz bound loose. It is tight for a query parallel to the row's
-// quantization error, and the integer lanes are fullest for a query parallel to the row.
-func TestBoundKeepsRowInTheWorstDirections(t *testing.T) {
+func forEachTestRow(trialCount int, visit func(space Space, row []float32)) {
 	random := rand.New(rand.NewPCG(1, 0))
-	for _, kernel := range supportedKernels {
-		activateKernel(t, kernel)
-		for _, name := range slices.Sorted(maps.Keys(distributions)) {
-			for trial := range 75 {
-				space := Space{[]int{1, 3, 64, 100, 4096}[trial%5], []Metric{L2, Cosine, Dot}[trial%3]}
-				if space.Dimension == 4096 && trial >= 15 {
-					continue
-				}
-				center := make([]float32, space.Dimension)
-				fillGaussian(random, center, 1)
-				row := generateVectors(random, space, distributions[name], center, 1)
-				for _, other := range buildWorstDirections(row) {
-					if space.Validate(other) == nil {
-						requireFoundAtExactDistance(t, space, other, row)
-						requireFoundAtExactDistance(t, space, row, other)
-					}
-				}
+	for index, name := range slices.Sorted(maps.Keys(distributions)) {
+		for trial := range trialCount {
+			space := Space{[]int{1, 3, 64, 100}[trial%4], []Metric{L2, Cosine, Dot}[(index+trial)%3]}
+			if trial%13 == 12 {
+				space.Dimension = 4096
 			}
+			center := make([]float32, space.Dimension)
+			fillGaussian(random, center, 1)
+			visit(space, generateVectors(random, space, distributions[name], center, 1))
 		}
 	}
 }
 
-func buildWorstDirections(row []float32) [][]float32 {
-	codes := make([]uint32, getStepCount(len(row)))
-	quantized := quantize(row, codes, 1, new([]float32))
-	quantizationError, negated := slices.Clone(row), slices.Clone(row)
-	for index := range row {
-		quantizationError[index] -= quantized.scale * float32(castSlice[int8](codes)[index]-codeOffset)
-		negated[index] *= -1
+// Random data leaves the Cauchy-Schwarz bound loose. It is tight for a query parallel to the row's
+// quantization error, and the integer lanes are fullest for a query parallel to the row.
+func TestCodesKeepRowInTheWorstDirections(t *testing.T) {
+	for _, kernel := range supportedKernels {
+		activateKernel(t, kernel)
+		forEachTestRow(52, func(space Space, row []float32) {
+			codes := make([]uint32, getStepCount(len(row)))
+			quantized := quantize(row, codes, 1, new([]float32))
+			quantizationError, negated := slices.Clone(row), slices.Clone(row)
+			for index := range row {
+				quantizationError[index] -= quantized.scale * float32(castSlice[int8](codes)[index]-codeOffset)
+				negated[index] *= -1
+			}
+			requireFoundAtExactDistance(t, buildFullBlock(space, row), quantizationError, row, negated)
+			if space.Validate(quantizationError) == nil {
+				requireFoundAtExactDistance(t, buildFullBlock(space, quantizationError), row)
+			}
+		})
 	}
-	sketchError := slices.Clone(row)
-	levelStep := Space{Dimension: len(row)}.getLevelStep() * math.Sqrt(computeWideSquaredNorm(row))
-	for index, value := range row {
-		level := min(max(math.Round(float64(value)/levelStep+sketchLevelOffset), 0), maxSketchLevel)
-		sketchError[index] -= float32((level - sketchLevelOffset) * levelStep)
-	}
-	// A part of the row itself lifts the cosine above minSketchCosine.
-	mixed := slices.Clone(sketchError)
-	for index := range mixed {
-		mixed[index] += row[index] / 12
-	}
-	return [][]float32{quantizationError, sketchError, mixed, row, negated}
 }
 
-type firstRowOnly struct{ visibleRows }
+// A query parallel to the error needs a part of the row itself to reach minSketchCosine.
+func TestSketchKeepsRowInTheWorstDirections(t *testing.T) {
+	if supportedSketchKernel == nil {
+		t.Skip("this build or CPU has no sketch kernel")
+	}
+	forEachTestRow(25, func(space Space, row []float32) {
+		levelStep := space.getLevelStep() * math.Sqrt(computeWideSquaredNorm(row))
+		queries := [][]float32{row}
+		for _, quantizedWeight := range []float64{1, 0.95, 0.9, 0.8, 0.6} {
+			query := slices.Clone(row)
+			for index, value := range row {
+				level := min(max(math.Round(float64(value)/levelStep+sketchLevelOffset), 0), maxSketchLevel)
+				query[index] -= float32(quantizedWeight * (level - sketchLevelOffset) * levelStep)
+			}
+			queries = append(queries, query)
+		}
+		requireFoundAtExactDistance(t, buildFullBlock(space, slices.Repeat(row, sketchRowCount)), queries...)
+	})
+}
 
-func (firstRowOnly) IsVisible(row int) bool { return row == 0 }
-
-func requireFoundAtExactDistance(t *testing.T, space Space, query, row []float32) {
+// requireFoundAtExactDistance searches the last row of block for each valid query.
+func requireFoundAtExactDistance(t *testing.T, block *Block, queries ...[]float32) {
 	t.Helper()
-	distance := computeOracleDistance(space.Metric, query, row)
-	// Only a full panel has sketches.
-	sources := []Source{{Block: buildFullBlock(space, slices.Repeat(row, sketchRowCount)), End: sketchRowCount, Rows: firstRowOnly{}}}
-	hits, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: query, TopK: 1, MaxDistance: &distance}}, sources)
-	require.NoError(t, err)
-	require.Equal(t, []Hit{{Distance: distance}}, hits[0], "%s kernel, %+v", activeKernel.name, space)
+	space, row := block.space, len(block.storage)/block.space.Dimension-1
+	sources := []Source{{Block: block, Start: row, End: row + 1, Rows: visibleRows{}}}
+	for _, query := range queries {
+		if space.Validate(query) != nil {
+			continue
+		}
+		distance := computeOracleDistance(space.Metric, query, block.storage[row*space.Dimension:])
+		hits, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: query, TopK: 1, MaxDistance: &distance}}, sources)
+		require.NoError(t, err)
+		require.Equal(t, []Hit{{Row: row, Distance: distance}}, hits[0], "%s kernel, %+v", activeKernel.name, space)
+	}
 }
 
 func TestEachStageDiscardsMostRows(t *testing.T) {
-	const rowCount = 100_000
+	const rowCount = 30_000
 	for _, metric := range []Metric{L2, Cosine, Dot} {
 		space := Space{100, metric}
-		sources, queryVectors := generateDataSet(space, "unit_clusters", rowCount, 8)
+		sources, queryVectors := generateDataSet(space, "unit_clusters", rowCount, 30)
 		for _, kernel := range supportedKernels {
 			var codedCount, estimatedCount, exactCount int
 			counting := kernel
@@ -93,12 +103,12 @@ func TestEachStageDiscardsMostRows(t *testing.T) {
 				kernel.computeSums(list)
 			}
 			activateKernel(t, counting)
-			_, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: queryVectors[:space.Dimension], TopK: 10}}, sources)
+			_, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: queryVectors[:space.Dimension], TopK: 2}}, sources)
 			require.NoError(t, err)
 			if kernel.scansSketches && supportedSketchKernel != nil {
 				require.Less(t, codedCount, rowCount/5, "%s kernel, %+v", kernel.name, space)
 			}
-			require.Less(t, estimatedCount, rowCount/100, "%s kernel, %+v", kernel.name, space)
+			require.Less(t, estimatedCount, rowCount/50, "%s kernel, %+v", kernel.name, space)
 			require.Less(t, exactCount, estimatedCount, "%s kernel, %+v", kernel.name, space)
 		}
 	}

@@ -63,23 +63,16 @@ func drawQueries(t *rapid.T, space Space, generate func(count int) []float32, so
 	return queries
 }
 
-func TestSearchMatchesOracle(t *testing.T) {
-	for _, kernel := range supportedKernels {
-		t.Run(kernel.name, func(t *testing.T) {
-			activateKernel(t, kernel)
-			checkSearchMatchesOracle(t)
-		})
-	}
-}
-
 func activateKernel(t testing.TB, kernel kernel) {
 	previous := activeKernel
 	activeKernel = kernel
 	t.Cleanup(func() { activeKernel = previous })
 }
 
-func checkSearchMatchesOracle(t *testing.T) {
+func TestSearchMatchesOracle(t *testing.T) {
+	activateKernel(t, activeKernel)
 	rapid.Check(t, func(t *rapid.T) {
+		activeKernel = supportedKernels[rapid.IntRange(0, len(supportedKernels)-1).Draw(t, "encodingKernel")]
 		scanner := NewScanner(rapid.IntRange(1, 8).Draw(t, "workerCount"))
 		if rapid.IntRange(0, 3).Draw(t, "skipsStages") == 3 {
 			scanner.skippedStages = stageSet(rapid.Uint8().Draw(t, "skippedStages"))
@@ -96,10 +89,14 @@ func checkSearchMatchesOracle(t *testing.T) {
 		sources := drawSources(t, random, space, generate)
 		queries := drawQueries(t, space, generate, sources)
 
-		results, err := scanner.Search(context.Background(), space, queries, sources)
-		require.NoError(t, err)
-		for index, query := range queries {
-			require.Equal(t, searchOracle(space, query, sources), append([]Hit{}, results[index]...))
+		var expected [][]Hit
+		for _, query := range queries {
+			expected = append(expected, searchOracle(space, query, sources))
+		}
+		for _, activeKernel = range supportedKernels {
+			results, err := scanner.Search(context.Background(), space, queries, sources)
+			require.NoError(t, err)
+			require.Equal(t, expected, results, "%s kernel", activeKernel.name)
 		}
 	})
 }
@@ -132,7 +129,7 @@ func TestExtrapolationRarelyRepeatsScanOfShuffledRows(t *testing.T) {
 	space := Space{8, L2}
 	sources, queryVectors := generateDataSet(space, "gaussian", 6400, 100)
 	var queries []Query
-	for vector := range slices.Chunk(queryVectors, space.Dimension) {
+	for vector := range slices.Chunk(queryVectors[:200*space.Dimension], space.Dimension) {
 		queries = append(queries, Query{Vector: vector, TopK: 100})
 	}
 	collectors, incompleteCount := NewScanner(1).runScan(t.Context(), space, queries, sources, 0), 0
