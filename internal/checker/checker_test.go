@@ -147,6 +147,17 @@ func TestRetainedVersionsAreForbiddenToLaterReads(t *testing.T) {
 	require.True(t, f.isPermitted(ReadOptions{}, unknown))
 }
 
+// Concurrent writes read the last sequence before they lock a partition, so they can apply it out of order.
+func TestAcknowledgementsAppliedOutOfOrderHideNoVersion(t *testing.T) {
+	f := newFixture()
+	first, latest, required := f.beginInsert(), f.beginInsert(), f.beginInsert()
+	latest.End(acknowledgeAt(3))
+	p := &f.partitions[0]
+	p.acknowledgeVersion(p.getVersion(first.rows[0].versionIndex), f.now, first.firstSequence)
+	required.End(acknowledgeAt(2))
+	require.True(t, f.isPermitted(ReadOptions{Latest: true}, latest))
+}
+
 // A mutex makes the store linearizable, while the checker's own calls race.
 func TestConcurrentClientsOfCorrectStoreCauseNoViolation(t *testing.T) {
 	var ticks atomic.Int64

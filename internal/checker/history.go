@@ -26,7 +26,7 @@ type version struct {
 	position uint64
 	// committedBy is the last sequence sent when the version was first known to be committed, or math.MaxUint64.
 	committedBy uint64
-	// acknowledgedBy is the last sequence sent when the version was acknowledged. It is then at least committedBy.
+	// acknowledgedBy is at least the committedBy of this acknowledged version and of all after it in its list.
 	acknowledgedBy uint64
 	acknowledgedAt time.Duration
 	// observedAt is the time at which a monotonic read first returned the version.
@@ -140,7 +140,9 @@ func (p *partition) addVersion(id versionID, deleted bool, shardHead uint64) uin
 func (p *partition) acknowledgeVersion(v *version, now time.Duration, lastSequence uint64) {
 	p.unlinkVersion(v)
 	v.acknowledgedAt, v.acknowledgedBy, v.committedBy = now, lastSequence, min(v.committedBy, lastSequence)
-	p.linkVersion(v)
+	if p.linkVersion(v); v.next != 0 {
+		v.acknowledgedBy = max(v.acknowledgedBy, p.getVersion(v.next).acknowledgedBy)
+	}
 }
 
 func (p *partition) linkVersion(v *version) {
