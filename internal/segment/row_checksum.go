@@ -6,14 +6,11 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 )
 
-// ChecksumRows returns a checksum of every byte that describes the rows [start, end). It accepts damaged offsets.
+// ChecksumRows returns a checksum of every byte that describes the rows [start, end), except for their
+// vectors. It accepts damaged offsets.
 func (b *Batch) ChecksumRows(table *crc32.Table, start, end int) (checksum uint32) {
-	dimension := len(b.Vectors) / b.RowCount()
-	for _, data := range [...][]byte{
-		arrow.GetBytes(b.Positions[start:end]), b.deleted[start/8 : (end+7)/8], arrow.GetBytes(b.Vectors[start*dimension : end*dimension]),
-	} {
-		checksum = crc32.Update(checksum, table, data)
-	}
+	checksum = crc32.Checksum(arrow.GetBytes(b.Positions[start:end]), table)
+	checksum = crc32.Update(checksum, table, b.deleted[start/8:(end+7)/8])
 	for _, column := range [...]*binaryColumn{&b.keys, &b.attributes} {
 		checksum = crc32.Update(checksum, table, arrow.GetBytes(column.offsets[start:end+1]))
 		if first, last := int(column.offsets[start]), int(column.offsets[end]); 0 <= first && first <= last && last <= len(column.data) {

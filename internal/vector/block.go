@@ -77,6 +77,9 @@ func NewBlock(space Space, storage []float32, codes []byte) *Block {
 	return &Block{space: space, storage: storage, panels: castSlice[panelLine](codes[:panelsSize]), sketches: castSlice[sketchLine](codes[panelsSize:])}
 }
 
+// GetDimension returns the number of components of a row.
+func (b *Block) GetDimension() int { return b.space.Dimension }
+
 // Extend makes the rows below rowCount searchable. They must not change afterwards.
 func (b *Block) Extend(rowCount int) {
 	if start, end := b.quantizedRowCount, b.getQuantizedEnd(rowCount); start < end {

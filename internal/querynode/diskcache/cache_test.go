@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -35,7 +36,7 @@ func uploadSeals(t *testing.T, count int) (objects objectstore.Store, entries []
 
 func TestMappingLimitFallsBackOnMemory(t *testing.T) {
 	objects, entries := uploadSeals(t, 5)
-	cache := New(t.TempDir(), objects, nil, entries[3].Size+int64(testSpace.GetCodeSize(1)))
+	cache := New(t.TempDir(), objects, nil, entries[3].Size+int64(replica.GetBatchCodeSize(testSpace, 1)))
 	cache.maxMappingCount = 4
 	var freeFunctions []func()
 	for _, entry := range entries[:4] {

@@ -116,7 +116,7 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 	defer cached.Close()
 	// The code size depends on the batches, which are not yet known, so the mapping allows for one per row.
 	codeOffset := (l.entry.Size + codeAlignment - 1) &^ (codeAlignment - 1)
-	data, unmap, err := l.mapFile(cached, codeOffset+l.entry.RowCount*int64(l.space.GetCodeSize(1)), l.getSegmentMappingLimit(l.entry.Size))
+	data, unmap, err := l.mapFile(cached, codeOffset+l.entry.RowCount*int64(replica.GetBatchCodeSize(l.space, 1)), l.getSegmentMappingLimit(l.entry.Size))
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +165,7 @@ func (l *segmentLoad) createFile(ctx context.Context, write func(io.Writer) erro
 
 func (l *segmentLoad) downloadIntoMemory(ctx context.Context) (loaded *replica.Segment, err error) {
 	// Each further batch adds a little padding to the codes, which is not counted.
-	size := l.entry.Size + int64(l.space.GetCodeSize(int(l.entry.RowCount)))
+	size := l.entry.Size + int64(replica.GetBatchCodeSize(l.space, int(l.entry.RowCount)))
 	free := func() { l.memoryBytes.Add(-size) }
 	defer func() {
 		if err != nil {

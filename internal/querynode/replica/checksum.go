@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 // checksumRowCount trades 4 bytes of heap per checksum against the bytes read to verify one row (journal/cache-scrub.md).
@@ -17,12 +21,28 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // rowChecksums protects the rows of a sealed batch or spilled chunk, whose pages can be evicted and read back changed.
 type rowChecksums struct {
 	rowCount int
-	// values[i] covers checksumRowCount rows from row i*checksumRowCount.
+	// values[i] covers checksumRowCount rows from row i*checksumRowCount, except for their vectors.
 	values []uint32
+	// vectorValues is the output of encodeVectorChecksums. It may be mapped too, since damage to it is also a mismatch.
+	vectorValues []byte
 }
 
-func computeRowChecksums(fields rowFields, rowCount int) *rowChecksums {
-	c := &rowChecksums{rowCount: rowCount, values: make([]uint32, (rowCount+checksumRowCount-1)/checksumRowCount)}
+// getVectorChecksumsSize is a multiple of vectorAlignment, so that any codes after the checksums stay aligned.
+func getVectorChecksumsSize(rowCount int) int {
+	return (rowCount*crc32.Size + vectorAlignment - 1) &^ (vectorAlignment - 1)
+}
+
+// encodeVectorChecksums returns a checksum per vector, so that verifying a hit reads no other row's vector.
+func encodeVectorChecksums(vectors []float32, dimension int) []byte {
+	encoded := make([]byte, 0, getVectorChecksumsSize(len(vectors)/dimension))
+	for row := range slices.Chunk(vectors, dimension) {
+		encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(vector.AsBytes(row), checksumTable))
+	}
+	return encoded[:cap(encoded)]
+}
+
+func computeRowChecksums(fields rowFields, rowCount int, vectorValues []byte) *rowChecksums {
+	c := &rowChecksums{rowCount, make([]uint32, (rowCount+checksumRowCount-1)/checksumRowCount), vectorValues}
 	for index := range c.values {
 		c.values[index] = c.computeValue(fields, index)
 	}
@@ -34,7 +54,7 @@ func (c *rowChecksums) computeValue(fields rowFields, index int) uint32 {
 	return fields.ChecksumRows(checksumTable, start, min(start+checksumRowCount, c.rowCount))
 }
 
-// RowVerifier checks rows for the duration of one read. It skips a row whose checksum was the last that it checked.
+// RowVerifier checks rows for the duration of one read. It does not check a block of fields twice in succession.
 // The zero value is ready for use.
 type RowVerifier struct {
 	lastChecksum *uint32
@@ -64,16 +84,18 @@ func (v *RowVerifier) verifyPartRow(p *part, row int, reportDamage func(error)) 
 	if p.checksums == nil {
 		return nil
 	}
-	index := row / checksumRowCount
-	expected := &p.checksums.values[index]
-	if expected == v.lastChecksum {
-		return nil
+	dimension := p.block.GetDimension()
+	actual := crc32.Checksum(vector.AsBytes(p.vectors[row*dimension:][:dimension]), checksumTable)
+	expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:])
+	blockChecksum := &p.checksums.values[row/checksumRowCount]
+	if actual == expected && blockChecksum != v.lastChecksum {
+		actual, expected = p.checksums.computeValue(p.fields, row/checksumRowCount), *blockChecksum
 	}
-	if actual := p.checksums.computeValue(p.fields, index); actual != *expected {
-		err := fmt.Errorf("%w: row %d after position %d has checksum %08x, expected %08x", ErrDamaged, row-p.startRow, p.firstPosition, actual, *expected)
+	if actual != expected {
+		err := fmt.Errorf("%w: row %d after position %d has checksum %08x, expected %08x", ErrDamaged, row-p.startRow, p.firstPosition, actual, expected)
 		reportDamage(err)
 		return err
 	}
-	v.lastChecksum = expected
+	v.lastChecksum = blockChecksum
 	return nil
 }

@@ -134,10 +134,9 @@ func (c *Chunk) GetAttributes(row int) []byte {
 	return c.data[start:end:end]
 }
 
-// ChecksumRows returns a checksum of the slots, vectors, keys and attributes of the rows [start, end). It accepts damaged slots.
+// ChecksumRows returns a checksum of the slots, keys and attributes of the rows [start, end). It accepts damaged slots.
 func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
 	checksum := crc32.Checksum(c.data[start*slotSize:end*slotSize], table)
-	checksum = crc32.Update(checksum, table, c.data[c.vectorsStart+start*c.vectorSize:c.vectorsStart+end*c.vectorSize])
 	fieldsStart, _, _ := c.getFieldOffsets(end - 1)
 	if _, _, fieldsEnd := c.getFieldOffsets(start); fieldsStart <= fieldsEnd && fieldsEnd <= len(c.data) {
 		checksum = crc32.Update(checksum, table, c.data[fieldsStart:fieldsEnd])

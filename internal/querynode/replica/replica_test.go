@@ -86,7 +86,7 @@ func TestHeapPerSealedRow(t *testing.T) {
 		m.applyRecords(t, 1)
 		require.NoError(t, m.installManifest(t, sealed))
 		// A query node maps the file and codes that this test allocates, in whole pages of the Go heap.
-		excludedBytes += (sealed.Segments[step].Size+8191)&^8191 + int64(m.space.GetCodeSize(rowsPerStep)+8191)&^8191
+		excludedBytes += (sealed.Segments[step].Size+8191)&^8191 + int64(replica.GetBatchCodeSize(m.space, rowsPerStep)+8191)&^8191
 		if step >= stepCount/2 {
 			maxBytesPerRow = max(maxBytesPerRow, float64(measureHeapBytes()-excludedBytes)/float64(sealed.Checkpoint))
 		}

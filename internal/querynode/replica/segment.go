@@ -18,18 +18,26 @@ type Segment struct {
 	parts   []part
 }
 
+// GetBatchCodeSize returns the number of bytes that WriteSegmentCodes writes for a batch of rowCount rows.
+func GetBatchCodeSize(space vector.Space, rowCount int) int {
+	return space.GetCodeSize(rowCount) + getVectorChecksumsSize(rowCount)
+}
+
 // GetSegmentCodeSize returns the number of bytes that WriteSegmentCodes writes.
 func GetSegmentCodeSize(space vector.Space, file *segment.File) (size int) {
 	for index := range file.Batches {
-		size += space.GetCodeSize(file.Batches[index].RowCount())
+		size += GetBatchCodeSize(space, file.Batches[index].RowCount())
 	}
 	return size
 }
 
-// WriteSegmentCodes writes the quantized codes of every batch of file.
+// WriteSegmentCodes writes the quantized codes and the vector checksums of every batch of file.
 func WriteSegmentCodes(output io.Writer, space vector.Space, file *segment.File) error {
 	for index := range file.Batches {
 		if err := space.WriteCodes(output, file.Batches[index].Vectors); err != nil {
+			return err
+		}
+		if _, err := output.Write(encodeVectorChecksums(file.Batches[index].Vectors, space.Dimension)); err != nil {
 			return err
 		}
 	}
@@ -42,7 +50,7 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 	s := &Segment{description: description}
 	for index := range file.Batches {
 		batch := &file.Batches[index]
-		codeSize := space.GetCodeSize(batch.RowCount())
+		codeSize := GetBatchCodeSize(space, batch.RowCount())
 		s.batches = append(s.batches, batch)
 		s.parts = append(s.parts, newSealedPart(space, batch, codes[:codeSize]))
 		codes = codes[codeSize:]
@@ -57,12 +65,13 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 }
 
 func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part {
+	checksumsStart := space.GetCodeSize(batch.RowCount())
 	p := part{
 		fields:         batch,
 		vectors:        batch.Vectors,
-		block:          vector.OpenBlock(space, batch.Vectors, codes),
+		block:          vector.OpenBlock(space, batch.Vectors, codes[:checksumsStart]),
 		attributeIndex: attributeindex.New(batch.RowCount()),
-		checksums:      computeRowChecksums(batch, batch.RowCount()),
+		checksums:      computeRowChecksums(batch, batch.RowCount(), codes[checksumsStart:]),
 		firstPosition:  batch.Positions[0],
 		endRow:         batch.RowCount(),
 	}

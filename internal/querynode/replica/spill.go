@@ -33,7 +33,7 @@ func (c *Chunk) NewSpilledCopy(data []byte, freeData func()) *Chunk {
 	spilled := newChunk(c.space, c.firstPosition, len(c.vectors)/c.space.Dimension, data, freeData)
 	spilled.isSpilled, spilled.rowCount, spilled.fieldsStart = true, c.rowCount, c.fieldsStart
 	spilled.block = vector.OpenBlock(c.space, spilled.vectors, spilled.codes)
-	spilled.checksums = computeRowChecksums(c, c.rowCount)
+	spilled.checksums = computeRowChecksums(c, c.rowCount, encodeVectorChecksums(c.vectors[:c.rowCount*c.space.Dimension], c.space.Dimension))
 	return spilled
 }
 
