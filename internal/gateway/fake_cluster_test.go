@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -215,6 +216,10 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 			difference := vector.AsFloats(row.Vector)[0] - request.Vector[0]
 			response.Hits = append(response.Hits, &querypb.Hit{Key: key, Distance: difference * difference, Attributes: row.Attributes})
 		}
+		slices.SortFunc(response.Hits, func(left, right *querypb.Hit) int {
+			return cmp.Or(cmp.Compare(left.Distance, right.Distance), cmp.Compare(left.Key, right.Key))
+		})
+		response.Hits = response.Hits[:min(len(response.Hits), int(request.TopK))]
 		return response
 	case *flushpb.SealRequest:
 		for index, shardIndex := range request.Shards {

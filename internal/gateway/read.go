@@ -119,16 +119,12 @@ func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchReques
 		return nil, err
 	}
 	defer reservation.release()
-	responses, position, err := readReservedShards(ctx, s, plan, plan.allShards, reservation,
-		func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.SearchResponse, error) {
-			return client.Search(ctx, &querypb.SearchRequest{
-				Selection: selection, Vector: queryVector, TopK: topK, Filter: request.Filter, MaxDistance: request.MaxDistance,
-			})
-		})
+	best, position, err := s.findBestHits(ctx, plan, reservation,
+		&querypb.SearchRequest{Vector: queryVector, TopK: topK, Filter: request.Filter, MaxDistance: request.MaxDistance})
 	if err != nil {
 		return nil, err
 	}
-	hits, err := mergeHits(responses, int(topK), reservation)
+	hits, err := convertHits(best, reservation)
 	if err != nil {
 		return nil, err
 	}
@@ -182,29 +178,23 @@ func (s *service) resolveQueryVector(ctx context.Context, plan *readPlan, reques
 	return row.Vector, nil
 }
 
-// mergeHits returns the topK best hits. The responses cover disjoint shards, so no key repeats.
-func mergeHits(responses []*querypb.SearchResponse, topK int, reservation *responseReservation) ([]*veclogv1.Hit, error) {
-	var candidates []*querypb.Hit
-	for _, response := range responses {
-		candidates = append(candidates, response.Hits...)
-	}
-	slices.SortFunc(candidates, func(left, right *querypb.Hit) int {
-		if order := cmp.Compare(left.Distance, right.Distance); order != 0 {
-			return order
-		}
-		return cmp.Compare(left.Key, right.Key)
-	})
-	hits := make([]*veclogv1.Hit, min(topK, len(candidates)))
+func convertHits(best []*querypb.Hit, reservation *responseReservation) ([]*veclogv1.Hit, error) {
+	hits, messages := make([]*veclogv1.Hit, len(best)), make([]veclogv1.Hit, len(best))
 	objects := attributeDecoder{reservation: reservation}
-	for index, candidate := range candidates[:len(hits)] {
-		object, err := objects.decodeRow(candidate.Key, candidate.Attributes)
+	for index, hit := range best {
+		object, err := objects.decodeRow(hit.Key, hit.Attributes)
 		if err != nil {
 			return nil, err
 		}
-		hits[index] = &veclogv1.Hit{Key: candidate.Key, Distance: candidate.Distance, Attributes: object}
+		message := &messages[index]
+		message.Key, message.Distance, message.Attributes = hit.Key, hit.Distance, object
+		hits[index] = message
 	}
 	return hits, nil
 }
+
+// emptyAttributes is shared by all responses, so it must not be modified.
+var emptyAttributes = &structpb.Struct{}
 
 // attributeDecoder decodes the attributes of one response, and fails as soon as they exceed the response limit.
 type attributeDecoder struct {
@@ -213,6 +203,9 @@ type attributeDecoder struct {
 }
 
 func (d *attributeDecoder) decodeRow(key string, data []byte) (*structpb.Struct, error) {
+	if len(data) == 0 {
+		return emptyAttributes, nil
+	}
 	object, err := decodeAttributes(key, data)
 	if err != nil {
 		return nil, err

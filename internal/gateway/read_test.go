@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/token"
 )
 
@@ -30,6 +34,38 @@ func (g *testGateway) requireAllRows(rowCount int) {
 	count, err := g.client.Count(g.t.Context(), &veclogv1.CountRequest{Collection: "items"})
 	require.NoError(g.t, err)
 	require.EqualValues(g.t, rowCount, count.RowCount)
+}
+
+// Sorting the keys by shard gives all near rows to one node, whose first response is then too short.
+func TestSearchAsksNodesForTheirShareOfTopKAndRepeatsIfNeeded(t *testing.T) {
+	const topK = 100
+	for _, isSkewed := range []bool{false, true} {
+		gateway, request := startGateway(t, defaultMaxInFlightBytes), buildInsertRequest(2000)
+		if isSkewed {
+			slices.SortStableFunc(request.Rows, func(left, right *veclogv1.Row) int {
+				return cmp.Compare(shard.RouteKey(left.Key, testShardCount), shard.RouteKey(right.Key, testShardCount))
+			})
+		}
+		for index, row := range request.Rows {
+			row.Vector = []float32{float32(index), 0}
+		}
+		_, err := gateway.client.Insert(t.Context(), request)
+		require.NoError(t, err)
+		var isRepeated atomic.Bool
+		gateway.setFaults(fakeFaults{interceptCall: func(_ context.Context, _ string, request any) error {
+			if search, isSearch := request.(*querypb.SearchRequest); isSearch && search.TopK == topK {
+				isRepeated.Store(true)
+			}
+			return nil
+		}})
+		response, err := gateway.client.Search(t.Context(), &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(topK)})
+		require.NoError(t, err)
+		require.Len(t, response.Hits, topK)
+		for index, hit := range response.Hits {
+			require.Equal(t, request.Rows[index].Key, hit.Key)
+		}
+		require.Equal(t, isSkewed, isRepeated.Load())
+	}
 }
 
 func failNodes(err error, nodeNames ...string) fakeFaults {

@@ -1,10 +1,11 @@
 package querynode
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"unsafe"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -67,7 +68,8 @@ func (s *scanInput) release() {
 // scanShards is the node's scanFunc.
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
 	input, coverage := acquireScanInput(shards)
-	defer input.release()
+	// Releasing the last view of a chunk unmaps it, which must not delay the results.
+	defer func() { go input.release() }()
 	scanQueries := make([]vector.Query, len(queries))
 	for index := range queries {
 		scanQueries[index] = queries[index].Query
@@ -81,17 +83,17 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		scanner = n.interpreterScanner
 	}
 	hits, err := scanner.Search(ctx, space, scanQueries, input.sources.Sources)
-
+	if err != nil {
+		return slices.Repeat([]searchResult{{err: status.FromContextError(err).Err()}}, len(queries))
+	}
 	results := make([]searchResult, len(queries))
-	for index := range results {
-		if err != nil {
-			results[index].err = status.FromContextError(err).Err()
-		} else if filterErr := queries[index].filter.getError(); filterErr != nil {
+	scanner.VisitResults(hits, func(index int) {
+		if filterErr := queries[index].filter.getError(); filterErr != nil {
 			results[index].err = status.Error(codes.InvalidArgument, filterErr.Error())
 		} else {
 			results[index].response, results[index].err = input.buildResponse(coverage, hits[index], queries[index].responseLimit)
 		}
-	}
+	})
 	return results
 }
 
@@ -110,10 +112,13 @@ func (s *scanInput) buildResponse(coverage *querypb.Coverage, hits []vector.Hit,
 		return nil, err
 	}
 	response := &querypb.SearchResponse{Coverage: coverage, Hits: make([]*querypb.Hit, len(hits))}
-	messages := make([]querypb.Hit, len(hits))
+	messages, fields := make([]querypb.Hit, len(hits)), make([]byte, 0, size)
 	for index, hit := range hits {
 		rows, message := &s.sources.Rows[hit.Source], &messages[index]
-		message.Key, message.Distance, message.Attributes = string(rows.GetKey(hit.Row)), hit.Distance, bytes.Clone(rows.GetAttributes(hit.Row))
+		fields = append(fields[len(fields):], rows.GetKey(hit.Row)...)
+		message.Key, message.Distance = unsafe.String(unsafe.SliceData(fields), len(fields)), hit.Distance
+		fields = append(fields[len(fields):], rows.GetAttributes(hit.Row)...)
+		message.Attributes = fields
 		response.Hits[index] = message
 	}
 	return response, nil

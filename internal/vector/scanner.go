@@ -116,22 +116,30 @@ func (s *Scanner) scanTiles(ctx context.Context, shared *scan) {
 	})
 }
 
-// hitsPerSortWorker is the number of hits that pays for starting another goroutine.
-const hitsPerSortWorker = 1024
-
 func (s *Scanner) sortResults(collectors []collector) [][]Hit {
-	hitCount := 0
-	for index := range collectors {
-		hitCount += len(collectors[index].hits)
-	}
 	results := make([][]Hit, len(collectors))
-	var nextQuery atomic.Int64
-	runWorkers(min(cap(s.workerSlots), len(collectors), hitCount/hitsPerSortWorker), func() {
-		for index := int(nextQuery.Add(1)) - 1; index < len(results); index = int(nextQuery.Add(1)) - 1 {
-			results[index] = collectors[index].sortHits()
+	for index := range collectors {
+		results[index] = collectors[index].hits
+	}
+	s.VisitResults(results, func(index int) { results[index] = collectors[index].sortHits() })
+	return results
+}
+
+// hitsPerWorker is the number of hits that pays for starting another goroutine.
+const hitsPerWorker = 512
+
+// VisitResults calls visit with each index of results, concurrently if they hold many hits.
+func (s *Scanner) VisitResults(results [][]Hit, visit func(index int)) {
+	hitCount := 0
+	for _, hits := range results {
+		hitCount += len(hits)
+	}
+	var visitedCount atomic.Int64
+	runWorkers(min(cap(s.workerSlots), len(results), hitCount/hitsPerWorker), func() {
+		for index := int(visitedCount.Add(1)) - 1; index < len(results); index = int(visitedCount.Add(1)) - 1 {
+			visit(index)
 		}
 	})
-	return results
 }
 
 // runWorkers calls work on this goroutine and on count-1 others, and waits for all calls.

@@ -91,16 +91,17 @@ func (c *collector) isWorse(left, right Hit) bool {
 	return c.compareKeys(left, right) > 0
 }
 
-// computeSampleCapacity returns a number of the topK final hits that a random share of the rows holds with
-// a probability below 1 in 100,000: four standard deviations above the mean, and more for a small mean.
-func computeSampleCapacity(topK int, share float64) int {
+// ComputeSampleCapacity returns how many of the topK hits to expect at most in a random share of the rows: four
+// standard deviations above the mean, and more for a small mean. Unless it is topK, a share holds that many with
+// a probability below 1 in 10,000.
+func ComputeSampleCapacity(topK int, share float64) int {
 	mean := float64(topK) * share
 	return min(topK, int(mean+4*math.Sqrt(mean*(1-share)))+6)
 }
 
 // addHits adds hits from the first scannedShare of the tiles.
 func (c *collector) addHits(hits []Hit, scannedShare float64) {
-	capacity := computeSampleCapacity(c.TopK, scannedShare)
+	capacity := ComputeSampleCapacity(c.TopK, scannedShare)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.capacity = max(c.capacity, capacity)

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// partialHits is the response of one query node to a search.
+type partialHits struct {
+	*querypb.SearchResponse
+	// isTruncated is true if the node may hold further hits, all worse than those of the response.
+	isTruncated bool
+}
+
+// findBestHits returns the ordered hits of query, which has no selection, over all shards.
+//
+// Keys are hashed, so a node's shards hold a random share of the hits, and the first attempt asks each node only
+// for the most that its share plausibly holds. If that proves too few, the second asks for all.
+func (s *service) findBestHits(
+	ctx context.Context, plan *readPlan, reservation *responseReservation, query *querypb.SearchRequest,
+) (hits []*querypb.Hit, position string, err error) {
+	for _, minShare := range [...]float64{0, 1} {
+		var responses []partialHits
+		responses, position, err = readReservedShards(ctx, s, plan, plan.allShards, reservation,
+			func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (partialHits, error) {
+				topK := vector.ComputeSampleCapacity(int(query.TopK), max(minShare, float64(len(selection.Shards))/float64(len(plan.allShards))))
+				response, err := client.Search(ctx, &querypb.SearchRequest{
+					Selection: selection, Vector: query.Vector, TopK: uint32(topK), Filter: query.Filter, MaxDistance: query.MaxDistance,
+				})
+				return partialHits{response, len(response.GetHits()) >= topK}, err
+			})
+		if err != nil {
+			return nil, "", err
+		}
+		var isComplete bool
+		if hits, isComplete = mergeHits(responses, int(query.TopK)); isComplete {
+			break
+		}
+	}
+	return hits, position, err
+}
+
+// mergeHits returns the topK best hits, unless it needs one after the end of a truncated response. The responses
+// cover disjoint shards, so no key repeats.
+func mergeHits(responses []partialHits, topK int) (hits []*querypb.Hit, isComplete bool) {
+	hitCount := 0
+	for _, response := range responses {
+		hitCount += len(response.Hits)
+	}
+	hits, usedCounts := make([]*querypb.Hit, 0, min(topK, hitCount)), make([]int, len(responses))
+	for len(hits) < topK {
+		var best *querypb.Hit
+		var bestIndex int
+		for index, response := range responses {
+			if usedCounts[index] < len(response.Hits) {
+				if hit := response.Hits[usedCounts[index]]; best == nil || hit.Distance < best.Distance || hit.Distance == best.Distance && hit.Key < best.Key {
+					best, bestIndex = hit, index
+				}
+			} else if response.isTruncated {
+				return nil, false
+			}
+		}
+		if best == nil {
+			break
+		}
+		hits = append(hits, best)
+		usedCounts[bestIndex]++
+	}
+	return hits, true
+}
