@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/gatewaypb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/searchstream"
 	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
@@ -71,9 +72,13 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	log := logclient.New(runtime)
 	defer log.Close()
 	maxInFlightBytes := cmp.Or(config.MaxInFlightBytes, min(runtime.MemoryLimit/inFlightMemoryDivisor, defaultMaxInFlightBytes))
+	var searchStreams searchstream.Pool
 	api := newService(dependencies{
 		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, log: log, logger: runtime.Logger,
-		connect: func(nodeName string) (grpc.ClientConnInterface, error) { return runtime.Connect(nodeName) },
+		connect: func(nodeName string) (grpc.ClientConnInterface, error) {
+			connection, err := runtime.Connect(nodeName)
+			return searchStreams.WrapConnection(connection), err
+		},
 	}, runtime.Metrics, int64(maxInFlightBytes))
 	api.strongReadDeadline = time.Now().Add(maxStaleness)
 	servers, err := newPublicServers(api, config.HTTPAllowedHosts, runtime.Security)

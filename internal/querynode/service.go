@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/searchstream"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
@@ -63,6 +64,11 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 	}
 	defer query.filter.stopEvaluation()
 	return n.searches.runSearch(ctx, getSpace(schema), shards, query)
+}
+
+// StreamSearches implements querypb.QueryServer.
+func (n *queryNode) StreamSearches(stream querypb.Query_StreamSearchesServer) error {
+	return searchstream.ServeStream(stream, n.Search, n.responses)
 }
 
 // Get implements querypb.QueryServer. It ignores keys of shards that the response does not cover.

@@ -344,6 +344,227 @@ func (x *SearchResponse) GetHits() []*Hit {
 	return nil
 }
 
+type SearchCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the stream.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// If absent, the earlier call with this ID is canceled.
+	Request *SearchRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// Zero if the caller has no deadline.
+	TimeoutMs     uint64 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchCall) Reset() {
+	*x = SearchCall{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchCall) ProtoMessage() {}
+
+func (x *SearchCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchCall.ProtoReflect.Descriptor instead.
+func (*SearchCall) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SearchCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SearchCall) GetRequest() *SearchRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *SearchCall) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type SearchCalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*SearchCall          `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchCalls) Reset() {
+	*x = SearchCalls{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchCalls) ProtoMessage() {}
+
+func (x *SearchCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchCalls.ProtoReflect.Descriptor instead.
+func (*SearchCalls) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SearchCalls) GetCalls() []*SearchCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type SearchResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Absent unless code is zero.
+	Response *SearchResponse `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	// The gRPC status of the search.
+	Code          uint32 `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`
+	Message       []byte `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchResult) Reset() {
+	*x = SearchResult{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchResult) ProtoMessage() {}
+
+func (x *SearchResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
+func (*SearchResult) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SearchResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SearchResult) GetResponse() *SearchResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *SearchResult) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *SearchResult) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+type SearchResults struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Results       []*SearchResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchResults) Reset() {
+	*x = SearchResults{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchResults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchResults) ProtoMessage() {}
+
+func (x *SearchResults) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchResults.ProtoReflect.Descriptor instead.
+func (*SearchResults) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SearchResults) GetResults() []*SearchResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
@@ -354,7 +575,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[5]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +587,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[5]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +600,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRequest) GetSelection() *Selection {
@@ -407,7 +628,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +640,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[6]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +653,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetKey() string {
@@ -466,7 +687,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +699,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[7]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +712,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetResponse) GetCoverage() *Coverage {
@@ -517,7 +738,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +750,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[8]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +763,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CountRequest) GetSelection() *Selection {
@@ -563,7 +784,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +796,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[9]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +809,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CountResponse) GetCoverage() *Coverage {
@@ -615,7 +836,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +848,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[10]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +861,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusRequest) GetCollectionId() uint64 {
@@ -674,7 +895,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +907,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[11]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +920,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardStatus) GetCollectionId() uint64 {
@@ -790,7 +1011,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1023,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1036,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatusResponse) GetShards() []*ShardStatus {
@@ -842,7 +1063,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1075,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1088,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -900,7 +1121,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1133,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1146,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -965,7 +1186,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1198,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1211,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -1011,7 +1232,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1244,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1257,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -1082,7 +1303,22 @@ const file_internal_rpc_querypb_query_proto_rawDesc = "" +
 	"attributes\"k\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
-	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\"W\n" +
+	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\"r\n" +
+	"\n" +
+	"SearchCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
+	"\arequest\x18\x02 \x01(\v2\x1b.veclog.query.SearchRequestR\arequest\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\x04R\ttimeoutMs\"=\n" +
+	"\vSearchCalls\x12.\n" +
+	"\x05calls\x18\x01 \x03(\v2\x18.veclog.query.SearchCallR\x05calls\"\x86\x01\n" +
+	"\fSearchResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x128\n" +
+	"\bresponse\x18\x02 \x01(\v2\x1c.veclog.query.SearchResponseR\bresponse\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\fR\amessage\"E\n" +
+	"\rSearchResults\x124\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.veclog.query.SearchResultR\aresults\"W\n" +
 	"\n" +
 	"GetRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x12\n" +
@@ -1137,9 +1373,10 @@ const file_internal_rpc_querypb_query_proto_rawDesc = "" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"g\n" +
 	"\x13ExportShardResponse\x12)\n" +
 	"\x10applied_position\x18\x01 \x01(\x04R\x0fappliedPosition\x12%\n" +
-	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows2\xbc\x03\n" +
+	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows2\x8a\x04\n" +
 	"\x05Query\x12C\n" +
-	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12:\n" +
+	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12L\n" +
+	"\x0eStreamSearches\x12\x19.veclog.query.SearchCalls\x1a\x1b.veclog.query.SearchResults(\x010\x01\x12:\n" +
 	"\x03Get\x12\x18.veclog.query.GetRequest\x1a\x19.veclog.query.GetResponse\x12@\n" +
 	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12T\n" +
 	"\vExportShard\x12 .veclog.query.ExportShardRequest\x1a!.veclog.query.ExportShardResponse0\x01\x12L\n" +
@@ -1158,56 +1395,66 @@ func file_internal_rpc_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_querypb_query_proto_rawDescData
 }
 
-var file_internal_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_rpc_querypb_query_proto_goTypes = []any{
 	(*Selection)(nil),           // 0: veclog.query.Selection
 	(*Coverage)(nil),            // 1: veclog.query.Coverage
 	(*SearchRequest)(nil),       // 2: veclog.query.SearchRequest
 	(*Hit)(nil),                 // 3: veclog.query.Hit
 	(*SearchResponse)(nil),      // 4: veclog.query.SearchResponse
-	(*GetRequest)(nil),          // 5: veclog.query.GetRequest
-	(*Row)(nil),                 // 6: veclog.query.Row
-	(*GetResponse)(nil),         // 7: veclog.query.GetResponse
-	(*CountRequest)(nil),        // 8: veclog.query.CountRequest
-	(*CountResponse)(nil),       // 9: veclog.query.CountResponse
-	(*GetStatusRequest)(nil),    // 10: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),         // 11: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil),   // 12: veclog.query.GetStatusResponse
-	(*LocateKeyRequest)(nil),    // 13: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),   // 14: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),  // 15: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil), // 16: veclog.query.ExportShardResponse
+	(*SearchCall)(nil),          // 5: veclog.query.SearchCall
+	(*SearchCalls)(nil),         // 6: veclog.query.SearchCalls
+	(*SearchResult)(nil),        // 7: veclog.query.SearchResult
+	(*SearchResults)(nil),       // 8: veclog.query.SearchResults
+	(*GetRequest)(nil),          // 9: veclog.query.GetRequest
+	(*Row)(nil),                 // 10: veclog.query.Row
+	(*GetResponse)(nil),         // 11: veclog.query.GetResponse
+	(*CountRequest)(nil),        // 12: veclog.query.CountRequest
+	(*CountResponse)(nil),       // 13: veclog.query.CountResponse
+	(*GetStatusRequest)(nil),    // 14: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),         // 15: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),   // 16: veclog.query.GetStatusResponse
+	(*LocateKeyRequest)(nil),    // 17: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),   // 18: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),  // 19: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil), // 20: veclog.query.ExportShardResponse
 }
 var file_internal_rpc_querypb_query_proto_depIdxs = []int32{
 	0,  // 0: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
 	1,  // 1: veclog.query.SearchResponse.coverage:type_name -> veclog.query.Coverage
 	3,  // 2: veclog.query.SearchResponse.hits:type_name -> veclog.query.Hit
-	0,  // 3: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
-	1,  // 4: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
-	6,  // 5: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
-	0,  // 6: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	1,  // 7: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	11, // 8: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	11, // 9: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	0,  // 10: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	6,  // 11: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	2,  // 12: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	5,  // 13: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	8,  // 14: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	15, // 15: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	10, // 16: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	13, // 17: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	4,  // 18: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	7,  // 19: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	9,  // 20: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	16, // 21: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	12, // 22: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	14, // 23: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 3: veclog.query.SearchCall.request:type_name -> veclog.query.SearchRequest
+	5,  // 4: veclog.query.SearchCalls.calls:type_name -> veclog.query.SearchCall
+	4,  // 5: veclog.query.SearchResult.response:type_name -> veclog.query.SearchResponse
+	7,  // 6: veclog.query.SearchResults.results:type_name -> veclog.query.SearchResult
+	0,  // 7: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
+	1,  // 8: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
+	10, // 9: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
+	0,  // 10: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	1,  // 11: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	15, // 12: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	15, // 13: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	0,  // 14: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	10, // 15: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	2,  // 16: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	6,  // 17: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	9,  // 18: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	12, // 19: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	19, // 20: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	14, // 21: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	17, // 22: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	4,  // 23: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	8,  // 24: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	11, // 25: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	13, // 26: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	20, // 27: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	16, // 28: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	18, // 29: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_querypb_query_proto_init() }
@@ -1222,7 +1469,7 @@ func file_internal_rpc_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_querypb_query_proto_rawDesc), len(file_internal_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Query_Search_FullMethodName      = "/veclog.query.Query/Search"
-	Query_Get_FullMethodName         = "/veclog.query.Query/Get"
-	Query_Count_FullMethodName       = "/veclog.query.Query/Count"
-	Query_ExportShard_FullMethodName = "/veclog.query.Query/ExportShard"
-	Query_GetStatus_FullMethodName   = "/veclog.query.Query/GetStatus"
-	Query_LocateKey_FullMethodName   = "/veclog.query.Query/LocateKey"
+	Query_Search_FullMethodName         = "/veclog.query.Query/Search"
+	Query_StreamSearches_FullMethodName = "/veclog.query.Query/StreamSearches"
+	Query_Get_FullMethodName            = "/veclog.query.Query/Get"
+	Query_Count_FullMethodName          = "/veclog.query.Query/Count"
+	Query_ExportShard_FullMethodName    = "/veclog.query.Query/ExportShard"
+	Query_GetStatus_FullMethodName      = "/veclog.query.Query/GetStatus"
+	Query_LocateKey_FullMethodName      = "/veclog.query.Query/LocateKey"
 )
 
 // QueryClient is the client API for Query service.
@@ -34,6 +35,8 @@ const (
 // Query is served by query nodes. A call reads one view of each selected shard.
 type QueryClient interface {
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
+	// Runs many searches concurrently. Results return in any order.
+	StreamSearches(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SearchCalls, SearchResults], error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
@@ -62,6 +65,19 @@ func (c *queryClient) Search(ctx context.Context, in *SearchRequest, opts ...grp
 	return out, nil
 }
 
+func (c *queryClient) StreamSearches(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SearchCalls, SearchResults], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Query_ServiceDesc.Streams[0], Query_StreamSearches_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SearchCalls, SearchResults]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Query_StreamSearchesClient = grpc.BidiStreamingClient[SearchCalls, SearchResults]
+
 func (c *queryClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetResponse)
@@ -84,7 +100,7 @@ func (c *queryClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.
 
 func (c *queryClient) ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Query_ServiceDesc.Streams[0], Query_ExportShard_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Query_ServiceDesc.Streams[1], Query_ExportShard_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -128,6 +144,8 @@ func (c *queryClient) LocateKey(ctx context.Context, in *LocateKeyRequest, opts 
 // Query is served by query nodes. A call reads one view of each selected shard.
 type QueryServer interface {
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	// Runs many searches concurrently. Results return in any order.
+	StreamSearches(grpc.BidiStreamingServer[SearchCalls, SearchResults]) error
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
@@ -148,6 +166,9 @@ type UnimplementedQueryServer struct{}
 
 func (UnimplementedQueryServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
+}
+func (UnimplementedQueryServer) StreamSearches(grpc.BidiStreamingServer[SearchCalls, SearchResults]) error {
+	return status.Error(codes.Unimplemented, "method StreamSearches not implemented")
 }
 func (UnimplementedQueryServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -202,6 +223,13 @@ func _Query_Search_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Query_StreamSearches_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(QueryServer).StreamSearches(&grpc.GenericServerStream[SearchCalls, SearchResults]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Query_StreamSearchesServer = grpc.BidiStreamingServer[SearchCalls, SearchResults]
 
 func _Query_Get_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRequest)
@@ -315,6 +343,12 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "StreamSearches",
+			Handler:       _Query_StreamSearches_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "ExportShard",
 			Handler:       _Query_ExportShard_Handler,
