@@ -152,3 +152,12 @@ func TestReadHeadsAnswersShardsIndependently(t *testing.T) {
 	require.Equal(t, [2]uint64{1, 9}, receiveValue(t, heads))
 	require.NoError(t, receiveValue(t, result))
 }
+
+func TestRetryAgeIncludesSuspension(t *testing.T) {
+	call := new(Client).newAppendCall(testCollection, []Write{{Write: newDelete("a")}}, nil)
+	call.startTime.Wall -= time.Hour
+	encoded, err := record.Decode(new(frameEncoder).encodeFrame([]*pendingWrite{&call.pending[0]}, 0).Records[0])
+	require.NoError(t, err)
+	header, _ := encoded.GetWrite(0)
+	require.GreaterOrEqual(t, int64(header.RetryAgeMillis), (59 * time.Minute).Milliseconds())
+}
