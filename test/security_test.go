@@ -16,6 +16,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/checker/load"
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/relay"
+	"github.com/gunnarsen-visual/veclog/internal/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/security"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -80,6 +83,7 @@ func TestSecureClusterEnforcesPermissions(t *testing.T) {
 	t.Run("gRPC", c.testGRPCPermissions)
 	t.Run("admin addresses", c.testAdminPermissions)
 	t.Run("internal addresses", c.testInternalAddresses)
+	t.Run("relay", c.testRelay)
 	t.Run("revocation", c.testRevocation)
 }
 
@@ -195,5 +199,21 @@ func TestNodesRefuseWildcardAddressesWithoutCredentials(t *testing.T) {
 		address := strings.Replace(node.Command[slices.Index(node.Command, override.flag)+1], "127.0.0.1", "0.0.0.0", 1)
 		_, err := harness.RunCommand(t, slices.Concat(node.Command[1:], []string{override.flag, address, "--advertise-address", node.Address})...)
 		require.ErrorContains(t, err, address+" is not a loopback address", override.flag)
+	}
+}
+
+func (c *secureCluster) testRelay(t *testing.T) {
+	runtime, err := node.Open(node.Config{
+		Name: "caller", DataDirectory: t.TempDir(), MetaEndpoints: c.GetMetaEndpoints(),
+		SecurityConfig: security.Config{Directory: filepath.Join(string(c.bundle), "node")},
+	})
+	require.NoError(t, err)
+	defer runtime.Close()
+	require.NoError(t, runtime.ConnectMeta(harness.NewContext(t)))
+	for target, isRelayed := range map[string]bool{"log-0": true, "query-0": false, "unregistered": false} {
+		connection, err := relay.Connect(runtime, "log-1", target)
+		require.NoError(t, err)
+		require.Equal(t, isRelayed, rpc.PingNode(harness.NewContext(t), connection), target)
+		require.NoError(t, connection.Close())
 	}
 }
