@@ -65,7 +65,9 @@ No finding lost an acknowledged row. Single bad requests were refused well; the 
 | Python `insert` paired a `set` of keys with vectors in hash order, and stored masked values | Wrong vectors, no error | Both are refused |
 | `collection create --shard-count 0` made 256 shards | | An explicit zero is refused |
 
-## Not fixed
+## Not fixed in this pass
+
+The first two were fixed later: see [write identity](write-identity.md) and [caveats](caveats.md).
 
 - Reusing a `request_id` for other rows through another gateway returns an invalid-input error but writes the shards that the first
   request did not touch. Preventing that takes a transaction across shards. The error lists the refused rows.

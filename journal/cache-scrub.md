@@ -11,7 +11,29 @@ changed. A wrong vector gives a wrong distance, and a wrong code silently loses 
 | Reread through the mapping, at a limited rate | Chosen. It checks the bytes that searches get, for all kinds of file, and costs no I/O for resident pages |
 
 Each range gets a CRC-32C: for codes and spill files from the bytes before they are written, and for a segment in an extra
-pass at load. Damage can still be served until the next pass.
+pass at load. By itself, that left damage to be served until the next pass.
 
 Replacing only the damaged segment looked sufficient, but the key index compares stored keys. An overwrite that met a
 damaged key would have left two live rows for good. The whole replica is discarded instead.
+
+## Verifying what a read returns
+
+A scan reads every row, but a read returns few, so those few can be checked.
+
+| Unit of a checksum | Heap per row | Assessment, on paper |
+|---|---|---|
+| One row | 4 bytes | The key index already takes up to 22 of the 24 bytes allowed |
+| A 4 KiB page | 0.3 bytes at 64 dimensions, 3 at 768 | A row's columns and offsets lie in up to seven pages |
+| **8 rows, over all their columns and offsets** | 0.5 bytes | Chosen. It also fits spilled chunks |
+
+`go test ./internal/querynode/replica -bench VerifyRow` on 64 MiB of vectors, three runs on an idle machine:
+
+| Dimensions | One random row, as for a hit | Each row in sequence, as for an export or a load |
+|---|---|---|
+| 64 | 1.7-1.9 µs | 41-69 ns |
+| 768 | 5.4-6.5 µs | 540-620 ns |
+
+The scan itself is unchanged. Returned rows were not the whole problem: a damaged key made a get report its row as absent, and made an overwrite leave
+both versions live. A lookup whose hash matches but whose key differs now verifies the row. That is rare otherwise.
+
+What remains is omission. A damaged code, vector, position or attribute can make a scan reject a row that belongs in the result, until the scrub finds it.

@@ -54,12 +54,12 @@ These were compared on paper. The cost of the chosen one was not measured.
   files became `internal/disk`. Limits that several roles must agree on became `internal/limits`, and the two sequence
   trackers became `internal/producer`.
 - `deadcode -test` reports nothing.
-- Left as they are: three short polling helpers in tests, two callers of the Prometheus text parser, and
-  `logstore.Config`, which repeats the fields of `wal.Config`.
+- Left as it is: `logstore.Config`, which repeats the fields of `wal.Config`. The polling helpers and metric parsers were merged later,
+  except those of `test/audit`, which stays independent.
 
 ## Known limits
 
-These were found by reading. None was reproduced or fixed.
+These were found by reading, and fixed later: see [suspended machines](suspended-machines.md) and [recovery](recovery.md).
 
 - Freshness uses the monotonic clock, which stops while a machine is suspended. A query node that resumes from a
   suspension, unlike one that resumes from SIGSTOP, can answer from a stale view for up to 900 ms.
