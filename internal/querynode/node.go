@@ -156,6 +156,11 @@ func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportR
 	tasks.Go(func() { n.pollHeads(ctx) })
 	tasks.Go(func() { n.spillExcessChunks(ctx) })
 	tasks.Go(func() {
+		if err := n.cache.WriteBackFiles(ctx); err != nil {
+			n.logger.Info("the writeback of cache files is left to the kernel", "cause", err)
+		}
+	})
+	tasks.Go(func() {
 		n.manifests.WatchManifests(ctx, func(id shard.ID, m manifest.Manifest) {
 			if loader := n.getAssignment().getLoader(id); loader != nil {
 				loader.offerManifest(m)

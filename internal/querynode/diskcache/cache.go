@@ -45,6 +45,7 @@ type Cache struct {
 	maxMemoryBytes int64
 	// scrubTargets is a set of *scrubTarget.
 	scrubTargets sync.Map
+	dirtyFiles   dirtyFiles
 }
 
 // New returns a cache in directory that downloads from objects. injector may be nil.
@@ -56,6 +57,7 @@ func New(directory string, objects objectstore.Store, injector *faults.Injector,
 		loadSlots:       semaphore.NewWeighted(maxConcurrentLoads),
 		maxMappingCount: detectMaxMappingCount(),
 		maxMemoryBytes:  maxMemoryBytes,
+		dirtyFiles:      dirtyFiles{limit: detectMaxDirtyFileCount()},
 	}
 }
 

@@ -1,0 +1,115 @@
+package diskcache
+
+import (
+	"container/list"
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gunnarsen-visual/veclog/internal/disk"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
+)
+
+const (
+	writebackPollInterval = 100 * time.Millisecond
+	// maxDirtyFileCount limits the descriptors that dirtyFiles holds.
+	maxDirtyFileCount = 16384
+)
+
+// dirtyFiles holds the cache files that may have dirty pages, oldest first.
+type dirtyFiles struct {
+	limit int
+
+	mutex sync.Mutex
+	// files holds values of type dirtyFile.
+	files list.List
+}
+
+type dirtyFile struct {
+	*os.File
+	writeTime time.Time
+}
+
+// detectMaxDirtyFileCount leaves three quarters of the process's descriptors to other uses.
+func detectMaxDirtyFileCount() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return 0
+	}
+	return int(min(limit.Cur/4, maxDirtyFileCount))
+}
+
+// trackFile holds a duplicate of the descriptor of file until it is written back or the result is called,
+// which then calls unmap. A file that cannot be tracked is left to the kernel's writeback.
+func (d *dirtyFiles) trackFile(file *os.File, unmap func()) (release func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.files.Len() >= d.limit {
+		return unmap
+	}
+	descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return unmap
+	}
+	element := d.files.PushBack(dirtyFile{os.NewFile(uintptr(descriptor), file.Name()), time.Now()})
+	return func() {
+		d.removeFile(element)
+		unmap()
+	}
+}
+
+// removeFile may be called more than once for an element.
+func (d *dirtyFiles) removeFile(element *list.Element) {
+	d.mutex.Lock()
+	file := d.files.Remove(element).(dirtyFile)
+	d.mutex.Unlock()
+	_ = file.Close()
+}
+
+// findDueFile returns the oldest file if the kernel would soon write it, or descriptors run out, and otherwise nil.
+func (d *dirtyFiles) findDueFile(now time.Time, state disk.WritebackState) *list.Element {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	oldest := d.files.Front()
+	if oldest == nil {
+		return nil
+	}
+	isOld := now.Sub(oldest.Value.(dirtyFile).writeTime) > state.MaxDirtyAge/4*3
+	if isOld || state.DirtyPageCount > state.MaxDirtyPageCount/4*3 || d.files.Len() > d.limit/4*3 {
+		return oldest
+	}
+	return nil
+}
+
+// writeBackDueFile reports whether a file was due. The scrub finds the effect of a failed write, so errors are ignored.
+func (d *dirtyFiles) writeBackDueFile(now time.Time, state disk.WritebackState) bool {
+	element := d.findDueFile(now, state)
+	if element == nil {
+		return false
+	}
+	file := element.Value.(dirtyFile)
+	if info, err := file.Stat(); err == nil {
+		_ = disk.WriteBackRange(file.File, 0, info.Size())
+	}
+	d.removeFile(element)
+	return true
+}
+
+// WriteBackFiles writes cache files to the disk in small steps, shortly before the kernel would write them
+// in bursts that delay other processes' syncs. Most files are deleted sooner, and are never written.
+// It returns nil when ctx ends, or an error if the kernel's state is unreadable.
+func (c *Cache) WriteBackFiles(ctx context.Context) error {
+	for ctx.Err() == nil {
+		state, err := disk.ReadWritebackState()
+		if err != nil {
+			return err
+		}
+		if !c.dirtyFiles.writeBackDueFile(time.Now(), state) {
+			wait.Sleep(ctx, writebackPollInterval)
+		}
+	}
+	return nil
+}
