@@ -23,15 +23,22 @@ func newLogConsumer(served *servedShard, fail context.CancelCauseFunc) *logConsu
 }
 
 func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) bool {
-	if !c.shard.memory.canApplyRecord() {
+	size := estimateChunkBytes(committed)
+	if !c.shard.memory.tryReserve(size) {
 		c.paused.Notify()
 		return false
 	}
+	defer c.shard.memory.releaseReservation(size)
 	err := c.shard.applyRecord(firstPosition, committed)
 	if err != nil {
 		c.fail(err)
 	}
 	return err == nil
+}
+
+// estimateChunkBytes adds 6 bytes per dimension to a row, for its codes and for the zero vector of a delete.
+func estimateChunkBytes(committed record.Record) int64 {
+	return int64(len(committed.Bytes()) + 6*committed.Dimension()*committed.RowCount())
 }
 
 func (c *logConsumer) Fail(err error) { c.fail(err) }

@@ -23,6 +23,8 @@ type memoryBudget struct {
 	// reached only if spilling fails or is slower than the logs.
 	spillThreshold, growingLimit int64
 	isSpillFailing               atomic.Bool
+	// reservedBytes bounds the chunks that the records being applied will allocate.
+	reservedBytes atomic.Int64
 
 	indexBytes atomic.Int64
 	indexLimit int64
@@ -52,9 +54,23 @@ func (b *memoryBudget) getMaxChunkSize(shardCount uint32) int {
 
 func (b *memoryBudget) getGrowingBytes() int64 { return b.allocator.allocatedBytes.Load() }
 
-func (b *memoryBudget) canApplyRecord() bool {
-	return b.getGrowingBytes() <= b.growingLimit && b.indexBytes.Load() <= b.indexLimit
+func (b *memoryBudget) canApplyRecord() bool { return b.isWithinLimits(b.reservedBytes.Load()) }
+
+func (b *memoryBudget) isWithinLimits(reservedBytes int64) bool {
+	return b.getGrowingBytes()+reservedBytes <= b.growingLimit && b.indexBytes.Load() <= b.indexLimit
 }
+
+// tryReserve admits a record unless the limit is exceeded with those that other log streams are applying. The
+// node therefore exceeds growingLimit by at most one record. After a success the caller calls releaseReservation.
+func (b *memoryBudget) tryReserve(size int64) bool {
+	if b.isWithinLimits(b.reservedBytes.Add(size) - size) {
+		return true
+	}
+	b.releaseReservation(size)
+	return false
+}
+
+func (b *memoryBudget) releaseReservation(size int64) { b.reservedBytes.Add(-size) }
 
 // isExhausted reports whether growing rows fill both the memory and the disk.
 func (b *memoryBudget) isExhausted() bool {
