@@ -84,9 +84,20 @@ func (x *keyIndex) shrink() {
 	}
 }
 
+// reserve sizes an empty index for keyCount keys, at 70% full.
+func (x *keyIndex) reserve(keyCount int) {
+	for index := range x.partitions {
+		x.setPartitionSize(&x.partitions[index], keyCount/len(x.partitions)*100/70)
+	}
+}
+
 func (x *keyIndex) resizePartition(partition *indexPartition) {
+	x.setPartitionSize(partition, partition.keyCount*100/56)
+}
+
+func (x *keyIndex) setPartitionSize(partition *indexPartition, slotCount int) {
 	x.slotCount -= len(partition.entries)
-	partition.resize()
+	partition.resize(max(slotCount, minimumPartitionSize))
 	x.slotCount += len(partition.entries)
 }
 
@@ -137,9 +148,11 @@ func (p *indexPartition) clearSlot(emptySlot int) {
 	p.entries[emptySlot] = indexEntry{}
 }
 
-func (p *indexPartition) resize() {
+func (p *indexPartition) resize(slotCount int) {
 	previous := p.entries
-	p.entries = make([]indexEntry, max(p.keyCount*100/56, minimumPartitionSize))
+	p.entries = make([]indexEntry, slotCount)
+	// A new page that is read first faults twice, and the second fault interrupts every CPU. See journal/cold-start.md.
+	clear(p.entries)
 	for _, entry := range previous {
 		if entry.getPosition() == 0 {
 			continue

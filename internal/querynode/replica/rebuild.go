@@ -24,6 +24,13 @@ func (r *Replica) Rebuild(m manifest.Manifest, segments []*Segment) {
 	r.pruneDroppedPositions(previous.segments, segments)
 	previous.Release()
 	r.activeChunk = nil
+	if r.index.keyCount == 0 {
+		var rowCount int64
+		for _, entry := range m.Segments {
+			rowCount += entry.RowCount
+		}
+		r.index.reserve(int(rowCount))
+	}
 
 	// If a live row is still stored although an unapplied write superseded it, then m also stores a
 	// later row of that key, because a replay of m equals the log. That row supersedes it here.
