@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/gunnarsen-visual/veclog/internal/wal"
 )
 
 // entryOverhead bounds what protobuf adds to an entry's body, so Entries never exceeds its maxSize.
@@ -172,6 +174,7 @@ func (g *Group) copySlots(low, high, maxSize uint64) ([]entrySlot, error) {
 }
 
 func (g *Group) readEntries(low uint64, slots []entrySlot) (entries []*pb.Entry, isStale bool, err error) {
+	g.store.log.Prefetch(len(slots), func(index int) wal.Span { return slots[index].body })
 	// One allocation holds all entries and the values that their pointer fields refer to.
 	values := make([]struct {
 		entry       pb.Entry

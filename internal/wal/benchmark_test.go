@@ -136,6 +136,7 @@ func BenchmarkBacklogRead(b *testing.B) {
 	})
 	startTime := time.Now()
 	for group := range groupCount {
+		log.Prefetch(entryCount/groupCount, func(index int) wal.Span { return spans[index*groupCount+group] })
 		for index := group; index < entryCount; index += groupCount {
 			if _, err := log.Read(spans[index]); err != nil {
 				b.Fatal(err)

@@ -1,55 +1,39 @@
 package wal
 
-import (
-	"sync"
-	"sync/atomic"
-)
-
-const (
-	// A region is prefetched at its second read, and again after every prefetchPeriod reads in case
-	// it has been evicted. journal/wal-write-path.md has the measurements.
-	prefetchRegionSize = 256 << 10
-	prefetchPeriod     = 256
-)
-
-var prefetchBuffers = sync.Pool{New: func() any { return new([prefetchRegionSize]byte) }}
+// maxPrefetchGap is the most unneeded bytes that are read to save one request.
+const maxPrefetchGap = 16 << 10
 
 // logFile is an open WAL file.
 type logFile struct {
 	File
-	size       int64
-	isBuffered bool
-	// readCounts has one counter per region of the initial size.
-	readCounts []atomic.Uint32
+	size int64
 }
 
-func newLogFile(file File, size int64, isBuffered bool) logFile {
-	return logFile{file, size, isBuffered, make([]atomic.Uint32, size/prefetchRegionSize)}
-}
-
-func (f logFile) writeBlocks(blocks []byte, offset int64) (err error) {
-	if f.isBuffered {
-		_, err = f.WriteAt(blocks, offset)
-	} else {
-		_, err = f.WriteDirect(blocks, offset)
+// Prefetch starts the disk reads for spans that the caller is about to read, so that they overlap. It replaces
+// the kernel's read-ahead, which would load the other groups' entries, and queue megabytes ahead of an append.
+// It stops at the first span in memory, because later ones are usually newer. See journal/wal-write-path.md.
+func (l *Log) Prefetch(spanCount int, getSpan func(index int) Span) {
+	var pending Span
+	for index := range spanCount {
+		span := getSpan(index)
+		if _, isCached := l.cache.getBytes(span); isCached {
+			break
+		}
+		if end := pending.Offset + pending.Size; span.File == pending.File && span.Offset >= end && span.Offset-end <= maxPrefetchGap {
+			pending.Size = span.Offset + span.Size - pending.Offset
+			continue
+		}
+		l.prefetchSpan(pending)
+		pending = span
 	}
-	return err
+	l.prefetchSpan(pending)
 }
 
-// prepareRead loads a region that receives several reads into the page cache. The entries of one group
-// are scattered, but groups that catch up together read nearly every byte. The load is synchronous and
-// replaces the kernel's read-ahead, so that a reader never queues megabytes ahead of an append.
-func (f logFile) prepareRead(offset uint32) {
-	region := int(offset / prefetchRegionSize)
-	if region >= len(f.readCounts) {
+func (l *Log) prefetchSpan(span Span) {
+	if span.Size == 0 {
 		return
 	}
-	switch f.readCounts[region].Add(1) % prefetchPeriod {
-	case 1:
-		f.DisableReadAhead()
-	case 2:
-		buffer := prefetchBuffers.Get().(*[prefetchRegionSize]byte)
-		_, _ = f.ReadAt(buffer[:], int64(region)*prefetchRegionSize) // The read that follows reports an error.
-		prefetchBuffers.Put(buffer)
+	if file, exists := l.files.getFile(span.File); exists {
+		file.Prefetch(int64(span.Offset), int64(span.Size))
 	}
 }

@@ -47,8 +47,6 @@ type fileSet struct {
 	wakeup wait.Signal
 	// created is notified after each new file.
 	created wait.Signal
-	// growthStart is when the log began to need new files quickly. Only the goroutine accesses it.
-	growthStart time.Time
 
 	mutex sync.RWMutex
 	// files[i] has the number oldest+i, and oldest <= firstNeeded <= active < oldest+len(files).
@@ -80,14 +78,14 @@ func (s *fileSet) getFile(number uint32) (logFile, bool) {
 func (s *fileSet) getEndLocked() uint32 { return s.oldest + uint32(len(s.files)) }
 
 // addFile takes ownership of the file that follows the newest one.
-func (s *fileSet) addFile(file File, isBuffered bool) error {
+func (s *fileSet) addFile(file File) error {
 	size, err := file.GetSize()
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.files = append(s.files, newLogFile(file, size, isBuffered || s.config.BufferedWrites))
+	s.files = append(s.files, logFile{file, size})
 	s.diskBytes += size
 	s.isWriterWaiting = false
 	s.created.Notify()

@@ -33,8 +33,8 @@ type File interface {
 	// WriteDirect writes past the page cache where the file system supports that. The address and
 	// length of blocks, and offset, are multiples of BlockSize. Durability still requires Sync.
 	WriteDirect(blocks []byte, offset int64) (int, error)
-	// DisableReadAhead and DropCache are hints about the file's use of the page cache.
-	DisableReadAhead()
+	// Prefetch and DropCache are hints about the file's use of the page cache.
+	Prefetch(offset, size int64)
 	DropCache()
 	// Allocate reserves disk space and extends the file with zeros to at least size bytes.
 	Allocate(size int64) error

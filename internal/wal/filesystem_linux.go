@@ -17,12 +17,12 @@ func openDirect(path string) (*os.File, error) {
 	return file, err
 }
 
-func (f osFile) DisableReadAhead() { f.adviseKernel(unix.FADV_RANDOM) }
+func (f osFile) Prefetch(offset, size int64) { f.adviseKernel(offset, size, unix.FADV_WILLNEED) }
 
-func (f osFile) DropCache() { f.adviseKernel(unix.FADV_DONTNEED) }
+func (f osFile) DropCache() { f.adviseKernel(0, 0, unix.FADV_DONTNEED) }
 
-func (f osFile) adviseKernel(advice int) {
-	_ = f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, advice) })
+func (f osFile) adviseKernel(offset, size int64, advice int) {
+	_ = f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, size, advice) })
 }
 
 func (f osFile) Allocate(size int64) error {

@@ -8,7 +8,7 @@ import "os"
 func openDirect(string) (*os.File, error) { return nil, nil }
 
 // The page cache hints are implemented only for Linux.
-func (osFile) DisableReadAhead() {}
-func (osFile) DropCache()        {}
+func (osFile) Prefetch(_, _ int64) {}
+func (osFile) DropCache()          {}
 
 func (f osFile) Allocate(size int64) error { return f.extend(size) }

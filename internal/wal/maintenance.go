@@ -18,10 +18,7 @@ const (
 	// because that doubles the bytes written while the log grows.
 	minFillDurationForZeroing = time.Second
 	zeroingWriteSize          = 256 << 10
-	// A log that has grown quickly for backlogGrowthDuration holds a backlog that will be read, so its
-	// new files are written through the page cache. A healthy log stops growing sooner.
-	backlogGrowthDuration = 20 * time.Second
-	spacePollInterval     = 100 * time.Millisecond
+	spacePollInterval         = 100 * time.Millisecond
 )
 
 // run maintains the files until ctx ends or an operation fails.
@@ -80,17 +77,13 @@ func (s *fileSet) createFile(ctx context.Context, number uint32) error {
 	if err != nil {
 		return err
 	}
-	isZeroed := s.hasTimeForZeroing()
-	if err = file.Allocate(s.config.FileSize); err == nil && isZeroed {
+	if err = file.Allocate(s.config.FileSize); err == nil {
 		err = s.writeZeros(ctx, file)
 	}
 	if err := errors.Join(err, file.Sync(), s.syncDirectory()); err != nil {
 		return errors.Join(err, s.removeFile(file, path))
 	}
-	if isZeroed || s.growthStart.IsZero() {
-		s.growthStart = time.Now()
-	}
-	return s.addFile(file, time.Since(s.growthStart) > backlogGrowthDuration)
+	return s.addFile(file)
 }
 
 // writeZeros initializes the extents of a new file for as long as the writer has no need of it.
@@ -118,11 +111,10 @@ func (s *fileSet) recycleOldestFile(number uint32) error {
 	if err := errors.Join(s.config.FileSystem.Rename(path, s.getPath(number)), s.syncDirectory()); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	s.growthStart = time.Time{}
 	if !s.config.BufferedWrites {
 		file.DropCache() // Otherwise each direct write would have to invalidate pages.
 	}
-	return s.addFile(file, false)
+	return s.addFile(file)
 }
 
 func (s *fileSet) detachOldestFile() (File, string) {

@@ -84,7 +84,7 @@ func (l *Log) openFiles() error {
 		if err != nil {
 			return err
 		}
-		if err := l.files.addFile(file, false); err != nil {
+		if err := l.files.addFile(file); err != nil {
 			return err
 		}
 	}

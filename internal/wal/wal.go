@@ -52,7 +52,7 @@ type Config struct {
 	FileSize int64
 	// CacheBytes limits the memory that holds the newest frames. Append blocks while as many bytes are queued.
 	CacheBytes int64
-	// BufferedWrites turns off direct I/O, which is otherwise used unless the log is growing quickly.
+	// BufferedWrites turns off direct I/O.
 	// Lagging readers then need no disk reads. It is off because it adds about 12% to the median latency
 	// and the CPU time at 123 MB/s. Turn it on for a disk with slow reads. See journal/wal-write-path.md.
 	BufferedWrites bool
@@ -218,7 +218,6 @@ func (l *Log) Read(span Span) ([]byte, error) {
 	if !exists {
 		return nil, cmp.Or(l.Err(), ErrReleased)
 	}
-	file.prepareRead(span.Offset)
 	data := make([]byte, span.Size)
 	if _, err := file.ReadAt(data, int64(span.Offset)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, cmp.Or(l.Err(), err)

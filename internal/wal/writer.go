@@ -113,9 +113,13 @@ func (w *writer) writeFrame(frame []byte) (start Location, err error) {
 // writeDurably writes to the active file and syncs it.
 func (l *Log) writeDurably(blocks []byte, start Location) error {
 	file, _ := l.files.getFile(start.File)
+	write := file.WriteDirect
+	if l.config.BufferedWrites {
+		write = file.WriteAt
+	}
 	err := l.config.Faults.Inject(l.ctx, FaultPointWrite, l.config.Directory)
 	if err == nil {
-		err = file.writeBlocks(blocks, int64(start.Offset))
+		_, err = write(blocks, int64(start.Offset))
 	}
 	if err != nil {
 		return fmt.Errorf("write %d bytes at offset %d of WAL file %d: %w", len(blocks), start.Offset, start.File, err)

@@ -126,5 +126,5 @@ func (f *file) WriteDirect(blocks []byte, offset int64) (int, error) {
 }
 
 // The page cache hints do nothing, because all data is in memory.
-func (*file) DisableReadAhead() {}
-func (*file) DropCache()        {}
+func (*file) Prefetch(_, _ int64) {}
+func (*file) DropCache()          {}
