@@ -99,13 +99,12 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 
 // buildResponse copies the keys and attributes of the final hits, because the response outlives the views.
 func (s *scanInput) buildResponse(coverage *querypb.Coverage, hits []vector.Hit, responseLimit int) (*querypb.SearchResponse, error) {
-	var verifier replica.RowVerifier
+	if err := new(replica.RowVerifier).VerifyHits(&s.sources, hits); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
 	size := 0
 	for _, hit := range hits {
 		rows := &s.sources.Rows[hit.Source]
-		if err := verifier.VerifyRow(rows, hit.Row); err != nil {
-			return nil, status.Error(codes.Unavailable, err.Error())
-		}
 		size += len(rows.GetKey(hit.Row)) + len(rows.GetAttributes(hit.Row))
 	}
 	if err := checkResponseSize(size, responseLimit); err != nil {

@@ -19,3 +19,16 @@ func (b *Batch) ChecksumRows(table *crc32.Table, start, end int) (checksum uint3
 	}
 	return checksum
 }
+
+// PrefetchRow loads a byte of the row from each column that ChecksumRows reads, and returns their meaningless sum.
+// It accepts damaged offsets.
+func (b *Batch) PrefetchRow(row int) byte {
+	return byte(b.Positions[row]) + b.deleted[row/8] + b.keys.loadFirstByte(row) + b.attributes.loadFirstByte(row)
+}
+
+func (c *binaryColumn) loadFirstByte(row int) byte {
+	if offset := uint(c.offsets[row]); offset < uint(len(c.data)) {
+		return c.data[offset]
+	}
+	return 0
+}

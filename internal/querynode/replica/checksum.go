@@ -58,11 +58,47 @@ func (c *rowChecksums) computeValue(fields rowFields, index int) uint32 {
 // The zero value is ready for use.
 type RowVerifier struct {
 	lastChecksum *uint32
+	// prefetchedSum keeps the compiler from removing the loads of prefetchRow.
+	prefetchedSum byte
 }
 
 // VerifyRow returns ErrDamaged, after calling Config.ReportDamage, if the row's stored bytes have changed.
 func (v *RowVerifier) VerifyRow(rows *SourceRows, row int) error {
 	return v.verifyPartRow(rows.part, row, rows.view.reportDamage)
+}
+
+// VerifyHits is VerifyRow for every hit. The rows are scattered and each spans about eight pages, so a short loop
+// first loads a group of them, which lets the CPU overlap their cache and TLB misses.
+func (v *RowVerifier) VerifyHits(sources *SourceList, hits []vector.Hit) error {
+	const groupSize = 32
+	for group := range slices.Chunk(hits, groupSize) {
+		for _, hit := range group {
+			v.prefetchedSum += sources.Rows[hit.Source].part.prefetchRow(hit.Row)
+		}
+		for _, hit := range group {
+			if err := v.VerifyRow(&sources.Rows[hit.Source], hit.Row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *part) prefetchRow(row int) byte {
+	sum := p.fields.PrefetchRow(row)
+	if p.checksums == nil {
+		return sum
+	}
+	data := p.getVectorBytes(row)
+	for offset := 0; offset < len(data); offset += vectorAlignment {
+		sum += data[offset]
+	}
+	return sum + data[len(data)-1] + p.checksums.vectorValues[row*crc32.Size] + byte(p.checksums.values[row/checksumRowCount])
+}
+
+func (p *part) getVectorBytes(row int) []byte {
+	dimension := p.block.GetDimension()
+	return vector.AsBytes(p.vectors[row*dimension:][:dimension])
 }
 
 // VerifyPosition is VerifyRow for a position that is live in view.
@@ -84,8 +120,7 @@ func (v *RowVerifier) verifyPartRow(p *part, row int, reportDamage func(error)) 
 	if p.checksums == nil {
 		return nil
 	}
-	dimension := p.block.GetDimension()
-	actual := crc32.Checksum(vector.AsBytes(p.vectors[row*dimension:][:dimension]), checksumTable)
+	actual := crc32.Checksum(p.getVectorBytes(row), checksumTable)
 	expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:])
 	blockChecksum := &p.checksums.values[row/checksumRowCount]
 	if actual == expected && blockChecksum != v.lastChecksum {

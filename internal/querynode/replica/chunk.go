@@ -143,3 +143,9 @@ func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
 	}
 	return checksum
 }
+
+// PrefetchRow implements rowFields. It accepts a damaged slot.
+func (c *Chunk) PrefetchRow(row int) byte {
+	keyStart, _, _ := c.getFieldOffsets(row)
+	return c.data[min(keyStart, len(c.data)-1)]
+}

@@ -17,6 +17,8 @@ type rowFields interface {
 	GetKey(row int) []byte
 	GetAttributes(row int) []byte
 	IsDeleted(row int) bool
+	// PrefetchRow loads bytes that ChecksumRows will read. The result has no meaning, but keeps the loads.
+	PrefetchRow(row int) byte
 	ChecksumRows(table *crc32.Table, start, end int) uint32
 }
 
