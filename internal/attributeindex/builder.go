@@ -95,10 +95,12 @@ func (b *columnBuilder) finishColumn(name string, rowCount int) *column {
 
 func (c *column) buildLookupTables() {
 	c.slots = make([]uint32, 2*len(c.entries))
+	c.bloomWords = make([]uint64, len(c.entries)/termsPerBloomWord+1)
 	for index := range len(c.entries) - 1 {
 		term := hashTerm(c.getTerm(index))
 		slot, _ := c.findSlot(term)
 		c.slots[slot] = term.hash<<slotIndexBits | uint32(index+1)
+		*c.getBloomWord(term.hash) |= term.bloomBits
 		c.tagStarts[term.term[0]+1]++
 	}
 	for tag := 1; tag < len(c.tagStarts); tag++ {

@@ -40,6 +40,9 @@ type column struct {
 	// slots is a linear-probing table of the terms, at most half full. A slot holds 8 bits of the hash
 	// above the entry's index plus 1, or 0 if it is empty.
 	slots []uint32
+	// bloomWords is a blocked Bloom filter of the terms. Most values of a large set are absent from a stripe, and
+	// it rejects those without the mispredicted branches of probing.
+	bloomWords []uint64
 
 	isRecentlyUsed atomic.Bool
 	// missedRowCount sums, over all lookups, the rows appended after the column was built.
@@ -59,7 +62,7 @@ type prefixBitmap struct {
 }
 
 func (c *column) getByteCount() int64 {
-	return int64(int(unsafe.Sizeof(*c)) + len(c.name) + len(c.terms) + 2*len(c.postings) + 4*len(c.slots) +
+	return int64(int(unsafe.Sizeof(*c)) + len(c.name) + len(c.terms) + 2*len(c.postings) + 4*len(c.slots) + 8*len(c.bloomWords) +
 		cap(c.entries)*int(unsafe.Sizeof(termEntry{})) + cap(c.prefixBitmaps)*int(unsafe.Sizeof(prefixBitmap{})))
 }
 
@@ -67,18 +70,28 @@ func (c *column) getTerm(index int) Term {
 	return c.terms[c.entries[index].termOffset:c.entries[index+1].termOffset]
 }
 
-const slotIndexBits = 24
+const (
+	slotIndexBits = 24
+	// termsPerBloomWord gives about 2% false positives.
+	termsPerBloomWord = 6
+)
 
 // hashedTerm is a term that is looked up in many columns.
 type hashedTerm struct {
-	term Term
-	hash uint32
+	term      Term
+	hash      uint32
+	bloomBits uint64
 }
 
 var termSeed = maphash.MakeSeed()
 
 func hashTerm(term Term) hashedTerm {
-	return hashedTerm{term, uint32(maphash.String(termSeed, string(term)))}
+	hash := maphash.String(termSeed, string(term))
+	return hashedTerm{term, uint32(hash), 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64) | 1<<(hash>>40%64)}
+}
+
+func (c *column) getBloomWord(hash uint32) *uint64 {
+	return &c.bloomWords[uint64(hash)*uint64(len(c.bloomWords))>>32]
 }
 
 // findSlot returns the slot and entry index of term, or the empty slot that ends its probe sequence and -1.
@@ -111,8 +124,12 @@ func (c *column) findEntry(bound Term) termEntry {
 // selectRows stores the rows of a lookup in result, together with the rows that the column does not cover.
 func (c *column) selectRows(lookup *Selector, result *rowBitmap) {
 	*result = rowBitmap{}
-	for _, term := range lookup.terms {
-		if _, index := c.findSlot(term); index >= 0 {
+	for termIndex := range lookup.terms {
+		term := &lookup.terms[termIndex]
+		if term.bloomBits&^*c.getBloomWord(term.hash) != 0 {
+			continue
+		}
+		if _, index := c.findSlot(*term); index >= 0 {
 			c.toggleTerm(c.entries[index], c.entries[index+1], result)
 		}
 	}
