@@ -121,7 +121,9 @@ func (s *Scanner) sortResults(collectors []collector) [][]Hit {
 	for index := range collectors {
 		results[index] = collectors[index].hits
 	}
-	s.VisitResults(results, func(index int) { results[index] = collectors[index].sortHits() })
+	s.VisitResults(results, func(index int) {
+		results[index] = collectors[index].sortHits()[:min(len(results[index]), collectors[index].TopK)]
+	})
 	return results
 }
 
