@@ -36,7 +36,7 @@ func computeOracleDistance(metric Metric, query, row []float32) float32 {
 }
 
 func searchOracle(space Space, query Query, sources []Source) []Hit {
-	var hits []Hit
+	hits := []Hit{}
 	for index, source := range sources {
 		for row := source.Start; row < source.End; row++ {
 			distance := computeOracleDistance(space.Metric, query.Vector, source.Block.storage[row*space.Dimension:][:space.Dimension])

@@ -121,9 +121,7 @@ func (s *Scanner) sortResults(collectors []collector) [][]Hit {
 	for index := range collectors {
 		results[index] = collectors[index].hits
 	}
-	s.VisitResults(results, func(index int) {
-		results[index] = collectors[index].sortHits()[:min(len(results[index]), collectors[index].TopK)]
-	})
+	s.VisitResults(results, func(index int) { results[index] = collectors[index].sortHits() })
 	return results
 }
 

@@ -30,10 +30,9 @@ type collector struct {
 	_             cpu.CacheLinePad
 
 	mutex sync.Mutex
-	// hits holds, in any order, every added hit that is no worse than limit. spareHits and order are buffers of sortHits.
-	hits, spareHits []Hit
-	order           []int64
-	// limit is the worst hit after the last truncation of hits, if hasLimit.
+	// hits is a binary heap, with the worst hit first. It holds every added hit that is no worse than limit.
+	hits []Hit
+	// limit is the worst hit of the last time that hits was full, if hasLimit.
 	limit    Hit
 	hasLimit bool
 	// capacity never decreases.
@@ -107,32 +106,55 @@ func (c *collector) addHits(hits []Hit, scannedShare float64) {
 	defer c.mutex.Unlock()
 	c.capacity = max(c.capacity, capacity)
 	for _, hit := range hits {
-		if !c.hasLimit || c.isWorse(c.limit, hit) {
-			c.hits = append(c.hits, hit)
+		if len(c.hits) < c.capacity {
+			if !c.hasLimit || c.isWorse(c.limit, hit) {
+				c.pushHit(hit)
+			}
+		} else if c.isWorse(c.hits[0], hit) {
+			c.replaceWorstHit(hit)
 		}
 	}
-	// Appending touches fewer of the cache lines that other workers have written than a heap would.
-	if len(c.hits) >= c.capacity+c.capacity/4 {
-		c.hits = c.sortHits()[:c.capacity]
-		c.limit, c.hasLimit = c.hits[c.capacity-1], true
+	if len(c.hits) == c.capacity && (!c.hasLimit || c.limit != c.hits[0]) {
+		c.limit, c.hasLimit = c.hits[0], true
 		c.thresholdBits.Store(math.Float32bits(c.limit.Distance))
 	}
 }
 
 // isComplete reports whether hits is the exact result, once all rows are scanned.
-func (c *collector) isComplete() bool { return !c.hasLimit || len(c.hits) >= c.TopK }
+func (c *collector) isComplete() bool { return !c.hasLimit || len(c.hits) == c.TopK }
 
-// sortHits sorts and returns hits. It sorts integers, which is several times faster than calling a comparison.
+func (c *collector) pushHit(hit Hit) {
+	index := len(c.hits)
+	for c.hits = append(c.hits, hit); index > 0 && c.isWorse(hit, c.hits[(index-1)/2]); index = (index - 1) / 2 {
+		c.hits[index] = c.hits[(index-1)/2]
+	}
+	c.hits[index] = hit
+}
+
+func (c *collector) replaceWorstHit(hit Hit) {
+	index := 0
+	for child := 1; child < len(c.hits); index, child = child, 2*child+1 {
+		if child+1 < len(c.hits) && c.isWorse(c.hits[child+1], c.hits[child]) {
+			child++
+		}
+		if !c.isWorse(c.hits[child], hit) {
+			break
+		}
+		c.hits[index] = c.hits[child]
+	}
+	c.hits[index] = hit
+}
+
+// sortHits returns the result. It sorts integers, which is several times faster than calling a comparison.
 func (c *collector) sortHits() []Hit {
-	c.order = slices.Grow(c.order[:0], cap(c.hits))
-	order := c.order[:len(c.hits)]
+	order := make([]int64, len(c.hits))
 	for index, hit := range c.hits {
 		// Inverting the magnitude of a negative float makes its bits order like a signed integer.
 		bits := int32(math.Float32bits(hit.Distance))
 		order[index] = int64(bits^bits>>31&math.MaxInt32)<<32 | int64(index)
 	}
 	slices.Sort(order)
-	sorted := slices.Grow(c.spareHits[:0], cap(c.hits))[:len(order)]
+	sorted := make([]Hit, len(order))
 	for index, entry := range order {
 		sorted[index] = c.hits[uint32(entry)]
 	}
@@ -144,6 +166,5 @@ func (c *collector) sortHits() []Hit {
 			start = end
 		}
 	}
-	c.hits, c.spareHits = sorted, c.hits
 	return sorted
 }
