@@ -40,6 +40,9 @@ func TestLogLeadershipLeavesFaultyNodeAndReturns(t *testing.T) {
 		"slow_disk": {func(cluster *harness.Cluster) {
 			cluster.AddFaults(failedNode, faults.Rule{Point: wal.FaultPointSync, Action: faults.Delay, Delay: 350 * time.Millisecond})
 		}, clearFaults},
+		"slow_link": {func(cluster *harness.Cluster) {
+			cluster.AddFaults(failedNode, faults.Rule{Point: faults.NetworkSend, Action: faults.Delay, Delay: 150 * time.Millisecond})
+		}, clearFaults},
 		"hung_disk": {func(cluster *harness.Cluster) {
 			cluster.AddFaults(failedNode, faults.Rule{Point: wal.FaultPointSync, Action: faults.Hang})
 		}, clearFaults},

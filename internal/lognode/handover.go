@@ -33,7 +33,7 @@ func (g *group) continueHandOver() bool {
 		return false
 	}
 	if g.isServing() && g.transfer.remainingTicks == 0 {
-		g.startTransfer(g.listMembers())
+		g.startTransfer(g.listMembers(g.election.expectedMatch))
 	}
 	return true
 }

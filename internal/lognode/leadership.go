@@ -31,7 +31,7 @@ func (g *group) beginLeadership() {
 	}
 	g.publishLeadership()
 	g.node.metrics.elections.Inc()
-	g.node.metrics.ledGroups.Inc()
+	g.node.leaderLoad.ledGroupCount.Add(1)
 	g.node.leaderWatchers.announce(g.id, g.term.Load())
 }
 
@@ -48,7 +48,7 @@ func (g *group) publishLeadership() {
 func (g *group) endLeadership() {
 	if g.leadership.Swap(nil) != nil {
 		g.abandonBatches()
-		g.node.metrics.ledGroups.Dec()
+		g.node.leaderLoad.ledGroupCount.Add(-1)
 	}
 }
 

@@ -18,8 +18,7 @@ type memberStatus struct {
 	*peerpb.Member
 	isLeader  bool
 	available bool
-	// caughtUp means that the replica is at most a tick behind the leader.
-	caughtUp bool
+	caughtUp  bool
 	// lost means that the replica's node has replaced the disk that held it.
 	lost bool
 }
@@ -75,8 +74,8 @@ func hasQuorumWithout(members []memberStatus, node string) bool {
 	return currentCount > voterCount/2
 }
 
-// listMembers must be called on a serving leader.
-func (g *group) listMembers() []memberStatus {
+// listMembers must be called on a serving leader. A replica is caught up if it has stored expectedIndex.
+func (g *group) listMembers(expectedIndex uint64) []memberStatus {
 	members := make([]memberStatus, len(g.membership.Members))
 	for index, member := range g.membership.Members {
 		status := memberStatus{Member: member, isLeader: member.ReplicaId == g.replicaID}
@@ -88,7 +87,7 @@ func (g *group) listMembers() []memberStatus {
 	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		for index := range members {
-			if members[index].ReplicaId == id && progress.State == tracker.StateReplicate && progress.Match >= g.election.expectedMatch {
+			if members[index].ReplicaId == id && progress.State == tracker.StateReplicate && progress.Match >= expectedIndex {
 				members[index].caughtUp = true
 			}
 		}

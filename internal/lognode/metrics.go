@@ -1,6 +1,10 @@
 package lognode
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 type metrics struct {
 	elections         prometheus.Counter
@@ -13,7 +17,7 @@ type metrics struct {
 	membershipChanges prometheus.Counter
 	sentMessages      prometheus.Counter
 	replayedBytes     prometheus.Counter
-	ledGroups         prometheus.Gauge
+	releasedGroups    prometheus.Counter
 	replicas          prometheus.Gauge
 	applyLatency      prometheus.Histogram
 }
@@ -39,6 +43,9 @@ func registerMetrics(n *logNode) metrics {
 		func() float64 { return float64(n.store.GetUsage().CopiedBytes) })
 	registerGauge("veclog_log_disk_generation", "Ordinal of this node's disk. It rises when an empty, old or corrupt disk is replaced.",
 		func() int64 { return int64(n.disk.Generation) })
+	registerGauge("veclog_log_led_groups", "Raft groups that this node leads.", n.leaderLoad.ledGroupCount.Load)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "veclog_log_max_commit_latency_seconds", Help: "Longest time from admission to acknowledgement in the last 500 ms."},
+		func() float64 { return time.Duration(n.describeLeaderLoad().MaxLatencyNs).Seconds() })
 	return metrics{
 		elections:         registerCounter("veclog_log_elections_total", "Elections that this node has won."),
 		peerFailures:      registerCounter("veclog_log_peer_failures_total", "Times that the failure detector marked a peer unavailable."),
@@ -51,7 +58,7 @@ func registerMetrics(n *logNode) metrics {
 		replicas:          factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_replicas", Help: "Raft group replicas on this node."}),
 		sentMessages:      registerCounter("veclog_log_sent_messages_total", "Raft messages queued for peers."),
 		replayedBytes:     registerCounter("veclog_log_replayed_bytes_total", "Record bytes sent to subscriptions that replay a backlog."),
-		ledGroups:         factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_led_groups", Help: "Raft groups that this node leads."}),
+		releasedGroups:    registerCounter("veclog_log_released_groups_total", "Leadership transfers started because this node committed far more slowly than a peer."),
 		applyLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "veclog_log_apply_latency_seconds",
 			Help:    "Sampled time from a record's commit to a query node's confirmation that it has applied the record.",

@@ -54,6 +54,7 @@ type logNode struct {
 	state          nodeState
 	checkpoints    checkpointTable
 	leaderWatchers leaderWatchers
+	leaderLoad     leaderLoad
 	usage          nodeUsage
 	quarantines    quarantineCache
 	replayPacer    admission.ReplayPacer
@@ -120,6 +121,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	defer n.abort(nil)
 	tasks.Go(func() { n.scheduler.run(n.ctx) })
 	tasks.Go(func() { n.runPeriodically(tickInterval, n.tickWorkers) })
+	tasks.Go(func() { n.runPeriodically(tickInterval, n.sampleLeaderLoad) })
 	tasks.Go(func() { n.followCatalog(snapshot) })
 	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.checkpoints.observeManifest) })
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })

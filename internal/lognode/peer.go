@@ -38,6 +38,8 @@ type peer struct {
 	disk atomic.Pointer[metapb.LogDisk]
 	// fitSince is this node's uptime when the peer began to accept leadership, or 0 while it does not.
 	fitSince atomic.Int64
+	// leaderLoad is from the peer's last probe response.
+	leaderLoad atomic.Pointer[peerpb.LeaderLoad]
 	// stopping is true if the peer was shutting down as of its last probe response.
 	stopping atomic.Bool
 

@@ -148,6 +148,7 @@ func (p *peer) handleProbeResponse(response *peerpb.ProbeResponse) {
 	}
 	p.diskHeadroom.Store(response.DiskHeadroomBytes)
 	p.stopping.Store(response.Stopping)
+	p.leaderLoad.Store(response.LeaderLoad)
 	if response.AcceptsLeadership {
 		p.fitSince.CompareAndSwap(0, int64(p.node.getUptime()))
 	} else {
@@ -195,6 +196,7 @@ func (s *peerServer) Probe(call peerpb.Peer_ProbeServer) error {
 			AcceptsLeadership: s.node.acceptsLeadership(),
 			Stopping:          s.node.stopping.Load(),
 			Disk:              unsentDisk,
+			LeaderLoad:        s.node.describeLeaderLoad(),
 		}
 		unsentDisk = nil
 		for index, groupIndex := range request.Groups {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
@@ -205,6 +206,7 @@ func (g *group) acknowledgeBatch() {
 	g.worker.output.acknowledgeWaiters(applied.waiters)
 	g.worker.output.acknowledgeWaiters(applied.retries)
 	g.addQueuedBytes(-int64(applied.size))
+	g.transfer.load.Add(outlier.Load{MaxLatency: g.worker.now.Sub(applied.openedAt), CommittedBytes: int64(applied.size)})
 	g.node.metrics.committedWrites.Add(float64(len(applied.waiters)))
 	g.node.replayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.openedAt))
 	*applied = batch{records: resetSlice(applied.records), waiters: resetSlice(applied.waiters)}

@@ -27,7 +27,7 @@ func (s *reportServer) GetReplicaReport(ctx context.Context, request *metapb.Get
 			return nil, false
 		}
 		report := &metapb.GroupReport{Group: g.id.Index}
-		for _, member := range g.listMembers() {
+		for _, member := range g.listMembers(g.election.expectedMatch) {
 			if member.lost {
 				return nil, false
 			}

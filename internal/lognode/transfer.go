@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
 )
 
 const (
@@ -35,6 +37,8 @@ type transferState struct {
 	slowDiskScore  int
 	// previousCommit is the commit index at the previous tick.
 	previousCommit uint64
+	// load covers the batches that were acknowledged since the previous tick.
+	load outlier.Load
 }
 
 // isUnfitToLead reports whether the node should give its leaderships away.
@@ -67,6 +71,7 @@ func chooseSuccessor(members []memberStatus, desiredNodes []string, mustLeave bo
 // tickLeadership runs on each tick of a serving leader.
 func (g *group) tickLeadership() error {
 	g.detectSlowDisk()
+	g.reportLoad()
 	g.transfer.backoffTicks = max(g.transfer.backoffTicks-1, 0)
 	if g.transfer.remainingTicks > 0 {
 		if g.transfer.remainingTicks--; g.transfer.remainingTicks == 0 {
@@ -75,8 +80,8 @@ func (g *group) tickLeadership() error {
 		}
 		return nil
 	}
-	members := g.listMembers()
-	if g.startTransfer(members) {
+	members := g.listMembers(g.election.expectedMatch)
+	if g.startTransfer(members) || g.startRelease() {
 		return nil
 	}
 	return g.reconcileMembership(members)
@@ -105,14 +110,16 @@ func (g *group) startTransfer(members []memberStatus) bool {
 	if g.transfer.backoffTicks > 0 && !unfit {
 		return false
 	}
+	mustLeave := unfit || !slices.Contains(desiredNodes, g.node.name)
 	getFitDuration := func(node string) time.Duration {
-		fitDuration := g.node.getPeer(node).getFitDuration()
-		if unfit && !g.node.stopping.Load() && fitDuration < minSuccessorFitDuration {
+		p := g.node.getPeer(node)
+		fitDuration := p.getFitDuration()
+		if (unfit && !g.node.stopping.Load() && fitDuration < minSuccessorFitDuration) || (!mustLeave && p.leaderLoad.Load().GetDelaysReturn()) {
 			return 0
 		}
 		return fitDuration
 	}
-	successor := chooseSuccessor(members, desiredNodes, unfit || !slices.Contains(desiredNodes, g.node.name), getFitDuration)
+	successor := chooseSuccessor(members, desiredNodes, mustLeave, getFitDuration)
 	if successor == raft.None && g.node.stopping.Load() {
 		// An unfit or departing leader is better than none.
 		successor = chooseSuccessor(members, g.listRemainingVoters(), true, func(string) time.Duration { return minFitDuration })

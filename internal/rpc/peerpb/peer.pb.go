@@ -420,7 +420,8 @@ type ProbeResponse struct {
 	// Whether the responder is shutting down.
 	Stopping bool `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The responder's free disk space less its reserve.
-	DiskHeadroomBytes int64 `protobuf:"zigzag64,10,opt,name=disk_headroom_bytes,json=diskHeadroomBytes,proto3" json:"disk_headroom_bytes,omitempty"`
+	DiskHeadroomBytes int64       `protobuf:"zigzag64,10,opt,name=disk_headroom_bytes,json=diskHeadroomBytes,proto3" json:"disk_headroom_bytes,omitempty"`
+	LeaderLoad        *LeaderLoad `protobuf:"bytes,12,opt,name=leader_load,json=leaderLoad,proto3" json:"leader_load,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -497,6 +498,76 @@ func (x *ProbeResponse) GetDiskHeadroomBytes() int64 {
 	return 0
 }
 
+func (x *ProbeResponse) GetLeaderLoad() *LeaderLoad {
+	if x != nil {
+		return x.LeaderLoad
+	}
+	return nil
+}
+
+// LeaderLoad covers the last 500 ms of the groups that a node leads.
+type LeaderLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The longest time from the admission of a write to its acknowledgement.
+	MaxLatencyNs   int64 `protobuf:"varint,1,opt,name=max_latency_ns,json=maxLatencyNs,proto3" json:"max_latency_ns,omitempty"`
+	CommittedBytes int64 `protobuf:"varint,2,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
+	// The node was recently too slow, so the groups that prefer it should not return to it yet.
+	DelaysReturn  bool `protobuf:"varint,3,opt,name=delays_return,json=delaysReturn,proto3" json:"delays_return,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderLoad) Reset() {
+	*x = LeaderLoad{}
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderLoad) ProtoMessage() {}
+
+func (x *LeaderLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderLoad.ProtoReflect.Descriptor instead.
+func (*LeaderLoad) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LeaderLoad) GetMaxLatencyNs() int64 {
+	if x != nil {
+		return x.MaxLatencyNs
+	}
+	return 0
+}
+
+func (x *LeaderLoad) GetCommittedBytes() int64 {
+	if x != nil {
+		return x.CommittedBytes
+	}
+	return 0
+}
+
+func (x *LeaderLoad) GetDelaysReturn() bool {
+	if x != nil {
+		return x.DelaysReturn
+	}
+	return false
+}
+
 type GetSyncCounterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -506,7 +577,7 @@ type GetSyncCounterRequest struct {
 
 func (x *GetSyncCounterRequest) Reset() {
 	*x = GetSyncCounterRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +589,7 @@ func (x *GetSyncCounterRequest) String() string {
 func (*GetSyncCounterRequest) ProtoMessage() {}
 
 func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +602,7 @@ func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSyncCounterRequest.ProtoReflect.Descriptor instead.
 func (*GetSyncCounterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetSyncCounterRequest) GetNode() string {
@@ -550,7 +621,7 @@ type DescribeReplicasRequest struct {
 
 func (x *DescribeReplicasRequest) Reset() {
 	*x = DescribeReplicasRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +633,7 @@ func (x *DescribeReplicasRequest) String() string {
 func (*DescribeReplicasRequest) ProtoMessage() {}
 
 func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +646,7 @@ func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
@@ -597,7 +668,7 @@ type DescribeQuarantinesRequest struct {
 
 func (x *DescribeQuarantinesRequest) Reset() {
 	*x = DescribeQuarantinesRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +680,7 @@ func (x *DescribeQuarantinesRequest) String() string {
 func (*DescribeQuarantinesRequest) ProtoMessage() {}
 
 func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +693,7 @@ func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeQuarantinesRequest.ProtoReflect.Descriptor instead.
 func (*DescribeQuarantinesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeQuarantinesRequest) GetCollectionId() uint64 {
@@ -655,7 +726,7 @@ type DescribeReplicasResponse struct {
 
 func (x *DescribeReplicasResponse) Reset() {
 	*x = DescribeReplicasResponse{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +738,7 @@ func (x *DescribeReplicasResponse) String() string {
 func (*DescribeReplicasResponse) ProtoMessage() {}
 
 func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +751,7 @@ func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
@@ -712,7 +783,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +795,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +808,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaDescription) GetGroup() uint32 {
@@ -819,7 +890,7 @@ type FreezeCollectionRequest struct {
 
 func (x *FreezeCollectionRequest) Reset() {
 	*x = FreezeCollectionRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +902,7 @@ func (x *FreezeCollectionRequest) String() string {
 func (*FreezeCollectionRequest) ProtoMessage() {}
 
 func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +915,7 @@ func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
@@ -862,7 +933,7 @@ type FreezeCollectionResponse struct {
 
 func (x *FreezeCollectionResponse) Reset() {
 	*x = FreezeCollectionResponse{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +945,7 @@ func (x *FreezeCollectionResponse) String() string {
 func (*FreezeCollectionResponse) ProtoMessage() {}
 
 func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +958,7 @@ func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 type ReadFrozenLogRequest struct {
@@ -904,7 +975,7 @@ type ReadFrozenLogRequest struct {
 
 func (x *ReadFrozenLogRequest) Reset() {
 	*x = ReadFrozenLogRequest{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +987,7 @@ func (x *ReadFrozenLogRequest) String() string {
 func (*ReadFrozenLogRequest) ProtoMessage() {}
 
 func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1000,7 @@ func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
@@ -970,7 +1041,7 @@ type FrozenRecord struct {
 
 func (x *FrozenRecord) Reset() {
 	*x = FrozenRecord{}
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1053,7 @@ func (x *FrozenRecord) String() string {
 func (*FrozenRecord) ProtoMessage() {}
 
 func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_rpc_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1066,7 @@ func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
 func (*FrozenRecord) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FrozenRecord) GetFirstPosition() uint64 {
@@ -1050,7 +1121,7 @@ const file_internal_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x0ecollection_ids\x18\x02 \x03(\x06R\rcollectionIds\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
 	"\vreplica_ids\x18\x04 \x03(\x04R\n" +
-	"replicaIds\"\xf1\x01\n" +
+	"replicaIds\"\xae\x02\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12%\n" +
 	"\x0ereaches_sender\x18\x02 \x01(\bR\rreachesSender\x12-\n" +
@@ -1058,7 +1129,14 @@ const file_internal_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x04disk\x18\x04 \x01(\v2\x14.veclog.meta.LogDiskR\x04disk\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12.\n" +
 	"\x13disk_headroom_bytes\x18\n" +
-	" \x01(\x12R\x11diskHeadroomBytes\"+\n" +
+	" \x01(\x12R\x11diskHeadroomBytes\x12;\n" +
+	"\vleader_load\x18\f \x01(\v2\x1a.veclog.logpeer.LeaderLoadR\n" +
+	"leaderLoad\"\x80\x01\n" +
+	"\n" +
+	"LeaderLoad\x12$\n" +
+	"\x0emax_latency_ns\x18\x01 \x01(\x03R\fmaxLatencyNs\x12'\n" +
+	"\x0fcommitted_bytes\x18\x02 \x01(\x03R\x0ecommittedBytes\x12#\n" +
+	"\rdelays_return\x18\x03 \x01(\bR\fdelaysReturn\"+\n" +
 	"\x15GetSyncCounterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\">\n" +
 	"\x17DescribeReplicasRequest\x12#\n" +
@@ -1121,7 +1199,7 @@ func file_internal_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_rpc_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),               // 0: veclog.logpeer.MessageBatch
 	(*ReplicateResponse)(nil),          // 1: veclog.logpeer.ReplicateResponse
@@ -1129,46 +1207,48 @@ var file_internal_rpc_peerpb_peer_proto_goTypes = []any{
 	(*Entry)(nil),                      // 3: veclog.logpeer.Entry
 	(*ProbeRequest)(nil),               // 4: veclog.logpeer.ProbeRequest
 	(*ProbeResponse)(nil),              // 5: veclog.logpeer.ProbeResponse
-	(*GetSyncCounterRequest)(nil),      // 6: veclog.logpeer.GetSyncCounterRequest
-	(*DescribeReplicasRequest)(nil),    // 7: veclog.logpeer.DescribeReplicasRequest
-	(*DescribeQuarantinesRequest)(nil), // 8: veclog.logpeer.DescribeQuarantinesRequest
-	(*DescribeReplicasResponse)(nil),   // 9: veclog.logpeer.DescribeReplicasResponse
-	(*ReplicaDescription)(nil),         // 10: veclog.logpeer.ReplicaDescription
-	(*FreezeCollectionRequest)(nil),    // 11: veclog.logpeer.FreezeCollectionRequest
-	(*FreezeCollectionResponse)(nil),   // 12: veclog.logpeer.FreezeCollectionResponse
-	(*ReadFrozenLogRequest)(nil),       // 13: veclog.logpeer.ReadFrozenLogRequest
-	(*FrozenRecord)(nil),               // 14: veclog.logpeer.FrozenRecord
-	(*SyncCounter)(nil),                // 15: veclog.logpeer.SyncCounter
-	(*metapb.LogDisk)(nil),             // 16: veclog.meta.LogDisk
-	(*Membership)(nil),                 // 17: veclog.logpeer.Membership
+	(*LeaderLoad)(nil),                 // 6: veclog.logpeer.LeaderLoad
+	(*GetSyncCounterRequest)(nil),      // 7: veclog.logpeer.GetSyncCounterRequest
+	(*DescribeReplicasRequest)(nil),    // 8: veclog.logpeer.DescribeReplicasRequest
+	(*DescribeQuarantinesRequest)(nil), // 9: veclog.logpeer.DescribeQuarantinesRequest
+	(*DescribeReplicasResponse)(nil),   // 10: veclog.logpeer.DescribeReplicasResponse
+	(*ReplicaDescription)(nil),         // 11: veclog.logpeer.ReplicaDescription
+	(*FreezeCollectionRequest)(nil),    // 12: veclog.logpeer.FreezeCollectionRequest
+	(*FreezeCollectionResponse)(nil),   // 13: veclog.logpeer.FreezeCollectionResponse
+	(*ReadFrozenLogRequest)(nil),       // 14: veclog.logpeer.ReadFrozenLogRequest
+	(*FrozenRecord)(nil),               // 15: veclog.logpeer.FrozenRecord
+	(*SyncCounter)(nil),                // 16: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),             // 17: veclog.meta.LogDisk
+	(*Membership)(nil),                 // 18: veclog.logpeer.Membership
 }
 var file_internal_rpc_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	15, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	16, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
 	3,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	16, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
-	10, // 4: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
-	17, // 5: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
-	17, // 6: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
-	0,  // 7: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	4,  // 8: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	6,  // 9: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
-	7,  // 10: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	8,  // 11: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
-	11, // 12: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	13, // 13: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 14: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5,  // 15: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	15, // 16: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	9,  // 17: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	9,  // 18: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
-	12, // 19: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	14, // 20: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	6,  // 4: veclog.logpeer.ProbeResponse.leader_load:type_name -> veclog.logpeer.LeaderLoad
+	11, // 5: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	18, // 6: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	18, // 7: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	0,  // 8: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
+	4,  // 9: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	7,  // 10: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	8,  // 11: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	9,  // 12: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
+	12, // 13: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	14, // 14: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 15: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 16: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	16, // 17: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	10, // 18: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	10, // 19: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
+	13, // 20: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	15, // 21: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_peerpb_peer_proto_init() }
@@ -1183,7 +1263,7 @@ func file_internal_rpc_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_peerpb_peer_proto_rawDesc), len(file_internal_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

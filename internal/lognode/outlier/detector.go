@@ -1,0 +1,110 @@
+// Package outlier decides when a log node gives leaderships away because it commits far more slowly than a peer.
+//
+// A request that spans shards waits for every leader, so one slow leader limits the cluster. The comparison
+// is relative, and nodes that are equally slow keep their groups. journal/slow-log-node.md has the measurements.
+// The package has no clock, goroutine or I/O. Times are readings of one monotonic clock.
+package outlier
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A latency is far above a peer's if it exceeds latencyRatio times the peer's by more than latencyMargin.
+	latencyRatio  = 3
+	latencyMargin = 25 * time.Millisecond
+	// A peer that commits less than 1/throughputRatio of this node's bytes may be fast only because it is idle.
+	throughputRatio = 8
+	// windowSampleCount is the number of samples that a Load covers.
+	windowSampleCount = 5
+
+	// Slow time adds to a score, and other time subtracts 1/recoveryDivisor of its length.
+	recoveryDivisor = 4
+	scoreThreshold  = time.Second
+	// maxSampleScore keeps a single pause from reaching scoreThreshold.
+	maxSampleScore = 300 * time.Millisecond
+	// stepInterval is the slow time after a release at which more groups are released.
+	stepInterval = 700 * time.Millisecond
+
+	// Released groups return after a delay, which grows each time that the node proves slow again.
+	minReturnDelay    = 10 * time.Second
+	maxReturnDelay    = 10 * time.Minute
+	returnDelayFactor = 3
+)
+
+// Load describes a node's recent work as a leader. The zero value is that of a node without writes.
+type Load struct {
+	// MaxLatency is the longest time from the admission of a write to its acknowledgement.
+	MaxLatency     time.Duration
+	CommittedBytes int64
+}
+
+// Add includes the work of other.
+func (l *Load) Add(other Load) {
+	l.MaxLatency = max(l.MaxLatency, other.MaxLatency)
+	l.CommittedBytes += other.CommittedBytes
+}
+
+// IsFarSlowerThan reports whether peer commits a comparable volume much faster.
+func (l Load) IsFarSlowerThan(peer Load) bool {
+	return peer.CommittedBytes > l.CommittedBytes/throughputRatio && l.MaxLatency > latencyRatio*peer.MaxLatency+latencyMargin
+}
+
+// Detector holds the history of one node. The zero value is ready.
+type Detector struct {
+	// samples is in order of time.
+	samples        [windowSampleCount]Load
+	lastSampleTime time.Duration
+	score          time.Duration
+	// stepCount is the number of releases since score was last 0.
+	stepCount               int
+	returnDelay, returnTime time.Duration
+}
+
+// AddSample records the node's load since the previous call, and returns how many of its
+// ledGroupCount leaderships it should release now.
+func (d *Detector) AddSample(now time.Duration, sample Load, peers []Load, ledGroupCount int) (releaseCount int) {
+	copy(d.samples[:], d.samples[1:])
+	d.samples[windowSampleCount-1] = sample
+	elapsed := min(now-d.lastSampleTime, maxSampleScore)
+	d.lastSampleTime = now
+	// The newest latency is compared with the peers' whole windows, so a stall that they share does not count.
+	current := Load{MaxLatency: sample.MaxLatency, CommittedBytes: d.GetLoad().CommittedBytes}
+	if ledGroupCount == 0 || !slices.ContainsFunc(peers, current.IsFarSlowerThan) {
+		if d.score = max(d.score-elapsed/recoveryDivisor, 0); d.score == 0 {
+			d.stepCount = 0
+		}
+		return 0
+	}
+	if d.score += elapsed; d.score < scoreThreshold {
+		return 0
+	}
+	d.score = scoreThreshold - stepInterval
+	d.postponeReturn(now)
+	// A slightly overloaded node loses a quarter of its groups. One that stays slow loses half, and then all.
+	divisor := 4 >> min(d.stepCount, 2)
+	d.stepCount++
+	return (ledGroupCount + divisor - 1) / divisor
+}
+
+func (d *Detector) postponeReturn(now time.Duration) {
+	switch {
+	case d.returnDelay == 0 || now > d.returnTime+maxReturnDelay:
+		d.returnDelay = minReturnDelay
+	case now >= d.returnTime:
+		d.returnDelay = min(returnDelayFactor*d.returnDelay, maxReturnDelay)
+	}
+	d.returnTime = now + d.returnDelay
+}
+
+// GetLoad returns the load over the latest samples.
+func (d *Detector) GetLoad() (load Load) {
+	for _, sample := range d.samples {
+		load.Add(sample)
+	}
+	return load
+}
+
+// IsReturnDelayed reports whether the groups that prefer this node should stay with their present leaders.
+func (d *Detector) IsReturnDelayed(now time.Duration) bool { return now < d.returnTime }
