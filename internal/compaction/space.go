@@ -61,7 +61,7 @@ func EstimateSpace(ctx context.Context, objects bucket.Shard, m manifest.Manifes
 		LiveSize: int64(liveSize),
 		// Each write supersedes at most one row.
 		Expiry:   m.Checkpoint + uint64(scale*float64(countLargestRows(liveRowSizes, expiryShare*liveSize/scale))),
-		Rewrites: planRewrites(m.Segments, retainedSizes, liveSize),
+		Rewrites: PlanRewrites(m.Segments, retainedSizes, liveSize),
 	}, nil
 }
 
@@ -77,8 +77,8 @@ func countLargestRows(rowSizes []int32, totalSize float64) (rowCount int) {
 	return rowCount
 }
 
-// planRewrites selects the segments that free the most bytes per byte written.
-func planRewrites(segments []manifest.Segment, retainedSizes []float64, liveSize float64) (rewrites []Range) {
+// PlanRewrites selects the segments that free the most bytes per byte written.
+func PlanRewrites(segments []manifest.Segment, retainedSizes []float64, liveSize float64) (rewrites []Range) {
 	size := float64(SumSizes(segments))
 	if size-ignoredSize <= rewriteRatio*liveSize {
 		return nil

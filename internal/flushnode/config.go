@@ -31,7 +31,8 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64, HandoverTimeout: 2 * time.Second,
-		TargetSegmentCount: 24, CompactionConcurrency: 4, PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute,
+		TargetSegmentCount: shardowner.DefaultTargetSegmentCount, CompactionConcurrency: shardowner.DefaultJobPermitCount,
+		PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute,
 	}
 }
 
@@ -42,8 +43,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.SealSize, "seal-size", "size at which a shard's write buffer seals early, capped at a quarter of --buffer-limit")
 	flags.IntVar(&c.UploadConcurrency, "upload-concurrency", c.UploadConcurrency, "maximum number of concurrent seal uploads")
 	flags.DurationVar(&c.HandoverTimeout, "handover-timeout", c.HandoverTimeout, "time limit for sealing the buffers after SIGTERM; the next owners replay the rest from the log")
-	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a shard above which some are merged")
-	flags.IntVar(&c.CompactionConcurrency, "compaction-concurrency", c.CompactionConcurrency, "maximum number of concurrent small compaction jobs; half as many large ones run beside them")
+	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a shard above which some are merged; most shards start up to a quarter earlier")
+	flags.IntVar(&c.CompactionConcurrency, "compaction-concurrency", c.CompactionConcurrency, "maximum number of concurrent small compaction jobs; as many large ones, and one urgent one, run beside them")
 	flags.DurationVar(&c.PurgeDelay, "purge-delay", c.PurgeDelay, "time from the seal of a delete to the rewrite of the segments that hold the deleted row")
 	flags.DurationVar(&c.GarbageGracePeriod, "gc-grace-period", c.GarbageGracePeriod, "minimum time for which a replaced segment stays in the object store")
 }
@@ -78,11 +79,12 @@ func (c *Config) applyMemoryLimit(memoryLimit node.ByteSize) {
 
 // buildCompactionConfig gives the key tables of all concurrent jobs at most an eighth of memoryLimit.
 func (c *Config) buildCompactionConfig(memoryLimit node.ByteSize) shardowner.CompactionConfig {
-	smallJobCount, largeJobCount := int64(c.CompactionConcurrency), int64(c.CompactionConcurrency+1)/2
+	permitCount := int64(c.CompactionConcurrency)
 	return shardowner.CompactionConfig{
 		TargetSegmentCount: c.TargetSegmentCount, PurgeDelay: c.PurgeDelay,
-		MemoryLimit:     min(shardowner.DefaultCompactionMemory, int64(memoryLimit)/8/(smallJobCount+largeJobCount)),
-		SmallJobPermits: semaphore.NewWeighted(smallJobCount), LargeJobPermits: semaphore.NewWeighted(largeJobCount),
+		MemoryLimit:     min(shardowner.DefaultCompactionMemory, int64(memoryLimit)/8/(2*permitCount+1)),
+		SmallJobPermits: semaphore.NewWeighted(permitCount), LargeJobPermits: semaphore.NewWeighted(permitCount),
+		UrgentJobPermits: semaphore.NewWeighted(1),
 	}
 }
 

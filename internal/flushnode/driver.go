@@ -85,7 +85,7 @@ func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) 
 
 func (n *flushNode) executeAction(ctx context.Context, action *shardowner.Action) error {
 	switch action.Kind {
-	case shardowner.Compact, shardowner.Estimate:
+	case shardowner.Compact, shardowner.CompactTail, shardowner.Estimate:
 		// The store limits each request. A limit on the whole job would discard the progress of a slow one again and again.
 		return action.Execute(ctx, &n.environment)
 	case shardowner.Upload, shardowner.Adopt:

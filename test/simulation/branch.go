@@ -30,6 +30,7 @@ var (
 	branchAdoption       = registerBranch("flush: seal of an earlier owner is adopted")
 	branchSpaceEstimate  = registerBranch("flush: live space is estimated")
 	branchAbandonedMerge = registerBranch("flush: compaction job is abandoned")
+	branchTailMerge      = registerBranch("flush: segments are merged beside another job")
 	branchEmptySegment   = registerBranch("flush: compaction drops every row")
 	branchTruncatedOwner = registerBranch("flush: log is truncated past a deposed owner")
 	branchRenamedSeal    = registerBranch("flush: seal is renamed after a corrupt conflict")

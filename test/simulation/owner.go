@@ -115,6 +115,7 @@ func (o *owner) executeAction(action *shardowner.Action) {
 	}
 	o.recordBranchIf(action.Kind == shardowner.Adopt && o.environment.Counters.AdoptedRows.Load() > 0, branchAdoption)
 	o.recordBranchIf(action.Kind == shardowner.Estimate && err == nil, branchSpaceEstimate)
+	o.recordBranchIf(action.Kind == shardowner.CompactTail && err == nil, branchTailMerge)
 	o.recordBranchIf(action.Kind == shardowner.Compact && err != nil, branchAbandonedMerge)
 	o.machine.Complete(o.getTime(), action, err)
 	o.advanceMachine()

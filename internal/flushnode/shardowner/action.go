@@ -30,6 +30,7 @@ const (
 	Upload       Kind = "upload"
 	Commit       Kind = "commit"
 	Compact      Kind = "compact"
+	CompactTail  Kind = "compact_tail"
 	Estimate     Kind = "estimate_space"
 	CopyManifest Kind = "copy_manifest"
 	Collect      Kind = "collect_garbage"
@@ -40,6 +41,7 @@ const (
 	sealSlot = iota
 	commitSlot
 	compactionSlot
+	tailSlot
 	garbageSlot
 	slotCount
 )
@@ -52,6 +54,8 @@ func (k Kind) getSlot() int {
 		return commitSlot
 	case Compact, Estimate:
 		return compactionSlot
+	case CompactTail:
+		return tailSlot
 	default:
 		return garbageSlot
 	}

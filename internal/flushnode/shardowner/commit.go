@@ -10,18 +10,21 @@ import (
 
 // commit swaps the manifest for its next version, which adds a seal, applies a merge, or does both or neither.
 type commit struct {
-	next              manifest.Manifest
-	hasSeal, hasMerge bool
+	next    manifest.Manifest
+	hasSeal bool
+	merge   *merge
 }
 
 func (m *Machine) planCommit(now time.Time) {
-	seal, merge := m.sealing.uncommitted, m.compaction.uncommitted
+	seal, merge := m.sealing.uncommitted, m.compaction.findWrittenMerge()
 	if m.slots[commitSlot] != nil || seal == nil && merge == nil && !m.commitRequested {
 		return
 	}
 	next := m.manifest
 	if merge != nil {
-		next = next.ReplaceSegments(merge.job.First, merge.job.Limit, merge.result)
+		// The commit of the shard's other merge may have shifted the inputs.
+		first := findSegmentAfter(next.Segments, merge.id.Start)
+		next = next.ReplaceSegments(first, first+len(merge.job.GetInputs()), merge.result)
 	}
 	if seal != nil {
 		next = next.AppendSeal(seal.Segment)
@@ -31,7 +34,7 @@ func (m *Machine) planCommit(now time.Time) {
 	}
 	next.Version, next.Statistics = m.manifest.Version+1, m.compaction.statistics
 	m.commitRequested = false
-	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, hasMerge: merge != nil})
+	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, merge: merge})
 }
 
 func (c *commit) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
@@ -53,7 +56,7 @@ func (c *commit) execute(ctx context.Context, environment *Environment, objects 
 	if c.hasSeal {
 		environment.Counters.Seals.Add(1)
 	}
-	if c.hasMerge {
+	if c.merge != nil {
 		environment.Counters.Compactions.Add(1)
 	}
 	return nil
@@ -64,7 +67,7 @@ func (c *commit) applyResult(m *Machine, _ time.Time) {
 	if c.hasSeal {
 		m.sealing.uncommitted, m.sealing.pendingSequence = nil, 0
 	}
-	if c.hasMerge {
-		m.compaction.uncommitted, m.compaction.output = nil, manifest.SegmentID{}
+	if c.merge != nil {
+		m.compaction.removeMerge(c.merge)
 	}
 }

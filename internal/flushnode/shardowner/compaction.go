@@ -23,11 +23,15 @@ const (
 	damageRetryDelay = time.Minute
 	// DefaultCompactionMemory is the default of CompactionConfig.MemoryLimit.
 	DefaultCompactionMemory = 64 << 20
+	// DefaultTargetSegmentCount leaves room below 32 segments for the seals that arrive while merges wait or run.
+	DefaultTargetSegmentCount = 26
+	// DefaultJobPermitCount is the default size of each set of permits.
+	DefaultJobPermitCount = 4
 )
 
 // CompactionConfig holds the parameters of compaction.
 type CompactionConfig struct {
-	// TargetSegmentCount is the number of segments above which some are merged. Zero disables compaction.
+	// TargetSegmentCount is the highest of the shards' merge thresholds. Zero disables compaction.
 	TargetSegmentCount int
 	// PurgeDelay is the time from the seal of a delete to the rewrite of the segments that hold its key.
 	PurgeDelay time.Duration
@@ -36,10 +40,13 @@ type CompactionConfig struct {
 	// The permits limit concurrent jobs across shards. They are separate so that merges of gigabytes
 	// cannot delay the small ones that bound the segment count. Nil means no limit.
 	SmallJobPermits, LargeJobPermits *semaphore.Weighted
+	// UrgentJobPermits, if not nil, are a reserve for the large merges of shards with urgentExcess segments.
+	UrgentJobPermits *semaphore.Weighted
 }
 
-// compactionState tracks at most one job, from its start to the commit of its output. Only that
-// commit removes segments from the manifest, so the job's inputs stay in place meanwhile.
+// compactionState tracks at most two jobs, each from its start to the commit of its output: any one job, and
+// beside it a tail merge of segments that the first does not read. Only those commits remove segments from
+// the manifest, so whatever a job reads stays in the manifest meanwhile.
 type compactionState struct {
 	// statistics go into the next commit.
 	statistics manifest.Statistics
@@ -48,9 +55,8 @@ type compactionState struct {
 	// rewrites are the ranges that await an exhaustive job. They ascend, so that a tombstone is
 	// examined after the rows that it deletes are gone.
 	rewrites []compaction.Range
-	// output is the ID of the segment that is being written or committed, or zero.
-	output      manifest.SegmentID
-	uncommitted *merge
+	// merges are being written or committed.
+	merges []*merge
 
 	// A purge rewrites the log range (0, purgeEnd]. purgeEnd is zero if none is running.
 	purgeEnd       uint64
@@ -67,62 +73,82 @@ type compactionState struct {
 
 func (m *Machine) planCompaction(now time.Time) {
 	c, config := &m.compaction, m.config.Compaction
-	if config.TargetSegmentCount == 0 || m.slots[compactionSlot] != nil || c.uncommitted != nil || !m.isDue(now, c.retryTime) {
+	if config.TargetSegmentCount == 0 || m.slots[tailSlot] != nil || c.findWrittenMerge() != nil || !m.isDue(now, c.retryTime) {
 		return
 	}
 	if sealAction := m.slots[sealSlot]; sealAction != nil && sealAction.FailureCount > 0 {
 		return // Sealing has priority on a store that is failing or too slow.
+	}
+	isUrgent := compaction.CountExcessSegments(m.manifest.Segments, config.TargetSegmentCount) >= urgentExcess
+	if running := m.slots[compactionSlot]; running != nil {
+		if isUrgent {
+			tailStart := max(running.operation.(compactionJob).getReadEnd(), c.damagedEnd)
+			m.tryMerge(now, CompactTail, findSegmentAfter(m.manifest.Segments, tailStart), smallJobSize)
+		}
+		return
 	}
 	m.planPurge(now)
 	if !m.isDue(now, c.damageRetryTime) {
 		m.planMergeAfterDamage(now)
 		return
 	}
-	excess := compaction.CountExcessSegments(m.manifest.Segments, config.TargetSegmentCount)
-	if excess >= urgentExcess && (m.tryMerge(now, 0, compaction.MaxOutputSize) || m.tryMerge(now, 0, smallJobSize)) {
+	if isUrgent && (m.tryMerge(now, Compact, 0, compaction.MaxOutputSize) || m.tryMerge(now, Compact, 0, smallJobSize)) {
 		return
 	}
-	if !m.tryReclaimSpace(now) && excess > 0 {
-		m.tryMerge(now, 0, compaction.MaxOutputSize)
+	if !m.tryReclaimSpace(now) && compaction.CountExcessSegments(m.manifest.Segments, m.getMergeThreshold()) > 0 {
+		m.tryMerge(now, Compact, 0, compaction.MaxOutputSize)
 	}
+}
+
+// getMergeThreshold returns the segment count above which this shard merges. It differs between shards, which
+// under uniform load would otherwise all merge at the same time.
+func (m *Machine) getMergeThreshold() int {
+	targetCount := m.config.Compaction.TargetSegmentCount
+	return targetCount - int(m.config.Shard.Index)%(targetCount/4+1)
+}
+
+// findSegmentAfter returns the index of the first segment that starts at or after position, or len(segments).
+func findSegmentAfter(segments []manifest.Segment, position uint64) int {
+	index, _ := slices.BinarySearchFunc(segments, position, func(entry manifest.Segment, position uint64) int { return cmp.Compare(entry.Start, position) })
+	return index
 }
 
 // planMergeAfterDamage keeps the number of segments after a damaged one bounded.
 func (m *Machine) planMergeAfterDamage(now time.Time) {
 	segments, targetCount := m.manifest.Segments, m.config.Compaction.TargetSegmentCount
-	first := slices.IndexFunc(segments, func(entry manifest.Segment) bool { return entry.Start >= m.compaction.damagedEnd })
-	if first >= 0 && compaction.CountExcessSegments(segments[first:], max(targetCount-first, targetCount/3)) > 0 {
-		m.tryMerge(now, first, compaction.MaxOutputSize)
+	first := findSegmentAfter(segments, m.compaction.damagedEnd)
+	if compaction.CountExcessSegments(segments[first:], max(targetCount-first, targetCount/3)) > 0 {
+		m.tryMerge(now, Compact, first, compaction.MaxOutputSize)
 	}
 }
 
 // tryMerge starts the best merge among the segments from index first, if there is one and a permit is free.
-func (m *Machine) tryMerge(now time.Time, first int, maxSize int64) bool {
+func (m *Machine) tryMerge(now time.Time, kind Kind, first int, maxSize int64) bool {
 	window, found := compaction.SelectMerge(m.manifest.Segments[first:], maxSize)
-	return found && m.tryJob(now, compaction.Window{First: first + window.First, Limit: first + window.Limit}, false)
+	return found && m.tryJob(now, kind, compaction.Window{First: first + window.First, Limit: first + window.Limit}, false)
 }
 
 func (m *Machine) tryReclaimSpace(now time.Time) bool {
 	c := &m.compaction
 	if len(c.rewrites) > 0 {
-		return m.tryJob(now, compaction.SelectRewrite(m.manifest.Segments, c.rewrites[0], smallJobSize/2), true)
+		return m.tryJob(now, Compact, compaction.SelectRewrite(m.manifest.Segments, c.rewrites[0], smallJobSize/2), true)
 	}
 	return c.estimatedVersion != m.manifest.Version && compaction.NeedsSpaceEstimate(m.manifest, c.statistics) &&
 		m.tryStartWithPermit(now, Estimate, &spaceEstimation{manifest: m.manifest, memoryLimit: m.getJobMemoryLimit()}, m.getKeyScanSize())
 }
 
-func (m *Machine) tryJob(now time.Time, window compaction.Window, exhaustive bool) bool {
+func (m *Machine) tryJob(now time.Time, kind Kind, window compaction.Window, exhaustive bool) bool {
 	operation := &merge{job: compaction.Job{Segments: m.manifest.Segments, Window: window, Exhaustive: exhaustive, MemoryLimit: m.getJobMemoryLimit()}}
 	inputs := operation.job.GetInputs()
 	size := compaction.SumSizes(inputs)
 	if exhaustive {
 		size += m.getKeyScanSize()
 	}
-	if !m.tryStartWithPermit(now, Compact, operation, size) {
+	if !m.tryStartWithPermit(now, kind, operation, size) {
 		return false
 	}
 	operation.id = m.allocateSegmentID(inputs[0].Start, inputs[len(inputs)-1].End)
-	m.compaction.output = operation.id
+	m.compaction.merges = append(m.compaction.merges, operation)
 	return true
 }
 
@@ -143,18 +169,36 @@ func (m *Machine) tryStartWithPermit(now time.Time, kind Kind, operation operati
 		permits = config.LargeJobPermits
 	}
 	if permits != nil && !permits.TryAcquire(1) {
-		// A shard with more segments asks more often, and so tends to get the next permit.
 		excess := compaction.CountExcessSegments(m.manifest.Segments, config.TargetSegmentCount)
-		m.lowerDeadline(now.Add(permitRetryDelay >> min(max(excess, 0), 4)))
-		return false
+		job, isMerge := operation.(*merge)
+		mayUseReserve := size > smallJobSize && excess >= urgentExcess && isMerge && !job.job.Exhaustive
+		if permits = config.UrgentJobPermits; !mayUseReserve || permits == nil || !permits.TryAcquire(1) {
+			// A shard with more segments asks more often, and so tends to get the next permit.
+			m.lowerDeadline(now.Add(permitRetryDelay >> min(max(excess, 0), 4)))
+			return false
+		}
 	}
 	m.startAction(kind, operation).permits = permits
 	return true
 }
 
+// findWrittenMerge returns a merge that awaits its commit, or nil.
+func (c *compactionState) findWrittenMerge() *merge {
+	for _, pending := range c.merges {
+		if pending.isWritten {
+			return pending
+		}
+	}
+	return nil
+}
+
+func (c *compactionState) removeMerge(job operation) {
+	c.merges = slices.DeleteFunc(c.merges, func(pending *merge) bool { return pending == job })
+}
+
 // abandonJob handles a failed job. Its output may exist, so the name is left to garbage collection.
-func (c *compactionState) abandonJob(now time.Time, err error) {
-	c.output = manifest.SegmentID{}
+func (c *compactionState) abandonJob(now time.Time, job operation, err error) {
+	c.removeMerge(job)
 	c.failureCount++
 	c.retryTime = now.Add(GetRetryDelay(c.failureCount))
 	if damage, ok := errors.AsType[*compaction.DamagedSegmentError](err); ok {

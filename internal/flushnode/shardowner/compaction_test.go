@@ -148,6 +148,34 @@ func TestShardWaitsForAPermit(t *testing.T) {
 	require.True(t, permits.TryAcquire(1))
 }
 
+func TestLaterSegmentsAreMergedDuringASlowJob(t *testing.T) {
+	f := newCompactingFixture(t, 3)
+	m := f.fenceShard()
+	for _, key := range []string{"a", "b", "c"} {
+		f.sealKeys(m, key)
+	}
+	upload := f.startUpload(m, "d")
+	m.Complete(f.now, upload, f.executeAction(upload))
+	slowJob := f.takeAction(m, Compact)
+	require.NoError(t, f.executeAction(slowJob))
+	f.sealKeys(m, "-a")
+	// Several garbage collections run meanwhile, and must keep the uncommitted output.
+	for index := range 50 {
+		f.sealKeys(m, fmt.Sprint(index))
+		require.Less(t, len(f.committed.Segments), 3+urgentExcess)
+	}
+	upload = f.startUpload(m, "-b")
+	m.Complete(f.now, upload, f.executeAction(upload))
+	tailMerge := f.takeAction(m, CompactTail)
+	m.Complete(f.now, slowJob, nil)
+	f.runUntilIdle(m)
+	m.Complete(f.now, tailMerge, f.executeAction(tailMerge))
+	f.advanceClock(m, 3*time.Minute)
+	require.Len(t, f.committed.Segments, 2)
+	f.requireCheckpoint(56)
+	f.requireNoGarbage()
+}
+
 func TestDamagedSegmentIsKeptAndLaterOnesAreMerged(t *testing.T) {
 	f := newCompactingFixture(t, 6)
 	m := f.fenceShard()

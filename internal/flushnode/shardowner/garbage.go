@@ -55,10 +55,11 @@ func (b garbageBasis) isGarbage(id manifest.SegmentID) bool {
 
 func (m *Machine) getSettledSequence() uint64 {
 	settled := m.lastSequence
-	for _, pending := range []uint64{m.compaction.output.Sequence, m.sealing.pendingSequence} {
-		if pending != 0 {
-			settled = min(settled, pending-1)
-		}
+	if m.sealing.pendingSequence != 0 {
+		settled = m.sealing.pendingSequence - 1
+	}
+	for _, pending := range m.compaction.merges {
+		settled = min(settled, pending.id.Sequence-1)
 	}
 	return settled
 }

@@ -104,9 +104,9 @@ func (m *Machine) Complete(now time.Time, action *Action, err error) {
 		action.operation.applyResult(m, now)
 	case errors.Is(err, metastore.ErrFenced):
 		m.fenced = true
-	case action.Kind.getSlot() == compactionSlot:
-		m.slots[compactionSlot] = nil
-		m.compaction.abandonJob(now, err)
+	case action.Kind.getSlot() == compactionSlot || action.Kind.getSlot() == tailSlot:
+		m.slots[action.Kind.getSlot()] = nil
+		m.compaction.abandonJob(now, action.operation, err)
 	default:
 		// The same operation is repeated, so a commit with an unknown outcome is never replaced by another.
 		action.FailureCount++

@@ -11,6 +11,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 )
 
+// compactionJob is an operation that reads committed segments.
+type compactionJob interface {
+	// getReadEnd returns the end of the last segment that the job reads.
+	getReadEnd() uint64
+}
+
 // merge runs a compaction job.
 type merge struct {
 	job compaction.Job
@@ -19,6 +25,15 @@ type merge struct {
 	result manifest.Segment
 	// skipped is set, instead of result, if the job would have copied its only input unchanged.
 	skipped bool
+	// isWritten is set once the machine has learned that result is in the bucket.
+	isWritten bool
+}
+
+func (o *merge) getReadEnd() uint64 {
+	if o.job.Exhaustive {
+		return o.job.Segments[len(o.job.Segments)-1].End
+	}
+	return o.id.End
 }
 
 func (o *merge) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
@@ -46,9 +61,9 @@ func (o *merge) applyResult(m *Machine, _ time.Time) {
 		}
 	}
 	if o.skipped {
-		c.output = manifest.SegmentID{}
+		c.removeMerge(o)
 	} else {
-		c.uncommitted = o
+		o.isWritten = true
 	}
 }
 
@@ -58,6 +73,8 @@ type spaceEstimation struct {
 	memoryLimit int64
 	result      compaction.SpaceEstimate
 }
+
+func (o *spaceEstimation) getReadEnd() uint64 { return o.manifest.Checkpoint }
 
 func (o *spaceEstimation) execute(ctx context.Context, environment *Environment, objects bucket.Shard) (err error) {
 	o.result, err = compaction.EstimateSpace(ctx, objects, o.manifest, o.memoryLimit)

@@ -1,0 +1,233 @@
+package shardowner
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+const (
+	modelSealSeconds = 10
+	// maxModelSegmentCount ends a phase in which compaction cannot keep up.
+	maxModelSegmentCount = 100
+)
+
+// nodeModel drives the real machines of one flush node in steps of a second. Segments have sizes but no
+// content, and a job takes its input size divided by jobBytesPerSecond.
+type nodeModel struct {
+	rowSize           int64
+	jobBytesPerSecond float64
+	shards            []*shardModel
+	second            int
+	random            *rand.Rand
+}
+
+type shardModel struct {
+	machine        *Machine
+	jobs           []modelJob
+	pollTime       time.Time
+	nextRetryDelay float64
+	// hazard is the sum over all overwrites of the chance that one supersedes a given live row.
+	hazard, liveRowCount float64
+	// seals[position] describes the log through a past checkpoint.
+	seals map[uint64]sealPrefix
+}
+
+type sealPrefix struct {
+	hazard float64
+	// weight sums exp(hazard at its seal) over the rows. Times exp(-h), it is their live count at hazard h.
+	weight float64
+}
+
+type modelJob struct {
+	action    *Action
+	endSecond int
+	// bytesPerSecond spreads the output over the job's duration.
+	bytesPerSecond float64
+}
+
+// modelPhase is a period of uniform load.
+type modelPhase struct {
+	duration     time.Duration
+	sealRowCount int64
+	// overwriteFraction of the rows replace a uniformly chosen live key.
+	overwriteFraction float64
+	hasDeletes        bool
+}
+
+type modelResult struct {
+	sealedBytes, mergedBytes float64
+	// peakRatio is the highest rate of merged bytes over a seal interval, relative to the rate of sealed bytes.
+	peakRatio       float64
+	maxSegmentCount int
+	// spaceRatio is the highest ratio of a shard's stored rows to its live rows.
+	spaceRatio float64
+}
+
+func (r modelResult) getWriteAmplification() float64 { return 1 + r.mergedBytes/r.sealedBytes }
+
+func (r modelResult) String() string {
+	return fmt.Sprintf("write amplification %.2f, peak merge rate %.1fx, at most %d segments and %.2fx the live rows",
+		r.getWriteAmplification(), r.peakRatio, r.maxSegmentCount, r.spaceRatio)
+}
+
+func newNodeModel(shardCount int, rowSize int64, jobBytesPerSecond float64) *nodeModel {
+	n := &nodeModel{rowSize: rowSize, jobBytesPerSecond: jobBytesPerSecond, random: rand.New(rand.NewPCG(1, 2))}
+	config := Config{ShardCount: uint32(shardCount), SealInterval: modelSealSeconds * time.Second, Compaction: CompactionConfig{
+		TargetSegmentCount: DefaultTargetSegmentCount, PurgeDelay: 24 * time.Hour, UrgentJobPermits: semaphore.NewWeighted(1),
+		SmallJobPermits: semaphore.NewWeighted(DefaultJobPermitCount), LargeJobPermits: semaphore.NewWeighted(DefaultJobPermitCount),
+	}}
+	for index := range shardCount {
+		config.Shard = shard.ID{Collection: 1, Index: uint32(index)}
+		n.shards = append(n.shards, &shardModel{machine: New(config, manifest.Manifest{Epoch: 1}, n.getTime()), seals: map[uint64]sealPrefix{}})
+	}
+	return n
+}
+
+func (n *nodeModel) getTime() time.Time { return time.Unix(int64(1000+n.second), 0) }
+
+func (n *nodeModel) runPhase(phase modelPhase) (result modelResult) {
+	intervalBytes := float64(int64(len(n.shards)) * phase.sealRowCount * n.rowSize)
+	for range int(phase.duration.Seconds()) / modelSealSeconds {
+		previousBytes := result.mergedBytes
+		for range modelSealSeconds {
+			n.runSecond(phase, &result)
+		}
+		if result.maxSegmentCount > maxModelSegmentCount {
+			break
+		}
+		result.sealedBytes += intervalBytes
+		result.peakRatio = max(result.peakRatio, (result.mergedBytes-previousBytes)/intervalBytes)
+	}
+	return result
+}
+
+func (s *shardModel) addSeal(phase modelPhase, rowSize int64) {
+	start, rowCount := s.machine.manifest.Checkpoint, float64(phase.sealRowCount)
+	s.liveRowCount += (1 - phase.overwriteFraction) * rowCount
+	s.hazard += phase.overwriteFraction * rowCount / s.liveRowCount
+	id := manifest.SegmentID{Start: start, End: start + uint64(phase.sealRowCount)}
+	s.seals[id.End] = sealPrefix{s.hazard, s.seals[start].weight + rowCount*math.Exp(s.hazard)}
+	s.machine.sealing.uncommitted = &uploadedSeal{
+		Segment: manifest.Segment{SegmentID: id, RowCount: phase.sealRowCount, Size: phase.sealRowCount * rowSize}, mayHoldDeletes: phase.hasDeletes,
+	}
+}
+
+// countLiveRows returns how many rows of entry no write through position supersedes.
+func (s *shardModel) countLiveRows(entry manifest.Segment, position uint64) int64 {
+	return min(entry.RowCount, int64(math.Round((s.seals[entry.End].weight-s.seals[entry.Start].weight)*math.Exp(-s.seals[position].hazard))))
+}
+
+func (n *nodeModel) runSecond(phase modelPhase, result *modelResult) {
+	n.second++
+	now := n.getTime()
+	// A waiting shard is polled only after a job has ended, at a random phase of its retries, which saves most of the run time.
+	var due, waiting []*shardModel
+	endedCount := 0
+	for index, s := range n.shards {
+		jobCount := len(s.jobs)
+		s.jobs = slices.DeleteFunc(s.jobs, func(job modelJob) bool {
+			if result.mergedBytes += job.bytesPerSecond; job.endSecond == n.second {
+				s.machine.Complete(now, job.action, nil)
+				endedCount++
+			}
+			return job.endSecond == n.second
+		})
+		isSealDue := (index+n.second)%modelSealSeconds == 0
+		if isSealDue {
+			s.addSeal(phase, n.rowSize)
+			result.spaceRatio = max(result.spaceRatio, float64(compaction.SumRowCounts(s.machine.manifest.Segments))/s.liveRowCount)
+		}
+		if deadline := s.machine.GetDeadline(); isSealDue || len(s.jobs) < jobCount {
+			due = append(due, s)
+		} else if !deadline.IsZero() && !deadline.After(now) {
+			s.nextRetryDelay = n.random.Float64() * deadline.Sub(s.pollTime).Seconds()
+			waiting = append(waiting, s)
+		}
+	}
+	if endedCount > 0 {
+		slices.SortFunc(waiting, func(x, y *shardModel) int { return cmp.Compare(x.nextRetryDelay, y.nextRetryDelay) })
+	}
+	for _, s := range append(waiting[:min(len(waiting), 2*endedCount)], due...) {
+		n.pollShard(s)
+		result.maxSegmentCount = max(result.maxSegmentCount, len(s.machine.manifest.Segments))
+	}
+}
+
+func (n *nodeModel) pollShard(s *shardModel) {
+	now := n.getTime()
+	s.pollTime = now
+	for actions := s.machine.Poll(now); len(actions) > 0; actions = s.machine.Poll(now) {
+		for _, action := range actions {
+			if readBytes, writtenBytes := n.executeAction(s, action); readBytes == 0 {
+				s.machine.Complete(now, action, nil)
+			} else {
+				seconds := math.Ceil(float64(readBytes) / n.jobBytesPerSecond)
+				s.jobs = append(s.jobs, modelJob{action, n.second + int(seconds), float64(writtenBytes) / seconds})
+			}
+		}
+	}
+}
+
+func (n *nodeModel) executeAction(s *shardModel, action *Action) (readBytes, writtenBytes int64) {
+	current := s.machine.manifest
+	switch o := action.operation.(type) {
+	case *merge:
+		lastKnownPosition := o.id.End
+		if o.job.Exhaustive {
+			lastKnownPosition, readBytes = current.Checkpoint, s.machine.getKeyScanSize()
+		}
+		o.result.SegmentID = o.id
+		for _, input := range o.job.GetInputs() {
+			o.result.RowCount += s.countLiveRows(input, lastKnownPosition)
+		}
+		o.result.Size = o.result.RowCount * n.rowSize
+		return readBytes + compaction.SumSizes(o.job.GetInputs()), o.result.Size
+	case *spaceEstimation:
+		var liveSizes []float64
+		for _, entry := range current.Segments {
+			liveSizes = append(liveSizes, float64(s.countLiveRows(entry, current.Checkpoint)*n.rowSize))
+		}
+		liveSize := s.liveRowCount * float64(n.rowSize)
+		o.result = compaction.SpaceEstimate{
+			LiveSize: int64(liveSize), Expiry: current.Checkpoint + uint64(s.liveRowCount/5), Rewrites: compaction.PlanRewrites(current.Segments, liveSizes, liveSize),
+		}
+		return s.machine.getKeyScanSize(), 0
+	}
+	return 0, 0
+}
+
+// With -v this prints figures like those in journal/compaction.md. Each shard reaches 7.8 million rows, and is
+// then overwritten at the peak rate through its first purge.
+func TestFullShardsStayWithinTheirBounds(t *testing.T) {
+	overwrites := modelPhase{duration: 26 * time.Hour, sealRowCount: 1560, overwriteFraction: 1, hasDeletes: true}
+	for name, test := range map[string]struct {
+		node   *nodeModel
+		growth modelPhase
+	}{
+		"bulk load of 2 GB":  {newNodeModel(15, 283, 21e6), modelPhase{duration: 780 * time.Second, sealRowCount: 100_000}},
+		"peak load of 24 GB": {newNodeModel(14, 3100, 21e6), modelPhase{duration: 834 * time.Minute, sealRowCount: 1560}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			growth, steady := test.node.runPhase(test.growth), test.node.runPhase(overwrites)
+			t.Logf("growth: %v", growth)
+			t.Logf("overwrites: %v", steady)
+			require.LessOrEqual(t, max(growth.maxSegmentCount, steady.maxSegmentCount), 32)
+			require.Less(t, steady.spaceRatio, 2.0)
+			require.Less(t, growth.getWriteAmplification(), 4.0)
+			require.Less(t, steady.getWriteAmplification(), 7.0)
+		})
+	}
+}
