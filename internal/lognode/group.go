@@ -63,6 +63,8 @@ type group struct {
 	transfer  transferState
 	// queuedBytes is the size of the records that have positions and are not applied.
 	queuedBytes int64
+	// creditedBytes maps a lagging follower to the part of appliedBytes that the replay pacer has credited.
+	creditedBytes map[uint64]int64
 	// commitNotices holds at most one unsent append without entries per follower.
 	commitNotices []*raftpb.Message
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.

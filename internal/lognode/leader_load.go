@@ -83,9 +83,10 @@ func (n *logNode) describeLeaderLoad() *peerpb.LeaderLoad {
 	l := &n.leaderLoad
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	load := l.detector.GetLoad()
+	load, now := l.detector.GetLoad(), n.getUptime()
 	return &peerpb.LeaderLoad{
-		MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes, DelaysReturn: l.detector.IsReturnDelayed(n.getUptime()),
+		MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes,
+		DelaysReturn: l.detector.IsReturnDelayed(now) || now < time.Duration(n.catchingUpUntil.Load()),
 	}
 }
 

@@ -26,6 +26,7 @@ func (g *group) isServing() bool { return g.leadership.Load() != nil }
 func (g *group) beginLeadership() {
 	g.proposals.lastIndex, g.election.expectedMatch = g.appliedIndex, g.appliedIndex
 	g.transfer = transferState{backoffTicks: initialBackoffTicks}
+	g.creditedBytes = map[uint64]int64{}
 	for _, s := range g.shards {
 		s.committedHead.Store(s.head)
 	}

@@ -28,6 +28,7 @@ func (g *group) receiveMessage(sender *peer, message *raftpb.Message) {
 			return
 		}
 		g.firstLeaderCommit = cmp.Or(g.firstLeaderCommit, message.GetCommit())
+		g.observeCatchUp(message)
 	case raftpb.MsgAppResp:
 		if g.isFromLaggingFollower(message) {
 			g.worker.catchUpSteps = append(g.worker.catchUpSteps, catchUpStep{group: g, response: message})
@@ -64,16 +65,6 @@ func (g *group) isProbing(replicaID uint64) (probing bool) {
 	return probing
 }
 
-// isFromLaggingFollower reports whether Raft would answer an append response with entries that precede the
-// last two marks, and so may have to be read from disk.
-func (g *group) isFromLaggingFollower(response *raftpb.Message) bool {
-	index := response.GetIndex()
-	if response.GetReject() {
-		index = response.GetRejectHint()
-	}
-	return len(g.marks) > 2 && index < g.marks[len(g.marks)-2].index
-}
-
 func (g *group) handleStorageResponses(messages []*raftpb.Message) {
 	if g.isClosed() {
 		return
@@ -90,6 +81,8 @@ func (g *group) handleStorageResponses(messages []*raftpb.Message) {
 
 func (g *group) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
+	case raftpb.MsgApp:
+		g.chargeCatchUp(message)
 	case raftpb.MsgPreVote:
 		g.election.lastEntry = entryID{term: message.GetLogTerm(), index: message.GetIndex()}
 	case raftpb.MsgHeartbeatResp:

@@ -42,6 +42,8 @@ type logNode struct {
 	stopping atomic.Bool
 	// slowDiskUntil is the uptime until which the disk counts as slow.
 	slowDiskUntil atomic.Int64
+	// catchingUpUntil is the uptime until which the node counts as receiving a backlog.
+	catchingUpUntil atomic.Int64
 	// unopened holds the stored replicas whose collection the catalog has not listed; absence deletes
 	// nothing. Only applyCatalog uses it after the start.
 	unopened map[logstore.GroupID]*logstore.Group

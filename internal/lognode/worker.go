@@ -2,11 +2,9 @@ package lognode
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/logstore"
@@ -20,8 +18,6 @@ const (
 	maxSubmittedBytes = 32 << 20
 	// taskOverheadBytes is charged per queued item in addition to its payload.
 	taskOverheadBytes = 256
-	// catchUpTimePerRound limits the delay that lagging followers add to a round.
-	catchUpTimePerRound = 2 * time.Millisecond
 )
 
 // worker is a set of groups whose code runs serially. In each round it runs its queued tasks, then collects the
@@ -58,12 +54,6 @@ type worker struct {
 	entryBuffer    []byte
 	decodedRecords []positionedRecord
 	writeIndexes   []int
-}
-
-// catchUpStep is a lagging follower's append response. Raft's flow control bounds their number.
-type catchUpStep struct {
-	group    *group
-	response *raftpb.Message
 }
 
 func newWorker(node *logNode, index int) *worker {
@@ -133,23 +123,6 @@ func (w *worker) runRound(now time.Time, output *roundOutput) time.Time {
 	w.dirtyGroups = resetSlice(w.dirtyGroups)
 	w.lastDuration = time.Since(now)
 	return now.Add(w.lastDuration)
-}
-
-// runCatchUpSteps spreads over many rounds the storage reads that Raft makes inside Step. After a node's
-// restart, every group would otherwise read its follower's backlog in the same round.
-func (w *worker) runCatchUpSteps() {
-	if len(w.catchUpSteps) == 0 {
-		return
-	}
-	count := 0
-	for start := time.Now(); count < len(w.catchUpSteps) && (count == 0 || time.Since(start) < catchUpTimePerRound); count++ {
-		if step := w.catchUpSteps[count]; !step.group.isClosed() {
-			step.group.stepMessage(step.response)
-		}
-	}
-	if w.catchUpSteps = slices.Delete(w.catchUpSteps, 0, count); len(w.catchUpSteps) > 0 {
-		w.post(requestRound)
-	}
 }
 
 func (w *worker) tickGroups() {
