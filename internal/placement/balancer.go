@@ -14,6 +14,8 @@ type loadedNode struct {
 	collectionLoads   []int
 	totalLoad         int
 	incomingMoveCount int
+	// sharedGroupCounts counts the log groups that this Plan call has founded on both this node and another.
+	sharedGroupCounts map[*loadedNode]int
 }
 
 func (n *loadedNode) acceptsReplicas() bool { return n.Liveness == Live && !n.Draining }
@@ -50,7 +52,7 @@ func newBalancer(nodes []Node, collectionCount int, policy Policy) *balancer {
 
 func (b *balancer) trackNode(node Node) *loadedNode {
 	node.Capacity = max(node.Capacity, 1)
-	b.nodesByName[node.Name] = &loadedNode{Node: node, collectionLoads: make([]int, b.collectionCount)}
+	b.nodesByName[node.Name] = &loadedNode{Node: node, collectionLoads: make([]int, b.collectionCount), sharedGroupCounts: map[*loadedNode]int{}}
 	return b.nodesByName[node.Name]
 }
 
@@ -140,7 +142,7 @@ func (s *replicaSet) findTarget(source *loadedNode) (best *loadedNode) {
 		if slices.Contains(s.members, node) {
 			continue
 		}
-		if best == nil || cmp.Or(node.getHealthRank()-best.getHealthRank(), s.compareCosts(node, best, source)) < 0 {
+		if best == nil || cmp.Or(node.getHealthRank()-best.getHealthRank(), s.compareCosts(node, best, source), s.countOverlap(node)-s.countOverlap(best)) < 0 {
 			best = node
 		}
 	}

@@ -29,6 +29,7 @@ func planLogReplicas(drafts []draft, state State, policy Policy) {
 		switch {
 		case len(group.Nodes) == 0:
 			group.Nodes = group.set.fillEmpty(policy.LogReplicaCount)
+			group.set.recordOverlap()
 		case group.Move != nil:
 			redirectLogMove(group.GroupPlacement, group.set)
 		case 2*group.set.countLiveMembers() > len(group.Nodes):
@@ -57,13 +58,16 @@ func recordLogMove(group *metapb.GroupPlacement, move *metapb.Move) {
 	}
 }
 
-// redirectLogMove replaces a target that has died, possibly by the move's own source.
+// redirectLogMove replaces a target that has died, possibly by the move's own source. It also reverses a
+// repair whose source has returned, if rebalancing would move the replica back afterwards.
 func redirectLogMove(group *metapb.GroupPlacement, set *replicaSet) {
 	source, target := group.Move.Source, set.balancer.getNode(group.Move.Target)
-	if target.Liveness != Dead {
+	best := set.findTarget(target)
+	isObsolete := best != nil && best.Name == source && set.compareCosts(best, target, target) < 0
+	if target.Liveness != Dead && !isObsolete {
 		return
 	}
-	recordLogMove(group, set.startMove(target, set.findTarget(target)))
+	recordLogMove(group, set.startMove(target, best))
 	// The first source may still be a voter, so it must not count as drained.
 	if !slices.Contains(group.Nodes, source) {
 		group.Move.Source = source
@@ -82,11 +86,22 @@ func planLogLeaders(drafts []draft, state State, policy Policy) {
 			groups, leaders = append(groups, group), append(leaders, leader)
 		}
 	}
+	newLeaders := make([][]*replicaSet, len(drafts))
+	for _, leader := range leaders {
+		if len(leader.members) == 0 {
+			leader.fillEmpty(1)
+			newLeaders[leader.draftIndex] = append(newLeaders[leader.draftIndex], leader)
+		}
+	}
+	for _, collectionLeaders := range newLeaders {
+		balanceLeaders(collectionLeaders)
+	}
+	foundedCounts := map[*loadedNode]int{}
 	for i, group := range groups {
-		if len(group.InitialNodes) == 0 {
-			group.Nodes = rotateToFirst(group.Nodes, leaders[i].fillEmpty(1)[0])
+		if leader := leaders[i].members[0]; len(group.InitialNodes) == 0 {
+			group.Nodes = rotateToFirst(group.Nodes, leader.Name)
 			// Survivors campaign in this order. Alternating it splits a failed leader's groups between them.
-			if leaders[i].members[0].totalLoad%2 == 0 {
+			if foundedCounts[leader]++; (leader.totalLoad-foundedCounts[leader])%2 == 0 {
 				slices.Reverse(group.Nodes[1:])
 			}
 			group.InitialNodes = slices.Clone(group.Nodes)
