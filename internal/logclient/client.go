@@ -52,6 +52,7 @@ type Client struct {
 	// links has the *link of each registered log node as a key.
 	links            sync.Map
 	relayedLinkCount atomic.Int64
+	diversionCount   atomic.Int64
 
 	leaders       leaderTable
 	retries       retryQueue
@@ -87,6 +88,9 @@ func New(runtime *node.Runtime) *Client {
 	runtime.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "veclog_relayed_log_links", Help: "Log nodes that this node reaches only through another log node.",
 	}, func() float64 { return float64(c.relayedLinkCount.Load()) })
+	runtime.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "veclog_subscription_diversions_total", Help: "Times that this node moved a log group's subscriptions off a congested stream.",
+	}, func() float64 { return float64(c.diversionCount.Load()) })
 	return c
 }
 
@@ -95,7 +99,7 @@ func newClient(dependencies dependencies) *Client {
 	c := &Client{
 		dependencies:  dependencies,
 		leaders:       leaderTable{leaders: map[groupID]leader{}, changed: make(chan struct{})},
-		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}},
+		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, diversions: map[groupID]*diversion{}},
 		cancel:        cancel,
 	}
 	c.goroutines.Go(func() { c.followLeaders(ctx) })
@@ -127,6 +131,7 @@ func (c *Client) followLeaders(ctx context.Context) {
 			writes = p.appends.takeMisrouted(writes, hasAbortedCalls)
 		}
 		c.dispatchWrites(writes)
+		c.updateDiversions(time.Now(), peers, snapshot)
 		c.reconcileSubscriptions(snapshot.Dropped)
 		select {
 		case <-changed:

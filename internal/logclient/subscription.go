@@ -41,11 +41,12 @@ type Subscription struct {
 }
 
 type subscriptionTable struct {
-	mutex    sync.Mutex
-	open     map[*Subscription]struct{}
-	attached map[uint64]*Subscription
-	lastID   uint64
-	config   SubscriptionConfig
+	mutex      sync.Mutex
+	open       map[*Subscription]struct{}
+	attached   map[uint64]*Subscription
+	diversions map[groupID]*diversion
+	lastID     uint64
+	config     SubscriptionConfig
 }
 
 // SubscriptionConfig applies to all subscriptions of a client. The zero value gives the lowest latency.
@@ -96,7 +97,7 @@ func (s *Subscription) reconcileLocked() {
 	table := &s.client.subscriptions
 	var target *peer
 	if _, open := table.open[s]; open && !s.paused {
-		target = s.client.leaders.getPeer(s.group)
+		target = s.client.getSourceLocked(s.group)
 	}
 	if target == s.peer {
 		return

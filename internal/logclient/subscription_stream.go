@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,8 +21,9 @@ type subscriptionStream struct {
 	peer      *peer
 	startOnce sync.Once
 	queued    wait.Signal
-	// request holds the unsent changes. subscriptionTable.mutex guards it.
+	// request holds the unsent changes. subscriptionTable.mutex guards it and health.
 	request *logpb.SubscribeRequest
+	health  streamHealth
 }
 
 func (s *subscriptionStream) queueStartLocked(start *logpb.SubscriptionStart) {
@@ -91,6 +93,9 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 		if err != nil {
 			return err
 		}
+		table.mutex.Lock()
+		s.health.recordResponse(time.Now(), response)
+		table.mutex.Unlock()
 		subscriptions = table.findAttached(subscriptions[:0], response.SubscriptionIds...)
 		for index, subscription := range subscriptions {
 			if subscription == nil {

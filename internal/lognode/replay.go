@@ -33,6 +33,12 @@ func (s *subscribeStream) addLagging(sub *subscription) {
 	s.wakeup.Notify()
 }
 
+func (s *subscribeStream) isReplaying() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.lagging, func(sub *subscription) bool { return sub.isReplaying })
+}
+
 // admitReplayLocked reports whether the stream's replaying subscriptions may read. If not, it schedules a wakeup.
 func (s *subscribeStream) admitReplayLocked() bool {
 	hasReplay, appendedBytes := false, int64(0)

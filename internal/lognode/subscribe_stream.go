@@ -19,6 +19,8 @@ const (
 	maxUnsentBytes            = 8 << 20
 	maxDeliveryInterval       = 100 * time.Millisecond
 	maxSubscriptionsPerStream = 1 << 20
+	// A send blocks only while the socket's buffer or the client's window is full.
+	congestedSendDuration = 10 * time.Millisecond
 )
 
 var recordsField = findFieldNumber(&logpb.SubscribeResponse{}, "records")
@@ -52,6 +54,7 @@ func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
 	handle := func(request *logpb.SubscribeRequest) error {
 		return s.updateSubscriptions(call.Context(), request, stream, starts)
 	}
+	isCongested := false
 	return serveStream(s.node, call.Recv, handle, stream.wakeup, func() error {
 		if err := stream.advanceLagging(); err != nil {
 			return status.Errorf(codes.Internal, "read log: %v", err)
@@ -62,7 +65,10 @@ func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
 		}
 		records := response.Records
 		response.Records = nil
+		sendTime := s.node.getUptime()
+		response.IsCongested, response.IsCatchingUp = isCongested, sendTime < time.Duration(s.node.catchingUpUntil.Load())
 		err := call.SendMsg(&codec.PayloadMessage{Header: response, Field: recordsField, Payloads: records})
+		isCongested = s.node.getUptime()-sendTime >= congestedSendDuration && !stream.isReplaying()
 		time.Sleep(stream.getDeliveryDelay())
 		return err
 	})

@@ -211,6 +211,7 @@ func (n *nodeModel) executeAction(s *shardModel, action *Action) (readBytes, wri
 // With -v this prints figures like those in journal/compaction.md. Each shard reaches 7.8 million rows, and is
 // then overwritten at the peak rate through its first purge.
 func TestFullShardsStayWithinTheirBounds(t *testing.T) {
+	t.Parallel()
 	overwrites := modelPhase{duration: 26 * time.Hour, sealRowCount: 1560, overwriteFraction: 1, hasDeletes: true}
 	for name, test := range map[string]struct {
 		node   *nodeModel

@@ -591,7 +591,11 @@ type SubscribeResponse struct {
 	// Applied after records.
 	Ends []*SubscriptionEnd `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
 	// In a sample of the responses, the log node's monotonic time at the commit of one of the records.
-	CommitTimeNs  int64 `protobuf:"varint,10,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
+	CommitTimeNs int64 `protobuf:"varint,10,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
+	// The previous response waited for the connection, although no subscription replays a backlog.
+	IsCongested bool `protobuf:"varint,11,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
+	// The log node is far behind the leader of one of its groups.
+	IsCatchingUp  bool `protobuf:"varint,12,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +663,20 @@ func (x *SubscribeResponse) GetCommitTimeNs() int64 {
 		return x.CommitTimeNs
 	}
 	return 0
+}
+
+func (x *SubscribeResponse) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
+	}
+	return false
+}
+
+func (x *SubscribeResponse) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
 }
 
 type SubscriptionEnd struct {
@@ -884,14 +902,16 @@ const file_internal_rpc_logpb_log_proto_rawDesc = "" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12%\n" +
-	"\x0eafter_position\x18\x04 \x01(\x04R\rafterPosition\"\xd8\x01\n" +
+	"\x0eafter_position\x18\x04 \x01(\x04R\rafterPosition\"\xa1\x02\n" +
 	"\x11SubscribeResponse\x12)\n" +
 	"\x10subscription_ids\x18\x01 \x03(\x04R\x0fsubscriptionIds\x12'\n" +
 	"\x0ffirst_positions\x18\x02 \x03(\x04R\x0efirstPositions\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x12/\n" +
 	"\x04ends\x18\x04 \x03(\v2\x1b.veclog.log.SubscriptionEndR\x04ends\x12$\n" +
 	"\x0ecommit_time_ns\x18\n" +
-	" \x01(\x03R\fcommitTimeNs\"`\n" +
+	" \x01(\x03R\fcommitTimeNs\x12!\n" +
+	"\fis_congested\x18\v \x01(\bR\visCongested\x12$\n" +
+	"\x0eis_catching_up\x18\f \x01(\bR\fisCatchingUp\"`\n" +
 	"\x0fSubscriptionEnd\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xa3\x01\n" +

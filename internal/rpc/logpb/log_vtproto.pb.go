@@ -229,6 +229,8 @@ func (m *SubscribeResponse) CloneVT() *SubscribeResponse {
 	}
 	r := new(SubscribeResponse)
 	r.CommitTimeNs = m.CommitTimeNs
+	r.IsCongested = m.IsCongested
+	r.IsCatchingUp = m.IsCatchingUp
 	if rhs := m.SubscriptionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -682,6 +684,12 @@ func (this *SubscribeResponse) EqualVT(that *SubscribeResponse) bool {
 		}
 	}
 	if this.CommitTimeNs != that.CommitTimeNs {
+		return false
+	}
+	if this.IsCongested != that.IsCongested {
+		return false
+	}
+	if this.IsCatchingUp != that.IsCatchingUp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1345,6 +1353,26 @@ func (m *SubscribeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCatchingUp {
+		i--
+		if m.IsCatchingUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsCongested {
+		i--
+		if m.IsCongested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.CommitTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeNs))
 		i--
@@ -1872,6 +1900,12 @@ func (m *SubscribeResponse) SizeVT() (n int) {
 	}
 	if m.CommitTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeNs))
+	}
+	if m.IsCongested {
+		n += 2
+	}
+	if m.IsCatchingUp {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3475,6 +3509,46 @@ func (m *SubscribeResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCongested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCongested = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCatchingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5673,6 +5747,46 @@ func (m *SubscribeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCongested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCongested = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCatchingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
