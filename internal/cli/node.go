@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway"
 	"github.com/gunnarsen-visual/veclog/internal/lognode"
 	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/querynode"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
@@ -61,6 +62,10 @@ func newRoleCommand[Config any, Pointer roleConfig[Config]](
 			}
 			defer runtime.Close()
 			runtime.ConfigureGarbageCollector()
+			if role == metapb.RoleGateway || role == metapb.RoleLog {
+				// The other roles gain nothing, and a query node needs every core for each search.
+				go processors.FollowLoad(command.Context())
+			}
 			return ignoreInterruption(command.Context(), runRole(command.Context(), runtime, config))
 		},
 	}
