@@ -3,8 +3,6 @@ package bench
 import (
 	"context"
 	"sync"
-	"syscall"
-	"time"
 )
 
 const (
@@ -133,12 +131,4 @@ func (m *monitor) getRoleUsages() map[string]RoleUsage {
 		result[usage.role] = role
 	}
 	return result
-}
-
-func getOwnCPUSeconds() float64 {
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
-		return 0
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/checker"
 	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 )
 
 func (c *Config) registerVerifyFlags(flags *pflag.FlagSet) {
@@ -69,9 +70,9 @@ func usePreloader(ctx context.Context, config Config, progress io.Writer, use fu
 	model := checker.New(modelConfig)
 	return useTarget(ctx, targetConfig, progress, func(t *target) (*Report, error) {
 		report := &Report{Dimension: config.Dimension}
-		start, cpuSecondsBefore := time.Now(), getOwnCPUSeconds()
+		start, cpuSecondsBefore := time.Now(), processors.GetCPUTime().Seconds()
 		err := use(&preloader{t, config, model, model.NewPlantedSet(config.PreloadRowCount), report})
-		report.DurationSeconds, report.GeneratorCPUSeconds = time.Since(start).Seconds(), getOwnCPUSeconds()-cpuSecondsBefore
+		report.DurationSeconds, report.GeneratorCPUSeconds = time.Since(start).Seconds(), processors.GetCPUTime().Seconds()-cpuSecondsBefore
 		report.setViolations(model)
 		return report, err
 	})

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 )
 
 const sampleInterval = time.Second
@@ -40,6 +43,11 @@ type trial struct {
 
 // runTrial sends the load of config, flushes the collection and checks every key.
 func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
+	ballast, err := prepareHeap(config)
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(ballast)
 	if config.StartUnixTime != 0 {
 		startTime := time.Unix(config.StartUnixTime, 0)
 		if lateness := time.Since(startTime); lateness > time.Second {
@@ -58,10 +66,10 @@ func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
 		defer file.Close()
 		r.timeSeries = json.NewEncoder(file)
 	}
-	cpuSecondsBefore := getOwnCPUSeconds()
-	err := r.measureLoad(ctx)
+	cpuTimeBefore := processors.GetCPUTime()
+	err = r.measureLoad(ctx)
 	report := r.buildReport()
-	report.GeneratorCPUSeconds = getOwnCPUSeconds() - cpuSecondsBefore
+	report.GeneratorCPUSeconds = (processors.GetCPUTime() - cpuTimeBefore).Seconds()
 	if err == nil {
 		err = errors.Join(t.runFinalChecks(ctx, report), t.cluster.checkHealth())
 	}

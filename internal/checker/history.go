@@ -90,7 +90,10 @@ type pagedArray[T any] []*[pageSize]T
 
 func (a *pagedArray[T]) getElement(index uint64) *T {
 	for index/pageSize >= uint64(len(*a)) {
-		*a = append(*a, new([pageSize]T))
+		page := new([pageSize]T)
+		// A read before the first write would map the kernel's zero page, whose replacement interrupts every core.
+		clear(page[:])
+		*a = append(*a, page)
 	}
 	return &(*a)[index/pageSize][index%pageSize]
 }
