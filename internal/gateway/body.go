@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
@@ -15,7 +16,7 @@ const (
 
 // readBody reads a request of size bytes, or of unknownSize. Beyond trustedSize, the buffer grows with the bytes
 // received, not with the announced size. After a nil error, the caller must release cap(body) bytes of limiter.
-func readBody(source io.Reader, size int64, trustedSize int, limiter *byteLimiter) (_ []byte, err error) {
+func readBody(source io.Reader, size int64, trustedSize int, limiter *byteLimiter, allocate func(capacity int) []byte) (_ []byte, err error) {
 	if size > limits.MaxMessageSize {
 		return nil, newRequestSizeError(size)
 	}
@@ -35,7 +36,7 @@ func readBody(source io.Reader, size int64, trustedSize int, limiter *byteLimite
 			if err := limiter.acquire(capacity-cap(body), cap(body)); err != nil {
 				return nil, err
 			}
-			body = append(make([]byte, 0, capacity), body...)
+			body = append(allocate(capacity)[:0:capacity], body...)
 		}
 		byteCount, err := source.Read(body[len(body):cap(body)])
 		body = body[:len(body)+byteCount]
@@ -50,6 +51,8 @@ func readBody(source io.Reader, size int64, trustedSize int, limiter *byteLimite
 	}
 	return body, nil
 }
+
+func allocateBody(capacity int) []byte { return slices.Grow([]byte(nil), capacity) }
 
 func convertBodyError(err error, receivedSize int) *apiError {
 	if converted, isAPIError := errors.AsType[*apiError](err); isAPIError {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -67,13 +68,18 @@ func (r requestReceiver) receiveRequest(ctx context.Context, request decode.Requ
 	if size != unknownSize && size <= smallRequestSize {
 		limiter = &byteLimiter{limit: smallRequestSize}
 	}
-	body, err := readBody(message, size, streamWindowSize, limiter)
+	var buffer []byte
+	body, err := readBody(message, size, streamWindowSize, limiter, func(capacity int) []byte {
+		buffer = reuseOrAllocateBody(capacity)
+		return buffer
+	})
 	if err != nil {
 		return err
 	}
 	defer limiter.release(cap(body))
 	if _, isInsert := request.(*veclogv1.InsertRequest); isInsert {
 		if err := r.service.shedEncodedInsert(body, time.Now()); err != nil {
+			refusedBodies.Put(new(buffer))
 			return r.service.recordFailure("Insert", err)
 		}
 	}
@@ -81,6 +87,16 @@ func (r requestReceiver) receiveRequest(ctx context.Context, request decode.Requ
 		return newInvalidError("%v", err)
 	}
 	return nil
+}
+
+// refusedBodies holds the buffers of shed inserts, which would otherwise be most of the garbage under overload.
+var refusedBodies sync.Pool
+
+func reuseOrAllocateBody(capacity int) []byte {
+	if buffer, _ := refusedBodies.Get().(*[]byte); buffer != nil && cap(*buffer) >= capacity && cap(*buffer) <= capacity+capacity/4 {
+		return *buffer
+	}
+	return allocateBody(capacity)
 }
 
 // openMessage returns the uncompressed content of the stream's next message, and its size or unknownSize.

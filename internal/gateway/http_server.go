@@ -68,7 +68,7 @@ func newAPIHandler(api veclogv1.VeclogServer, limiters limiters, authorization r
 func (h *apiHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	controller := http.NewResponseController(writer)
 	setReadDeadline(writer)
-	body, err := readBody(request.Body, request.ContentLength, minBodyCapacity, h.bodyLimiter)
+	body, err := readBody(request.Body, request.ContentLength, minBodyCapacity, h.bodyLimiter, allocateBody)
 	if err != nil {
 		refuseBody(writer, request, err)
 		return

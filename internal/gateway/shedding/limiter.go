@@ -12,53 +12,42 @@ import (
 )
 
 const (
-	windowDuration = 100 * time.Millisecond
+	windowDuration = 50 * time.Millisecond
 	// The limit applies in a surge, or after overloadWindowCount consecutive windows with a mean queueing delay above
 	// overloadDelay. The backlog of a failover or of one slow sync drains sooner than that.
 	overloadDelay       = 500 * time.Millisecond
-	overloadWindowCount = 4
-	// targetDelay is the queueing delay that the limit maintains, which keeps every stage busy.
-	targetDelay = 200 * time.Millisecond
-	// releaseTimeout is the time without a refusal after which the limit is removed.
+	overloadWindowCount = 8
+	// releaseTimeout is the time without a refusal, besides two target latencies, after which the limit is removed.
 	releaseTimeout = time.Second
-	// minLimitBytes is always available, so a light user is not refused because of a heavy one.
-	minLimitBytes = 1 << 20
-	// minSurgeBytes keeps a few requests on a slow machine from counting as a surge.
+	// A surge counts only with a backlog of at least minSurgeDelay and minSurgeBytes.
+	minSurgeDelay = 200 * time.Millisecond
 	minSurgeBytes = 32 << 20
 	// minRequestCount requests may always be in flight, so that large ones stay pipelined.
 	minRequestCount = 16
-	// throughputWeight is the weight of the newest window in the moving average.
-	throughputWeight = 0.25
-	// A fall of the throughput below throughputLossRatio of its peak raises the base latency, which then
-	// decays by baseLatencyDecay for each round trip.
-	throughputLossRatio = 0.7
-	baseLatencyDecay    = 0.05
+	// throughputTimeConstant is that of the moving average of the throughput.
+	throughputTimeConstant = 400 * time.Millisecond
 )
 
 // Limiter limits the bytes in flight to the throughput times a target latency (Little's law), but
-// only during sustained overload. The zero value is ready. Its methods may be called concurrently.
+// only during overload. The zero value is ready. Its methods may be called concurrently.
 type Limiter struct {
+	// controller is nil while no limit applies. It is replaced and used under mutex.
+	controller atomic.Pointer[controller]
+
 	mutex         sync.Mutex
 	inFlightBytes int64
 	inFlightCount int
-	// limitBytes is 0 while no limit applies.
-	limitBytes int64
 	// lastNeeded is when the limit began to apply or last refused a request.
 	lastNeeded      time.Time
 	slowWindowCount int
+	surge           surgeDetector
 	bytesPerSecond  float64
 	// baseLatency estimates the latency without queueing.
 	baseLatency time.Duration
-	// peakBytesPerSecond is the highest bytesPerSecond since the limit began or baseLatency was raised.
-	peakBytesPerSecond float64
-	surge              surgeDetector
-	// hasLimit is limitBytes > 0, for readers without the mutex.
-	hasLimit atomic.Bool
 
-	// These describe the requests that have succeeded since windowStart. Latencies are weighted by size.
-	windowStart                    time.Time
-	windowBytes, windowByteSeconds float64
-	// windowStartBytes is inFlightBytes at windowStart.
+	// window describes the requests that have succeeded since windowStart, when inFlightBytes was windowStartBytes.
+	window           latencySum
+	windowStart      time.Time
 	windowStartBytes int64
 }
 
@@ -76,7 +65,7 @@ func (l *Limiter) Acquire(now time.Time, size int) bool {
 
 // Refuse reports whether Acquire would fail, in which case the caller must refuse a request.
 func (l *Limiter) Refuse(now time.Time) bool {
-	if !l.hasLimit.Load() {
+	if l.controller.Load() == nil {
 		return false
 	}
 	l.mutex.Lock()
@@ -85,19 +74,15 @@ func (l *Limiter) Refuse(now time.Time) bool {
 }
 
 func (l *Limiter) refuseLocked(now time.Time) bool {
-	if l.limitBytes > 0 && now.Sub(l.lastNeeded) > releaseTimeout {
-		l.setLimit(0)
+	switch c := l.controller.Load(); {
+	case c == nil:
+	case now.Sub(l.lastNeeded) > releaseTimeout+2*c.getTargetLatency():
+		l.controller.Store(nil)
+	case l.inFlightCount >= minRequestCount && l.inFlightBytes >= c.getLimitBytes():
+		l.lastNeeded = now
+		return true
 	}
-	if l.limitBytes == 0 || l.inFlightBytes < l.limitBytes || l.inFlightCount < minRequestCount {
-		return false
-	}
-	l.lastNeeded = now
-	return true
-}
-
-func (l *Limiter) setLimit(limitBytes int64) {
-	l.limitBytes = limitBytes
-	l.hasLimit.Store(limitBytes > 0)
+	return false
 }
 
 // Release ends a request that started at startTime. The latency of a failed request is ignored,
@@ -110,50 +95,39 @@ func (l *Limiter) Release(startTime, now time.Time, size int, succeeded bool) {
 	if !succeeded {
 		return
 	}
-	l.windowBytes += float64(size)
-	l.windowByteSeconds += float64(size) * now.Sub(startTime).Seconds()
-	if elapsed := now.Sub(l.windowStart); elapsed >= windowDuration {
-		l.endWindow(now, elapsed)
+	l.window.addRequest(size, now.Sub(startTime))
+	if c := l.controller.Load(); c != nil {
+		c.recordRequest(startTime, now, size)
+	}
+	if now.Sub(l.windowStart) >= windowDuration {
+		l.endWindow(now)
 	}
 }
 
-func (l *Limiter) endWindow(now time.Time, elapsed time.Duration) {
-	l.bytesPerSecond += throughputWeight * (l.windowBytes/elapsed.Seconds() - l.bytesPerSecond)
-	arrivedBytes := l.windowBytes + float64(l.inFlightBytes-l.windowStartBytes)
-	isSurge := l.surge.recordWindow(elapsed, arrivedBytes, l.windowBytes, l.bytesPerSecond)
-	if isSurge && l.limitBytes == 0 {
-		l.bytesPerSecond = max(l.bytesPerSecond, l.windowBytes/elapsed.Seconds())
+func (l *Limiter) endWindow(now time.Time) {
+	elapsed := now.Sub(l.windowStart)
+	windowBytesPerSecond := l.window.bytes / elapsed.Seconds()
+	l.bytesPerSecond += min(1, elapsed.Seconds()/throughputTimeConstant.Seconds()) * (windowBytesPerSecond - l.bytesPerSecond)
+	isOverloaded := l.detectOverload(elapsed)
+	if c := l.controller.Load(); c != nil {
+		c.recordWindow(now, l.bytesPerSecond)
+		l.baseLatency = c.getBaseLatency()
+	} else if isOverloaded {
+		l.controller.Store(newController(now, max(l.bytesPerSecond, windowBytesPerSecond), l.baseLatency))
+		l.lastNeeded = now
 	}
-	isSurge = isSurge && l.inFlightBytes >= max(minSurgeBytes, int64(l.bytesPerSecond*targetDelay.Seconds()))
-	l.updateLimit(now, time.Duration(l.windowByteSeconds/l.windowBytes*float64(time.Second)), isSurge)
-	l.windowStart, l.windowStartBytes, l.windowBytes, l.windowByteSeconds = now, l.inFlightBytes, 0, 0
+	l.window, l.windowStart, l.windowStartBytes = latencySum{}, now, l.inFlightBytes
 }
 
-func (l *Limiter) updateLimit(now time.Time, meanLatency time.Duration, isSurge bool) {
-	l.baseLatency = min(l.baseLatency, meanLatency)
+// detectOverload is called once for each window.
+func (l *Limiter) detectOverload(elapsed time.Duration) bool {
+	l.baseLatency = min(l.baseLatency, l.window.getMean())
 	l.slowWindowCount++
-	if meanLatency <= l.baseLatency+overloadDelay {
+	if l.window.getMean() <= l.baseLatency+overloadDelay {
 		l.slowWindowCount = 0
 	}
-	if l.limitBytes == 0 {
-		if l.slowWindowCount < overloadWindowCount && !isSurge {
-			return
-		}
-		l.lastNeeded, l.peakBytesPerSecond = now, 0
-	}
-	l.updateBaseLatency(meanLatency)
-	l.setLimit(max(minLimitBytes, int64(l.bytesPerSecond*(l.baseLatency+targetDelay).Seconds())))
-}
-
-// updateBaseLatency prevents a collapse. If the latency stays above the target although the throughput
-// falls, it is not queueing but a slow disk, network or scheduler, and a lower limit would not reduce it.
-func (l *Limiter) updateBaseLatency(meanLatency time.Duration) {
-	l.peakBytesPerSecond = max(l.peakBytesPerSecond, l.bytesPerSecond)
-	isLimitHarmful := l.bytesPerSecond < throughputLossRatio*l.peakBytesPerSecond || l.limitBytes == minLimitBytes
-	if isLimitHarmful && meanLatency > l.baseLatency+targetDelay {
-		l.baseLatency, l.peakBytesPerSecond = meanLatency, l.bytesPerSecond
-		return
-	}
-	roundTrips := float64(windowDuration) / float64(l.baseLatency+targetDelay)
-	l.baseLatency -= time.Duration(float64(l.baseLatency) * baseLatencyDecay * roundTrips)
+	arrivedBytes := l.window.bytes + float64(l.inFlightBytes-l.windowStartBytes)
+	isSurge := l.surge.recordWindow(elapsed, arrivedBytes, l.window.bytes, l.bytesPerSecond)
+	minBacklogBytes := max(minSurgeBytes, l.window.bytes/elapsed.Seconds()*minSurgeDelay.Seconds())
+	return l.slowWindowCount >= overloadWindowCount || isSurge && float64(l.inFlightBytes) >= minBacklogBytes
 }

@@ -68,11 +68,11 @@ func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 	s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, 3 * capacity, capacity})
 	result := s.runPhase(phase{time.Minute, 5 * time.Millisecond, 3 * capacity, capacity})
 	require.Greater(t, result.completedCount, capacity*59_000)
-	require.Less(t, result.maxLatency, 2*targetDelay)
+	require.Less(t, result.maxLatency, 2*minTargetLatency)
 
-	s.runPhase(phase{targetDelay, 5 * time.Millisecond, capacity / 2, capacity})
+	s.runPhase(phase{minTargetLatency, 5 * time.Millisecond, capacity / 2, capacity})
 	require.Zero(t, s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity / 2, capacity}).refusedCount)
-	require.Zero(t, s.limiter.limitBytes)
+	require.Nil(t, s.limiter.controller.Load())
 }
 
 func TestFailoverCausesNoRefusal(t *testing.T) {
