@@ -12,7 +12,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
-const pressureCheckInterval = 10 * time.Millisecond
+const (
+	pressureCheckInterval = 10 * time.Millisecond
+	// Paused shards seal once the pressure has lasted pausedSealDelay, because the largest buffers' uploads may be
+	// stuck. If they sealed at once, a replay would alternate between filling and emptying every buffer.
+	pausedSealDelay = time.Second
+)
 
 // memoryBudget limits the write buffers of all shards together. As a fraction of the limit:
 //
@@ -26,6 +31,8 @@ type memoryBudget struct {
 	shardShare atomic.Int64
 	// pressure is signaled when usage grows above the pressure threshold.
 	pressure wait.Signal
+	// pausedSealTime is pausedSealDelay after usage last rose above the pressure threshold, or nil.
+	pausedSealTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// waiters maps the wakeup channel of each paused shard to the bytes that the shard holds.
@@ -72,7 +79,10 @@ func (b *memoryBudget) removeWaiter(wakeup wait.Signal) {
 
 func (b *memoryBudget) addUsage(delta int64) {
 	if usage := b.usage.Add(delta); delta >= 0 {
-		if usage >= b.getPressureThreshold() {
+		if threshold := b.getPressureThreshold(); usage >= threshold {
+			if usage-delta < threshold {
+				b.pausedSealTime.Store(new(time.Now().Add(pausedSealDelay)))
+			}
 			b.pressure.Notify()
 		}
 		return

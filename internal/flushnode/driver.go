@@ -60,14 +60,31 @@ func (d *epochDriver) run(ctx context.Context) error {
 func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {
 	d.worker.mutex.Lock()
 	defer d.worker.mutex.Unlock()
-	for _, action := range d.machine.Poll(time.Now()) {
+	now := time.Now()
+	sealTime := d.sealIfPausedLocked(now)
+	for _, action := range d.machine.Poll(now) {
 		d.actions.Go(func() { d.runAction(ctx, action) })
 	}
 	d.worker.publishFlushedPositionLocked()
 	if d.machine.IsFenced() {
 		d.cancel(metastore.ErrFenced)
 	}
-	return d.machine.GetDeadline()
+	if deadline = d.machine.GetDeadline(); deadline.IsZero() || !sealTime.IsZero() && sealTime.Before(deadline) {
+		return sealTime
+	}
+	return deadline
+}
+
+// sealIfPausedLocked returns the time at which it must be called again, or the zero time.
+func (d *epochDriver) sealIfPausedLocked(now time.Time) time.Time {
+	if !d.paused {
+		return time.Time{}
+	}
+	if sealTime := d.worker.node.budget.pausedSealTime.Load(); sealTime != nil && now.Before(*sealTime) {
+		return *sealTime
+	}
+	d.machine.SealBuffer()
+	return time.Time{}
 }
 
 func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) {
@@ -126,7 +143,6 @@ func (d *epochDriver) Consume(firstPosition uint64, r record.Record) bool {
 	}
 	if d.machine.IsFull() || !w.node.budget.admitRecord(d.chargedSize) {
 		d.paused = true
-		d.machine.SealBuffer()
 		w.node.metrics.readPauses.Inc()
 		w.pollNeeded.Notify()
 		return false
