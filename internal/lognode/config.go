@@ -100,7 +100,7 @@ func (c *Config) resolve(memoryLimit node.ByteSize) error {
 		c.MaxQueued = min(memoryLimit/16, 128<<20)
 	}
 	if c.CacheSize == 0 {
-		c.CacheSize = min(memoryLimit/8, 256<<20)
+		c.CacheSize = min(memoryLimit/8, 192<<20)
 	}
 	if c.MaxRetryEntries == 0 {
 		c.MaxRetryEntries = min(int64(memoryLimit)/4/retryEntryMemoryBytes, 16<<20)
