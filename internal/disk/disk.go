@@ -84,3 +84,21 @@ func IsOnSameLocalFileSystem(file *os.File, path string) bool {
 	err := errors.Join(unix.Fstat(int(file.Fd()), &fileStatus), unix.Stat(path, &pathStatus), unix.Statfs(path, &volume))
 	return err == nil && fileStatus.Dev == pathStatus.Dev && slices.Contains(localFileSystemTypes, uint32(volume.Type))
 }
+
+// RunSystemCall runs call on the descriptor of file, which a concurrent Close leaves open, and repeats it after EINTR.
+func RunSystemCall(file *os.File, name string, call func(descriptor int) error) error {
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	callErr := error(unix.EINTR)
+	for errors.Is(callErr, unix.EINTR) {
+		if err := connection.Control(func(descriptor uintptr) { callErr = call(int(descriptor)) }); err != nil {
+			return err
+		}
+	}
+	if callErr != nil {
+		return &fs.PathError{Op: name, Path: file.Name(), Err: callErr}
+	}
+	return nil
+}

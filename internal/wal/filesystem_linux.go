@@ -2,10 +2,11 @@ package wal
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
 // openDirect returns nil if the file system does not support direct I/O.
@@ -22,11 +23,11 @@ func (f osFile) Prefetch(offset, size int64) { f.adviseKernel(offset, size, unix
 func (f osFile) DropCache() { f.adviseKernel(0, 0, unix.FADV_DONTNEED) }
 
 func (f osFile) adviseKernel(offset, size int64, advice int) {
-	_ = f.runSystemCall("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, size, advice) })
+	_ = disk.RunSystemCall(f.File, "fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, size, advice) })
 }
 
 func (f osFile) Allocate(size int64) error {
-	err := f.runSystemCall("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	err := disk.RunSystemCall(f.File, "fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
 	if errors.Is(err, errors.ErrUnsupported) {
 		return f.extend(size)
 	}
@@ -34,22 +35,4 @@ func (f osFile) Allocate(size int64) error {
 }
 
 // Sync uses fdatasync, which needs no journal commit for a changed modification time.
-func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
-
-// runSystemCall runs call on the file's descriptor, and repeats it after EINTR.
-func (f osFile) runSystemCall(name string, call func(descriptor int) error) error {
-	connection, err := f.SyscallConn()
-	if err != nil {
-		return err
-	}
-	callErr := error(unix.EINTR)
-	for errors.Is(callErr, unix.EINTR) {
-		if err := connection.Control(func(descriptor uintptr) { callErr = call(int(descriptor)) }); err != nil {
-			return err
-		}
-	}
-	if callErr != nil {
-		return &fs.PathError{Op: name, Path: f.Name(), Err: callErr}
-	}
-	return nil
-}
+func (f osFile) Sync() error { return disk.RunSystemCall(f.File, "fdatasync", unix.Fdatasync) }
