@@ -74,7 +74,7 @@ func (l *segmentLoad) writeAndMapCodes(ctx context.Context, directory string, fi
 	if err != nil {
 		return codes, nil, err
 	}
-	return writer.getRange(mapping), l.dirtyFiles.trackFile(output, unmap), nil
+	return writer.getRange(mapping), l.dirtyFiles.trackFile(output, segmentFile, unmap), nil
 }
 
 func (l *segmentLoad) injectWriteFault(ctx context.Context) error {

@@ -129,7 +129,7 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 		unmap()
 		return nil, err
 	}
-	return l.newMappedSegment(file, verified, codes.getRange(data[codeOffset:]), l.dirtyFiles.trackFile(cached, unmap)), nil
+	return l.newMappedSegment(file, verified, codes.getRange(data[codeOffset:]), l.dirtyFiles.trackFile(cached, segmentFile, unmap)), nil
 }
 
 func (l *segmentLoad) newMappedSegment(file *segment.File, content, codes checkedRange, unmap func()) *replica.Segment {

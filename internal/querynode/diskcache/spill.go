@@ -39,7 +39,7 @@ func (c *Cache) SpillBuffers(ctx context.Context, shardID shard.ID, buffers [][]
 	if err != nil {
 		return nil, nil, err
 	}
-	unmap = c.addScrubTarget(&scrubTarget{shardID: shardID, name: "spill file", ranges: []checkedRange{writer.getRange(data)}}, c.dirtyFiles.trackFile(file, unmap))
+	unmap = c.addScrubTarget(&scrubTarget{shardID: shardID, name: "spill file", ranges: []checkedRange{writer.getRange(data)}}, c.dirtyFiles.trackFile(file, spillFile, unmap))
 	for _, buffer := range buffers {
 		copies, data = append(copies, data[:len(buffer):len(buffer)]), data[len(buffer):]
 	}

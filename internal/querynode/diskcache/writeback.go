@@ -30,8 +30,16 @@ type dirtyFiles struct {
 
 type dirtyFile struct {
 	*os.File
+	kind      fileKind
 	writeTime time.Time
 }
+
+type fileKind int
+
+const (
+	segmentFile fileKind = iota
+	spillFile
+)
 
 // detectMaxDirtyFileCount leaves three quarters of the process's descriptors to other uses.
 func detectMaxDirtyFileCount() int {
@@ -44,7 +52,7 @@ func detectMaxDirtyFileCount() int {
 
 // trackFile holds a duplicate of the descriptor of file until it is written back or the result is called,
 // which then calls unmap. A file that cannot be tracked is left to the kernel's writeback.
-func (d *dirtyFiles) trackFile(file *os.File, unmap func()) (release func()) {
+func (d *dirtyFiles) trackFile(file *os.File, kind fileKind, unmap func()) (release func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.files.Len() >= d.limit {
@@ -54,7 +62,7 @@ func (d *dirtyFiles) trackFile(file *os.File, unmap func()) (release func()) {
 	if err != nil {
 		return unmap
 	}
-	element := d.files.PushBack(dirtyFile{os.NewFile(uintptr(descriptor), file.Name()), time.Now()})
+	element := d.files.PushBack(dirtyFile{os.NewFile(uintptr(descriptor), file.Name()), kind, time.Now()})
 	return func() {
 		d.removeFile(element)
 		unmap()
@@ -69,19 +77,24 @@ func (d *dirtyFiles) removeFile(element *list.Element) {
 	_ = file.Close()
 }
 
-// findDueFile returns the oldest file if the kernel would soon write it, or descriptors run out, and otherwise nil.
+// findDueFile returns nil unless the kernel would soon write a file, or descriptors run out.
 func (d *dirtyFiles) findDueFile(now time.Time, state disk.WritebackState) *list.Element {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	oldest := d.files.Front()
-	if oldest == nil {
-		return nil
-	}
-	isOld := now.Sub(oldest.Value.(dirtyFile).writeTime) > state.MaxDirtyAge/4*3
-	if isOld || state.DirtyPageCount > state.MaxDirtyPageCount/4*3 || d.files.Len() > d.limit/4*3 {
+	if oldest := d.files.Front(); oldest == nil || now.Sub(oldest.Value.(dirtyFile).writeTime) > state.MaxDirtyAge/4*3 {
 		return oldest
 	}
-	return nil
+	if state.DirtyPageCount <= state.MaxDirtyPageCount/4*3 && d.files.Len() <= d.limit/4*3 {
+		return nil
+	}
+	// The best choice is the file that will be deleted last. An old segment outlives a young one, which
+	// compaction replaces sooner, but spill files are deleted in the order of their creation.
+	for element := d.files.Front(); element != nil; element = element.Next() {
+		if element.Value.(dirtyFile).kind == segmentFile {
+			return element
+		}
+	}
+	return d.files.Back()
 }
 
 // writeBackDueFile reports whether a file was due. The scrub finds the effect of a failed write, so errors are ignored.

@@ -1,6 +1,7 @@
 package diskcache
 
 import (
+	"container/list"
 	"os"
 	"testing"
 	"time"
@@ -10,20 +11,20 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/disk"
 )
 
-func trackNewFile(t *testing.T, files *dirtyFiles, unmap func()) (release func()) {
+func trackNewFile(t *testing.T, files *dirtyFiles, kind fileKind, unmap func()) (release func()) {
 	file, err := disk.CreateUnlinkedFile(t.TempDir())
 	require.NoError(t, err)
 	defer file.Close()
 	_, err = file.Write(make([]byte, 4096))
 	require.NoError(t, err)
-	return files.trackFile(file, unmap)
+	return files.trackFile(file, kind, unmap)
 }
 
 func TestFilesAreWrittenBackOnlyNearAKernelLimit(t *testing.T) {
 	files := &dirtyFiles{limit: 100}
 	state := disk.WritebackState{DirtyPageCount: 10, MaxDirtyPageCount: 100, MaxDirtyAge: time.Hour}
 	for range 2 {
-		defer trackNewFile(t, files, func() {})()
+		defer trackNewFile(t, files, segmentFile, func() {})()
 	}
 	newest := files.files.Back()
 	require.False(t, files.writeBackDueFile(time.Now(), state))
@@ -35,12 +36,26 @@ func TestFilesAreWrittenBackOnlyNearAKernelLimit(t *testing.T) {
 	require.False(t, files.writeBackDueFile(time.Now(), state))
 }
 
+func TestSegmentsAndThenNewestSpillsAreWrittenBackFirst(t *testing.T) {
+	files := &dirtyFiles{limit: 100}
+	var elements []*list.Element
+	for _, kind := range []fileKind{spillFile, segmentFile, spillFile, segmentFile} {
+		defer trackNewFile(t, files, kind, func() {})()
+		elements = append(elements, files.files.Back())
+	}
+	state := disk.WritebackState{DirtyPageCount: 80, MaxDirtyPageCount: 100, MaxDirtyAge: time.Hour}
+	for _, index := range []int{1, 3, 2, 0} {
+		require.Same(t, elements[index], files.findDueFile(time.Now(), state))
+		require.True(t, files.writeBackDueFile(time.Now(), state))
+	}
+}
+
 func TestDirtyFileDescriptorsAreLimitedAndReleased(t *testing.T) {
 	files := &dirtyFiles{limit: 4}
 	unmapCount := 0
 	var releases []func()
 	for range 6 {
-		releases = append(releases, trackNewFile(t, files, func() { unmapCount++ }))
+		releases = append(releases, trackNewFile(t, files, segmentFile, func() { unmapCount++ }))
 	}
 	require.Equal(t, 4, files.files.Len())
 	newest := files.files.Back().Value.(dirtyFile)
