@@ -74,3 +74,27 @@ the syncs. The synchronous read paces itself, and was chosen although one reader
 Direct writes also mean that a backlog is never in the page cache. After a 60 s stall, three log nodes
 on one disk would read 22 GB while the flush writes as much. So once a log has grown quickly for 20 s, its new
 files are written through the page cache. By the first table that costs 0.1 ms; its gain was not measured by itself.
+
+## Both backlog decisions were reversed
+
+**Buffered writes of a growing log** turned out to be the first limit of `bench stall`, before the disk was busy. Acknowledgements slowed
+as soon as the switch took effect, while the device's write latency stayed at 0.5 ms. One run each, on a new VM:
+
+| Seconds 24 to 36 of `bench stall` | Worst second's acknowledgement p50 | Its p99 |
+|---|---|---|
+| Buffered after 20 s of growth | 214 ms | 653 ms |
+| Always direct | 11 ms | 130 ms |
+
+We suspect the VM's first touch of each page-cache page, on the WAL's only writer: `clear_page_erms` took 3.4 cores early in such a run. We did
+not isolate it, and on a VM that has used its memory before, one thread fills the page cache at 3 to 4 GB/s.
+
+**Region reads** were designed for 256 groups of 3 KB entries. With 12 groups an entry is about 20 KB (calculated), and a node serves only the third of them that it
+leads, so loading whole regions read bytes that nobody needed. Each 1 MiB read now announces its exact spans with `FADV_WILLNEED` and then
+reads them, which keeps at most 1 MiB per stream in the device's queue.
+
+| Reads | Disk bytes per replayed byte, in `bench stall` | `BenchmarkBacklogRead`: MB/s | Its append p99, ms |
+|---|---|---|---|
+| 256 KiB regions | 1.6-1.9 | 237-284 | 1.4-4.6 |
+| Exact spans | 0.9-1.1 | 249, 272 | 5.9, 16 |
+
+The cost is the last column: with 256 groups, a read becomes several hundred small requests. The [pacer](replay-pacing.md), which that benchmark omits, limits their rate.
