@@ -22,6 +22,9 @@ import (
 // monitorInterval is how long an attempt is in progress, at least, before its gateway is probed.
 const monitorInterval = 50 * time.Millisecond
 
+// maxAlternativeProbes is the number of other gateways that are probed before attempts leave a failed one.
+const maxAlternativeProbes = 3
+
 // balancer spreads attempts over connections and moves them off a gateway that stops responding.
 //
 // A slow call says nothing about its gateway: it may be a large search or be waiting for an election.
@@ -181,13 +184,26 @@ func countResponses(endpoints []*endpoint) (responseCount uint64) {
 // probeAlternative reports whether a gateway other than address is serving now. Without this check, a
 // stall of this process or of all log nodes would cancel attempts that have nowhere better to go.
 func (b *balancer) probeAlternative(ctx context.Context, address string) bool {
-	alternative := b.pickEndpoint(address)
-	if alternative.address == address || !alternative.isResponsive() {
-		return false
+	// Gateways of one zone fail together, so several are probed at once.
+	addresses, results := []string{address}, make(chan bool, maxAlternativeProbes)
+	for range maxAlternativeProbes {
+		alternative := chooseEndpoint(b.endpoints, func(e *endpoint) bool { return e.isResponsive() && !slices.Contains(addresses, e.address) })
+		if alternative == nil {
+			break
+		}
+		addresses = append(addresses, alternative.address)
+		b.monitors.Go(func() {
+			isServing, _ := alternative.sendProbe(ctx, b.probeTimeout)
+			alternative.unresponsive.Store(!isServing)
+			results <- isServing
+		})
 	}
-	isServing, _ := alternative.sendProbe(ctx, b.probeTimeout)
-	alternative.unresponsive.Store(!isServing)
-	return isServing
+	for range addresses[1:] {
+		if <-results {
+			return true
+		}
+	}
+	return false
 }
 
 // needsProbe reports whether e is unresponsive or has an attempt from before the last tick.

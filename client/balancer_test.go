@@ -63,6 +63,20 @@ func TestCallsLeavePausedGatewayAndReturn(t *testing.T) {
 	require.Eventually(t, isFirstGatewayUsed, time.Minute, time.Millisecond)
 }
 
+func TestOneServingGatewayAmongFailedOnesIsAnAlternative(t *testing.T) {
+	notServing := health.NewServer()
+	notServing.Shutdown()
+	b := &balancer{probeTimeout: time.Minute, stopMonitors: func() {}}
+	for _, healthServer := range []*health.Server{notServing, notServing, notServing, health.NewServer()} {
+		address := serveGatewayWithHealth(t, listenOnLoopback(t), healthServer, nil)
+		connection, err := dialGateway(address, Config{})
+		require.NoError(t, err)
+		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection})
+	}
+	require.True(t, b.probeAlternative(t.Context(), b.endpoints[0].address))
+	require.NoError(t, b.close())
+}
+
 func TestCallsLeaveGatewayThatIsNotServing(t *testing.T) {
 	notServing := health.NewServer()
 	notServing.Shutdown()
