@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"path"
 	"strconv"
 
@@ -31,6 +32,9 @@ type Schema struct {
 
 // WriteSchema stores the schema of a collection that existed at revision, unless it is already stored.
 func WriteSchema(ctx context.Context, store objectstore.Store, collection *metapb.Collection, revision int64) error {
+	if _, err := store.GetSize(ctx, getSchemaKey(collection.Id)); !errors.Is(err, objectstore.ErrNotFound) {
+		return err
+	}
 	return createDocument(ctx, store, getSchemaKey(collection.Id), Schema{
 		documentHeader: documentHeader{formatVersion},
 		ID:             collection.Id, Name: collection.Name, Revision: revision,

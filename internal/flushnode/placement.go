@@ -3,14 +3,19 @@ package flushnode
 import (
 	"context"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
+
+const schemaWriteStagger = 150 * time.Millisecond
 
 // followPlacement runs one worker for each shard that is assigned to this node, until ctx ends.
 func (n *flushNode) followPlacement(ctx context.Context) {
@@ -48,7 +53,7 @@ type ownedCollection struct {
 func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastore.Snapshot, collections map[uint64]*ownedCollection) {
 	for id, schema := range snapshot.Collections {
 		if collections[id] == nil {
-			collections[id] = n.openCollection(ctx, schema, snapshot.Revision)
+			collections[id] = n.openCollection(ctx, schema, snapshot)
 		}
 	}
 	for id, collection := range collections {
@@ -63,18 +68,33 @@ func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastor
 	}
 }
 
-func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collection, revision int64) *ownedCollection {
+func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collection, snapshot *metastore.Snapshot) *ownedCollection {
 	ctx, cancel := context.WithCancel(ctx)
 	collection := &ownedCollection{schema: schema, schemaStored: make(chan struct{}), cancelSchemaWrite: cancel}
 	collection.writers.Go(func() {
+		if wait.Sleep(ctx, getSchemaWriteDelay(snapshot, n.runtime.Name)) != nil {
+			return
+		}
 		err := n.retryOperation(ctx, "write_schema", schema.Name, func(ctx context.Context) error {
-			return bucket.WriteSchema(ctx, n.environment.Store, schema, revision)
+			return bucket.WriteSchema(ctx, n.environment.Store, schema, snapshot.Revision)
 		})
 		if err == nil {
 			close(collection.schemaStored)
 		}
 	})
 	return collection
+}
+
+// getSchemaWriteDelay lets the first live flush node store a new schema before the others look for it. A store
+// can take seconds to settle concurrent conditional writes of one key (journal/scale-out.md).
+func getSchemaWriteDelay(snapshot *metastore.Snapshot, nodeName string) time.Duration {
+	var rank uint
+	for name, registration := range snapshot.Nodes {
+		if registration.Role == metapb.RoleFlush && snapshot.LiveNodes[name] && name < nodeName {
+			rank++
+		}
+	}
+	return time.Duration(bits.Len(rank)) * schemaWriteStagger
 }
 
 func (n *flushNode) reconcileWorkers(ctx context.Context, snapshot *metastore.Snapshot, collections map[uint64]*ownedCollection) {
