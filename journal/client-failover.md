@@ -18,7 +18,9 @@ also the wrong trigger, since one kind of call can succeed while another hangs. 
 now tell whether an old call exists, without a timer per call.
 
 Calls are canceled only after another gateway passes a probe of its own. Otherwise a stall of the client process would
-fail every probe and cancel attempts that had nowhere better to go.
+fail every probe and cancel attempts that had nowhere better to go. The client first probed one alternative. When a zone failed, that
+one could be in the same zone, and the second round of detection brought the delay close to 1 s. The Go client now probes three at once
+and takes the first answer. Probing all would cost clients times gateways calls at each failure.
 
 Slowest single-row insert after a signal to one of two gateways, on a shared, loaded machine (load average about 120):
 

@@ -85,6 +85,26 @@ Single runs of the real code on a directory store, 24 inputs with 36-byte keys, 
 A merge still reads its batches one at a time and uploads afterwards. On a store that gives one connection 80 MB/s, a merge of 4 GiB would take about
 two minutes (an estimate), and its shard would pass 32 segments until it ends. A second job per shard would prevent that; it is not built.
 
+## Full shards
+
+The run with 2 billion rows reached 41 segments in a shard, against a goal of 32. Repeating it takes 100 machines, so
+`TestFullShardsStayWithinTheirBounds` drives the real state machines of one flush node with segments that have only sizes, at 21 MB/s a job.
+Each shard grows to 7.8 million rows and is then overwritten at the peak rate for 26 hours. It showed two causes: a shard merged nothing while
+its large job ran, and all shards needed the large permits at the same time.
+
+Most segments in a shard, during growth / during overwrites, with one change removed at a time:
+
+| Variant | 2 GB shards, bulk load | 24 GB shards, peak load | Write amplification of the latter | Its peak merge rate, in multiples of the ingest rate |
+|---|---|---|---|---|
+| All four removed, target 24 (the old policy) | 35 / 40 | 46 / 50 | 3.58 / 6.41 | 13 / 17 |
+| **Kept: all four, target 26** | **31 / 30** | **29 / 32** | 3.69 / 6.64 | 17 / 17 |
+| No merge of new seals beside a running job | 32 / 43 | 47 / 52 | 3.67 / 6.42 | 15 / 16 |
+| One threshold for all shards | 32 / 31 | 31 / 32 | 3.61 / 6.36 | 23 / 20 |
+| Two large permits instead of four | 32 / 31 | 30 / 32 | 3.69 / 6.17 | 11 / 14 |
+| No reserve permit for an urgent merge | 31 / 30 | 29 / 33 | 3.69 / 6.78 | 17 / 20 |
+
+The second job gives nearly all of the gain, and each other change one or two segments. Together they cost 3 to 4% more writes. Each figure is from one seed.
+
 ## Garbage collection
 
 The first plan was a list of the objects that the shard's owner has retired. Outputs are numbered, so one number replaces it:

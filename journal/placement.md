@@ -9,8 +9,7 @@
 | `Plan(state)` starts only moves that strictly improve zone spread or load | Chosen, and the only one built |
 
 All state of a move is in the placement, so a new coordinator continues it. One balancer serves log replicas,
-leaders, query replicas and flush owners. Ties break by name, so a new collection gives each log node few peers,
-which keeps its batches large; rebalancing scatters them. Leaders move only within their group, so their counts can
+leaders, query replicas and flush owners. Leaders move only within their group, so their counts can
 differ by more than one between nodes that share no group.
 
 A property test applies random additions, deaths, drains and reports, checks every transition, and requires
@@ -21,6 +20,22 @@ convergence with the best possible zone spread.
 The first rule was to move whenever the target stays less loaded than the source was. Adding a 100th node to 4,096
 shards then moved 46% more query replicas than the new node received: the nodes of the first shards released too many
 and took others back. Now only the most loaded node of a zone releases, and the test bounds the excess at 10%.
+
+## Scattering log groups
+
+Ties first broke by name, to give each log node few peers and so large batches. The groups then formed disjoint triples of nodes. A failed or
+slow node's leaderships fell on two others, and one connection carried a whole copy of a leader's bytes, enough to fill it. Among equally loaded
+nodes, a new group now prefers those that share the fewest groups. With four groups a node in three zones:
+
+| Log nodes | 6 | 9 | 12 | 30 |
+|---|---|---|---|---|
+| Leader-to-follower links, by name (most groups on one) | 12 (4) | 18 (4) | 24 (4) | 60 (4) |
+| Scattered | 20 (4) | 28 (4) | 67 (3) | 229 (2) |
+
+The costs are more probes, smaller batches, and more pairs of nodes whose joint loss stops some group. A leadership moves only within its group,
+so `balanceLeaders` searches for chains of moves to keep the leader counts even.
+
+A repair whose source returns before it ends is now reversed. Otherwise the replica was copied away, and then back by rebalancing.
 
 ## Size
 

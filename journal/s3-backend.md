@@ -19,7 +19,7 @@ checkpoint moves.
   miss seals. We check the context afterwards.
 - Only status 412 means that the object exists. We retry 409.
 - SeaweedFS serializes conditional PUTs of one key with a polled lock: eight contending writers took about 17 s, and the conformance suite
-  timed out. Three take under 5 s. The result was always one winner. Only a deposed owner contends in production.
+  timed out. Three take under 5 s. The result was always one winner. We expected only a deposed owner to contend, and [missed the schema](scale-out.md#every-flush-node-wrote-the-schema).
 - For about 15 s after it starts, its master delays new volumes, and uploads fail although the port is open. We first suspected our client.
   `.ci/with-seaweedfs` waits.
 

@@ -14,10 +14,15 @@ The slowest leader sets the rate of all. Replacing one such log machine took 18 
 one node had 13 MB queued and the others at most 1; draining it under load took about 20 s and raised the rate from 1.3 to 2.6 million rows/s.
 
 The slow-disk rule did not help there. It compares a leader's disk with its followers', and we believe that these
-machines stall as a whole. The coordinator could move leaderships away from a node whose queue stays far above its peers'. That is not built, and
-is the most valuable next step for scale-out.
+machines stall as a whole. [slow-log-node.md](slow-log-node.md) has the remedies.
 
 The scaling ratios are weak evidence: each is one 15 s trial, and the two smaller sizes were not driven to failure.
+
+## Every flush node wrote the schema
+
+No flush node seals before the collection's schema is in the bucket, and each wrote it with a conditional PUT. SeaweedFS
+[serializes those with a polled lock](s3-backend.md): twelve nodes took over 10 s. One designated writer would need its own failover. Instead, a node waits
+150 ms times the bit length of its rank among the live flush nodes (0.6 s for the twelfth), and writes only if the object is still absent.
 
 ## From 200 million to 2 billion rows
 

@@ -60,7 +60,7 @@ Nine machines take about 60,000 rows/s, so 6 s is the least possible. We tried n
 - A destroyed log machine delayed writes by 1.4 s, and a lost zone by 1.06 s. Detection takes 0.5 s. We believe that the rest is
   the resending of the backlog over links that carry about 300 MB/s, but did not trace it.
 - Nothing was refused *during* the storage stall, but writes were refused *after* it, on nine machines. The flush nodes
-  replay as fast as they can, over links that were already two thirds full. Replay should yield to live traffic; that is not built.
+  replay as fast as they can, over links that were already two thirds full. [Replay pacing](replay-pacing.md) followed.
 
 We returned the machines before the second generator of the run with destroyed machines had finished reading back its keys, so
 only the first one's 2.2 million were confirmed at the end. Both checked every search during the run.
