@@ -19,9 +19,13 @@ const (
 	overloadWindowCount = 8
 	// releaseTimeout is the time without a refusal, besides two target latencies, after which the limit is removed.
 	releaseTimeout = time.Second
-	// A surge counts only with a backlog of at least minSurgeDelay and minSurgeBytes.
+	// A surge counts only with a backlog of at least minSurgeDelay and minSurgeBytes, whose excess age is
+	// below minSurgeDelay.
 	minSurgeDelay = 200 * time.Millisecond
 	minSurgeBytes = 32 << 20
+	// No limit applies while the requests in flight are maxExcessAge older than those that complete. They wait for an
+	// unavailable shard, for longer than a failover, and would fill any limit until their timeouts.
+	maxExcessAge = 2 * time.Second
 	// minRequestCount requests may always be in flight, so that large ones stay pipelined.
 	minRequestCount = 16
 	// throughputTimeConstant is that of the moving average of the throughput.
@@ -37,6 +41,9 @@ type Limiter struct {
 	mutex         sync.Mutex
 	inFlightBytes int64
 	inFlightCount int
+	// inFlightByteSeconds sums size times age, as of lastUpdate, over the requests in flight.
+	inFlightByteSeconds float64
+	lastUpdate          time.Time
 	// lastNeeded is when the limit began to apply or last refused a request.
 	lastNeeded      time.Time
 	slowWindowCount int
@@ -58,9 +65,21 @@ func (l *Limiter) Acquire(now time.Time, size int) bool {
 	if l.refuseLocked(now) {
 		return false
 	}
-	l.inFlightBytes += int64(size)
+	l.addInFlightBytes(now, size)
 	l.inFlightCount++
 	return true
+}
+
+func (l *Limiter) addInFlightBytes(now time.Time, delta int) {
+	l.inFlightByteSeconds += float64(l.inFlightBytes) * now.Sub(l.lastUpdate).Seconds()
+	l.inFlightBytes, l.lastUpdate = l.inFlightBytes+int64(delta), now
+}
+
+// getExcessAge returns the mean age of the requests in flight less the window's mean latency. In a first-in,
+// first-out queue it is not positive.
+func (l *Limiter) getExcessAge() time.Duration {
+	inFlight := latencySum{float64(max(l.inFlightBytes, 1)), l.inFlightByteSeconds}
+	return inFlight.getMean() - l.window.getMean()
 }
 
 // Refuse reports whether Acquire would fail, in which case the caller must refuse a request.
@@ -90,7 +109,8 @@ func (l *Limiter) refuseLocked(now time.Time) bool {
 func (l *Limiter) Release(startTime, now time.Time, size int, succeeded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.inFlightBytes -= int64(size)
+	l.addInFlightBytes(now, -size)
+	l.inFlightByteSeconds -= float64(size) * now.Sub(startTime).Seconds()
 	l.inFlightCount--
 	if !succeeded {
 		return
@@ -109,7 +129,9 @@ func (l *Limiter) endWindow(now time.Time) {
 	windowBytesPerSecond := l.window.bytes / elapsed.Seconds()
 	l.bytesPerSecond += min(1, elapsed.Seconds()/throughputTimeConstant.Seconds()) * (windowBytesPerSecond - l.bytesPerSecond)
 	isOverloaded := l.detectOverload(elapsed)
-	if c := l.controller.Load(); c != nil {
+	if l.getExcessAge() > maxExcessAge {
+		l.controller.Store(nil)
+	} else if c := l.controller.Load(); c != nil {
 		c.recordWindow(now, l.bytesPerSecond)
 		l.baseLatency = c.getBaseLatency()
 	} else if isOverloaded {
@@ -129,5 +151,5 @@ func (l *Limiter) detectOverload(elapsed time.Duration) bool {
 	arrivedBytes := l.window.bytes + float64(l.inFlightBytes-l.windowStartBytes)
 	isSurge := l.surge.recordWindow(elapsed, arrivedBytes, l.window.bytes, l.bytesPerSecond)
 	minBacklogBytes := max(minSurgeBytes, l.window.bytes/elapsed.Seconds()*minSurgeDelay.Seconds())
-	return l.slowWindowCount >= overloadWindowCount || isSurge && float64(l.inFlightBytes) >= minBacklogBytes
+	return l.slowWindowCount >= overloadWindowCount || isSurge && float64(l.inFlightBytes) >= minBacklogBytes && l.getExcessAge() < minSurgeDelay
 }
