@@ -29,8 +29,14 @@ type Batch struct {
 // RowCount returns the number of rows, tombstones included.
 func (c *KeyColumns) RowCount() int { return len(c.Positions) }
 
-// GetKey returns the key of a row.
-func (c *KeyColumns) GetKey(row int) []byte { return c.keys.getValue(row) }
+// GetKey returns the key of a row, or nil if damage to a mapped file has made its offsets invalid.
+func (c *KeyColumns) GetKey(row int) []byte {
+	start, end := uint(c.keys.offsets[row]), uint(c.keys.offsets[row+1])
+	if start > end || end > uint(len(c.keys.data)) {
+		return nil
+	}
+	return c.keys.data[start:end:end]
+}
 
 // IsDeleted reports whether a row is a tombstone.
 func (c *KeyColumns) IsDeleted(row int) bool { return bitutil.BitIsSet(c.deleted, row) }

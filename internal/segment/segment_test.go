@@ -199,6 +199,17 @@ func TestDecodeAliasesBoundedBatches(t *testing.T) {
 	require.Zero(t, file.Batches[0].Vectors[768])
 }
 
+func TestKeyWithDamagedOffsetIsNil(t *testing.T) {
+	file, err := Decode(encodeSample(t, 2, 5, TargetBatchSize))
+	require.NoError(t, err)
+	batch := &file.Batches[0]
+	for _, offset := range []int32{-1, 1 << 20} {
+		batch.keys.offsets[1] = offset
+		require.Nil(t, batch.GetKey(0))
+		require.Nil(t, batch.GetKey(1))
+	}
+}
+
 func TestKeyScanSkipsVectors(t *testing.T) {
 	data := encodeSample(t, 768, 4000, 300_000)
 	var readBytes atomic.Int64

@@ -15,26 +15,74 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
+// newSpilledReplica applies the first rowCount single-row records of m, and moves them to the spill file data.
+func newSpilledReplica(t *testing.T, m *model, rowCount uint64, reportDamage func(error)) (r *replica.Replica, data []byte) {
+	r = replica.New(replica.Config{
+		Space: m.space, Allocator: &replicatest.Allocator{}, HashKey: xxhash.Sum64,
+		MinChunkSize: 4096, MaxChunkSize: 4096, ReportDamage: reportDamage,
+	})
+	t.Cleanup(r.Close)
+	for position := range rowCount {
+		require.NoError(t, r.Apply(position+1, m.log.GetRecordAfter(position)))
+	}
+	r.FreezeActiveChunk()
+	chunks := r.RetainFrozenChunks(1)
+	data = bytes.Clone(chunks[0].Bytes())
+	chunks = append(chunks, chunks[0].NewSpilledCopy(data, func() {}))
+	defer replica.ReleaseAll(chunks)
+	r.ReplaceChunks(chunks[1:])
+	return r, data
+}
+
+// A damaged row cannot be removed from the key index, which then names a position that the new segments lack.
+func TestRebuildReportsDamageOfACompactedRow(t *testing.T) {
+	const keyCount = 4
+	for keptCount := range uint64(2) {
+		m := newModel(2, 0, 0)
+		for index := range 2 * keyCount {
+			m.log.Append(m.newInsert(index%keyCount, index, 0))
+		}
+		var damage error
+		r, data := newSpilledReplica(t, m, keyCount, func(err error) { damage = err })
+		data[bytes.Index(data, formatKey(keyCount-1))] ^= 1
+		for position := keptCount + 1; position <= keyCount; position++ {
+			m.droppedPositions[position] = true
+		}
+		m.sealRecords(t, keyCount)
+		m.sealRecords(t, keyCount)
+		segments, err := m.segments.LoadManifest(m.getLatestManifest(), func(id manifest.SegmentID) ([]byte, error) { return m.objects[id], nil })
+		require.NoError(t, err)
+		r.Rebuild(m.getLatestManifest(), segments)
+		require.ErrorIs(t, damage, replica.ErrDamaged)
+	}
+}
+
+func TestLookupFindsItsRowOrReportsDamage(t *testing.T) {
+	const rowCount = 20
+	m := newModel(2, 0, 0)
+	for index := range rowCount {
+		m.log.Append(m.newInsert(index, index, index%3))
+	}
+	var damage error
+	r, data := newSpilledReplica(t, m, rowCount, func(err error) { damage = err })
+	for offset := range data {
+		data[offset] ^= 0x10
+		for index := range rowCount {
+			if damage = nil; r.FindPosition(formatKey(index)) != uint64(index+1) {
+				require.ErrorIs(t, damage, replica.ErrDamaged, "offset %d", offset)
+			}
+		}
+		data[offset] ^= 0x10
+	}
+}
+
 func TestEveryDamagedByteOfASpilledRowIsDetected(t *testing.T) {
 	const rowCount = 20
 	m := newModel(2, 0, 0)
 	for index := range rowCount {
 		m.log.Append(m.newInsert(index, index, index%3))
 	}
-	r := replica.New(replica.Config{
-		Space: m.space, Allocator: &replicatest.Allocator{}, HashKey: xxhash.Sum64,
-		MinChunkSize: 4096, MaxChunkSize: 4096, ReportDamage: func(error) {},
-	})
-	defer r.Close()
-	for position := range uint64(rowCount) {
-		require.NoError(t, r.Apply(position+1, m.log.GetRecordAfter(position)))
-	}
-	r.FreezeActiveChunk()
-	chunks := r.RetainFrozenChunks(1)
-	data := bytes.Clone(chunks[0].Bytes())
-	chunks = append(chunks, chunks[0].NewSpilledCopy(data, func() {}))
-	defer replica.ReleaseAll(chunks)
-	r.ReplaceChunks(chunks[1:])
+	r, data := newSpilledReplica(t, m, rowCount, func(error) {})
 	view := r.AcquireView()
 	defer view.Release()
 

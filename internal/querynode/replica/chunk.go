@@ -122,9 +122,12 @@ func (c *Chunk) IsDeleted(row int) bool {
 	return binary.LittleEndian.Uint32(c.data[row*slotSize:])&tombstoneFlag != 0
 }
 
-// GetKey returns the key of the row at index row. The result aliases the buffer.
+// GetKey returns the key of the row at index row, or nil if a damaged slot points outside the buffer, which the result aliases.
 func (c *Chunk) GetKey(row int) []byte {
 	start, end, _ := c.getFieldOffsets(row)
+	if end > len(c.data) {
+		return nil
+	}
 	return c.data[start:end:end]
 }
 

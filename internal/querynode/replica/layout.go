@@ -119,19 +119,17 @@ func (l *layout) findPart(position uint64) *part {
 
 // storesSealedPosition reports whether a segment holds position, which must be at most the checkpoint.
 func (l *layout) storesSealedPosition(position uint64) bool {
-	p := l.findPart(position)
-	if p == nil {
-		return false
-	}
-	row := p.findRow(position)
-	return row < p.endRow && p.getPosition(row) == position
+	_, _, isStored := l.locateRow(position)
+	return isStored
 }
 
-// locateRow returns the location of a live position. isStored is false only if its segment is damaged.
+// locateRow returns the location of an applied position. A live one is stored unless a file is damaged.
 func (l *layout) locateRow(position uint64) (p *part, row int, isStored bool) {
-	p = l.findPart(position)
+	if p = l.findPart(position); p == nil {
+		return nil, 0, false
+	}
 	row = p.findRow(position)
-	return p, row, row != p.endRow && p.getPosition(row) == position
+	return p, row, (row < p.endRow || p.endRow == openEndRow) && p.getPosition(row) == position
 }
 
 // findRow returns the location of position, which the layout must store.
