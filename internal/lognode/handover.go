@@ -29,7 +29,7 @@ func (n *logNode) handOver() {
 // not end the wait: a new leader's followers, or those of a leader under load, catch up a moment later.
 func (g *group) continueHandOver() bool {
 	role := g.raft.BasicStatus().RaftState
-	if (role != raft.StateLeader && role != raft.StateCandidate) || len(g.listRemainingVoters()) == 0 {
+	if (role != raft.StateLeader && role != raft.StateCandidate) || g.collection.frozen.Load() || len(g.listRemainingVoters()) == 0 {
 		return false
 	}
 	if g.isServing() && g.transfer.remainingTicks == 0 {

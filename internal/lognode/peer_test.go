@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 // newIdleGroup returns replica 1 of two voters, on a node that runs neither workers nor probes.
@@ -34,4 +36,13 @@ func TestStoppingNodeIgnoresTransfer(t *testing.T) {
 		g.receiveMessage(g.routes[2], &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
 		require.Equal(t, !isStopping, g.raft.BasicStatus().RaftState == raft.StateCandidate)
 	}
+}
+
+func TestShutdownDoesNotWaitForAFrozenGroup(t *testing.T) {
+	g := newIdleGroup(t)
+	g.collection, g.membership = &collection{}, &peerpb.Membership{Members: []*peerpb.Member{{ReplicaId: 2, Node: "other"}}}
+	require.NoError(t, g.raft.Campaign())
+	require.True(t, g.continueHandOver())
+	g.collection.frozen.Store(true)
+	require.False(t, g.continueHandOver())
 }
