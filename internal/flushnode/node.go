@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -64,7 +63,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	config.applyMemoryLimit(runtime.MemoryLimit)
-	debug.SetGCPercent(gcPercent)
+	runtime.SetGCPercent(gcPercent)
 	store, err := objectstore.OpenWithSpoolDirectory(config.ObjectStore, runtime.Faults, runtime.DataDirectory)
 	if err != nil {
 		return err

@@ -138,6 +138,13 @@ func (r *Runtime) ConfigureGarbageCollector() {
 	r.heapBallast = make([]byte, min(r.MemoryLimit/heapBallastDivisor, maxHeapBallast))
 }
 
+// SetGCPercent sets the role's default for the GOGC variable. It does nothing before ConfigureGarbageCollector.
+func (r *Runtime) SetGCPercent(percent int) {
+	if r.heapBallast != nil && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
+}
+
 // ConnectMeta blocks until it has read the cluster's metadata.
 func (r *Runtime) ConnectMeta(ctx context.Context) error {
 	if len(r.MetaEndpoints) == 0 {

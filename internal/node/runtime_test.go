@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,17 @@ func TestAdminServerBeforeServe(t *testing.T) {
 		require.Equal(t, expected, response.StatusCode, path)
 	}
 	require.ErrorContains(t, faults.SetRules(t.Context(), runtime.AdminAddress), "404")
+}
+
+func TestGOGCOverridesTheRoleDefault(t *testing.T) {
+	const initialPercent, rolePercent = 300, 25
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer debug.SetGCPercent(debug.SetGCPercent(initialPercent))
+	runtime := &Runtime{Config: Config{MemoryLimit: 1 << 30}}
+	runtime.ConfigureGarbageCollector()
+	for value, expected := range map[string]int{"": rolePercent, "300": initialPercent} {
+		t.Setenv("GOGC", value)
+		runtime.SetGCPercent(rolePercent)
+		require.Equal(t, expected, debug.SetGCPercent(initialPercent), "GOGC=%s", value)
+	}
 }

@@ -38,7 +38,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	memory := newMemoryBudget(int64(runtime.MemoryLimit), int64(config.GrowingMemoryLimit))
 	debug.SetMemoryLimit(memory.heapLimit)
-	debug.SetGCPercent(gcPercent)
+	runtime.SetGCPercent(gcPercent)
 	objects, err := objectstore.Open(config.ObjectStore, runtime.Faults)
 	if err != nil {
 		return err
