@@ -24,6 +24,8 @@ const benchmarkRowCount = 1 << 20
 
 var benchmarkSchema = &metapb.Collection{Dimension: 64, Metric: metapb.Metric_METRIC_L2, ShardCount: 256}
 
+var benchmarkSpace = newSpace(benchmarkSchema)
+
 func drawBenchmarkVector(random *rand.Rand, dimension int) []float32 {
 	values := make([]float32, dimension)
 	for index := range values {
@@ -46,7 +48,7 @@ func drawBenchmarkRow(b *testing.B, random *rand.Rand) record.Row {
 
 // buildBenchmarkSources returns the chunks of 256 shards. Large chunks have as many rows as sealed batches do.
 func buildBenchmarkSources(b *testing.B, random *rand.Rand, chunkSize int) *replica.SourceList {
-	config := (&dependencies{memory: newMemoryBudget(0, 0)}).getReplicaConfig(benchmarkSchema)
+	config := (&dependencies{memory: newMemoryBudget(0, 0)}).getReplicaConfig(benchmarkSpace, benchmarkSchema.ShardCount)
 	config.MinChunkSize, config.MaxChunkSize = chunkSize, chunkSize
 	views := make([]replica.View, benchmarkSchema.ShardCount)
 	for shardIndex := range views {
@@ -126,7 +128,7 @@ func measureScan(b *testing.B, queries []vector.Query, sources *replica.SourceLi
 	scanner, initialByteCount := vector.NewScanner(1), cache.GetByteCount()
 	runScan := func() float64 {
 		startTime := readCPUTime(b)
-		_, err := scanner.Search(b.Context(), getSpace(benchmarkSchema), queries, sources.Sources)
+		_, err := scanner.Search(b.Context(), benchmarkSpace, queries, sources.Sources)
 		require.NoError(b, err)
 		return float64(readCPUTime(b)-startTime) / float64(len(queries)*benchmarkRowCount)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
@@ -53,10 +54,10 @@ type shardLoader struct {
 	segments map[manifest.SegmentID]*replica.Segment
 }
 
-func newShardLoader(shared *dependencies, schema *metapb.Collection, shardIndex uint32) *shardLoader {
+func newShardLoader(shared *dependencies, schema *metapb.Collection, space vector.Space, shardIndex uint32) *shardLoader {
 	return &shardLoader{
 		dependencies:     shared,
-		shard:            newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}, shared.memory),
+		shard:            newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}, space, shared.memory),
 		schema:           schema,
 		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
 		done:             make(chan struct{}),
@@ -145,7 +146,7 @@ func (l *shardLoader) rebuildReplica(ctx context.Context) error {
 	// A rebuild can take seconds, so it runs on the detached replica and not under the shard's mutex.
 	detached := l.shard.swapReplica(nil)
 	if detached == nil {
-		config := l.getReplicaConfig(l.schema)
+		config := l.getReplicaConfig(l.shard.space, l.schema.ShardCount)
 		config.ReportDamage = l.reportDamage
 		detached = replica.New(config)
 	}
@@ -273,7 +274,7 @@ func (l *shardLoader) loadSegment(ctx context.Context, entry manifest.Segment) (
 			return loaded, nil
 		}
 	}
-	return l.cache.LoadSegment(ctx, l.shard.id, getSpace(l.schema), entry)
+	return l.cache.LoadSegment(ctx, l.shard.id, l.shard.space, entry)
 }
 
 // reencodeSeal returns nil if the growing rows do not cover entry, or do not reproduce its checksum.
@@ -287,7 +288,7 @@ func (l *shardLoader) reencodeSeal(ctx context.Context, entry manifest.Segment) 
 	if !view.CanWriteSeal(entry) {
 		return nil
 	}
-	loaded, err := l.cache.ReencodeSeal(ctx, l.shard.id, getSpace(l.schema), entry, *view)
+	loaded, err := l.cache.ReencodeSeal(ctx, l.shard.id, l.shard.space, entry, *view)
 	if err != nil && ctx.Err() == nil {
 		l.logger.Info("cannot re-encode a seal; downloading it", "segment", entry.GetName(), "error", err)
 	}

@@ -101,20 +101,20 @@ type dependencies struct {
 
 const maxConcurrentRebuilds = 8
 
-func (d *dependencies) getReplicaConfig(schema *metapb.Collection) replica.Config {
+func (d *dependencies) getReplicaConfig(space vector.Space, shardCount uint32) replica.Config {
 	// A random seed keeps clients from choosing keys that collide.
 	seed := maphash.MakeSeed()
 	return replica.Config{
-		Space:        getSpace(schema),
+		Space:        space,
 		Allocator:    &d.memory.allocator,
 		HashKey:      func(key []byte) uint64 { return maphash.Bytes(seed, key) },
 		MinChunkSize: minChunkSize,
-		MaxChunkSize: d.memory.getMaxChunkSize(schema.ShardCount),
+		MaxChunkSize: d.memory.getMaxChunkSize(shardCount),
 	}
 }
 
-func getSpace(schema *metapb.Collection) vector.Space {
-	return vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric)}
+func newSpace(schema *metapb.Collection) vector.Space {
+	return vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Centers: new(vector.CenterTracker)}
 }
 
 type queryNode struct {

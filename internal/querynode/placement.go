@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 // unloadDelay is how long a shard that has moved away still serves gateways with an older placement.
@@ -19,6 +20,8 @@ type assignment map[uint64]*assignedCollection
 
 type assignedCollection struct {
 	schema *metapb.Collection
+	// space keeps its center tracker for as long as the node holds any shard of the collection.
+	space vector.Space
 	// shardIndexes lists the shards that the node holds, in ascending order.
 	shardIndexes []uint32
 	// loaders is indexed by shard, and nil for a shard of other nodes.
@@ -90,13 +93,18 @@ func (n *queryNode) buildAssignment(snapshot *metastore.Snapshot, now time.Time)
 func (n *queryNode) assignShards(schema *metapb.Collection, placements []*metapb.ShardPlacement, now time.Time) *assignedCollection {
 	current := n.getAssignment()[schema.Id]
 	next := &assignedCollection{schema: schema, loaders: make([]*shardLoader, len(placements)), isServing: make([]bool, len(placements))}
+	if current != nil {
+		next.space = current.space
+	} else {
+		next.space = newSpace(schema)
+	}
 	for index, placement := range placements {
 		shardIndex := uint32(index)
 		loader := current.getLoader(shardIndex)
 		next.isServing[shardIndex] = slices.Contains(placement.QueryNodes, n.name)
 		switch isPlaced := next.isServing[shardIndex] || slices.Contains(placement.LoadingQueryNodes, n.name); {
 		case isPlaced && loader == nil:
-			loader = newShardLoader(n.dependencies, schema, shardIndex)
+			loader = newShardLoader(n.dependencies, schema, next.space, shardIndex)
 		case isPlaced:
 			loader.unloadTime = time.Time{}
 		case loader != nil && loader.unloadTime.IsZero():

@@ -35,12 +35,12 @@ func enqueueSearch(queue *searchQueue, topK int, shards ...*servedShard) *search
 
 func TestQueuedSearchesShareScans(t *testing.T) {
 	queue, scans := newBlockingQueue()
-	first, second := newServedShard(shard.ID{Index: 0}, nil), newServedShard(shard.ID{Index: 1}, nil)
+	first, second := newServedShard(shard.ID{Index: 0}, vector.Space{}, nil), newServedShard(shard.ID{Index: 1}, vector.Space{}, nil)
 	enqueueSearch(queue, 1, first)
 	running := <-scans
 	require.Equal(t, 1, running.queryCount, "a lone search starts at once")
 
-	enqueueSearch(queue, 1, newServedShard(shard.ID{Collection: 2}, nil))
+	enqueueSearch(queue, 1, newServedShard(shard.ID{Collection: 2}, vector.Space{}, nil))
 	close((<-scans).finish)
 
 	for range maxBatchQueryCount + 2 {
@@ -59,7 +59,7 @@ func TestQueuedSearchesShareScans(t *testing.T) {
 
 func TestBatchIsCanceledWhenLastCallerLeaves(t *testing.T) {
 	queue, scans := newBlockingQueue()
-	served := newServedShard(shard.ID{}, nil)
+	served := newServedShard(shard.ID{}, vector.Space{}, nil)
 	enqueueSearch(queue, 1, served)
 	running := <-scans
 	queue.leaveBatch(enqueueSearch(queue, 1, served))
@@ -78,7 +78,7 @@ func TestBatchIsCanceledWhenLastCallerLeaves(t *testing.T) {
 
 func TestInterpretedFilterDelaysNoOtherSearch(t *testing.T) {
 	queue, scans := newBlockingQueue()
-	shards := []*servedShard{newServedShard(shard.ID{}, nil)}
+	shards := []*servedShard{newServedShard(shard.ID{}, vector.Space{}, nil)}
 	// Each search starts although the limit is one scan and none finishes.
 	for _, expression := range []string{`attributes.a == 1 && !attributes.b.matches("x")`, `attributes.a == 1 && !attributes.b.contains("x")`} {
 		filter, err := compileRowFilter(expression)

@@ -51,19 +51,19 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 		return nil, err
 	}
 	defer finish()
-	schema, shards, err := n.selectShards(ctx, request.Selection)
+	_, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
 	}
 	if len(shards) == 0 {
 		return &querypb.SearchResponse{Coverage: newCoverage(0)}, nil
 	}
-	query, err := parseQuery(getSpace(schema), request)
+	query, err := parseQuery(shards[0].space, request)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	defer query.filter.stopEvaluation()
-	return n.searches.runSearch(ctx, getSpace(schema), shards, query)
+	return n.searches.runSearch(ctx, shards[0].space, shards, query)
 }
 
 // StreamSearches implements querypb.QueryServer.

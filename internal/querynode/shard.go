@@ -10,12 +10,15 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 // servedShard shares one replica between the log subscription, the loader and readers.
 type servedShard struct {
 	id     shard.ID
 	memory *memoryBudget
+	// space is that of the assignedCollection.
+	space vector.Space
 
 	// applied is the highest position that the shard has ever applied. No view below it is handed
 	// out, so a requirement that was once met holds for every later view.
@@ -48,8 +51,8 @@ type requirement struct {
 	freshTime time.Duration
 }
 
-func newServedShard(id shard.ID, memory *memoryBudget) *servedShard {
-	s := &servedShard{id: id, memory: memory}
+func newServedShard(id shard.ID, space vector.Space, memory *memoryBudget) *servedShard {
+	s := &servedShard{id: id, space: space, memory: memory}
 	s.freshTime.Store(int64(replica.NeverFresh))
 	return s
 }

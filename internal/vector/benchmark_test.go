@@ -36,6 +36,8 @@ func buildFullBlock(space Space, vectors []float32) *Block {
 func generateDataSet(space Space, distributionName string, rowCount, sourceCount int) ([]Source, []float32) {
 	center := make([]float32, space.Dimension)
 	fillGaussian(rand.New(rand.NewPCG(0, 0)), center, 1)
+	// In a collection that grows over time, few blocks precede the first center. These are all built at once.
+	buildFullBlock(space, generateVectors(rand.New(rand.NewPCG(4, 0)), space, distributions[distributionName], center, firstWindowSize*sketchRowCount))
 	sources := make([]Source, sourceCount)
 	var group sync.WaitGroup
 	for index := range sources {
@@ -70,9 +72,9 @@ var scanVariants = map[string]stageSet{
 // BenchmarkSearch is a large matrix; select cases with -bench.
 func BenchmarkSearch(b *testing.B) {
 	for _, size := range []struct{ dimension, rowCount, sourceCount int }{{64, 1_000_000, 256}, {64, 1_000_000, 1}, {768, 200_000, 256}} {
-		for _, distributionName := range []string{"gaussian", "clustered", "unit_clusters", "near_duplicates"} {
+		for _, distributionName := range []string{"gaussian", "clustered", "unit_clusters", "offset_clusters", "near_duplicates"} {
 			b.Run(fmt.Sprintf("dimension=%d/sources=%d/%s", size.dimension, size.sourceCount, distributionName), func(b *testing.B) {
-				space := Space{size.dimension, L2}
+				space := Space{Dimension: size.dimension, Metric: L2, Centers: new(CenterTracker)}
 				sources, queryVectors := generateDataSet(space, distributionName, size.rowCount, size.sourceCount)
 				for _, batchSize := range []int{1, 4, 32, 256} {
 					for _, topK := range []int{10, 100, 1000} {
@@ -98,7 +100,7 @@ func BenchmarkSearch(b *testing.B) {
 func BenchmarkWriteCodes(b *testing.B) {
 	const rowCount = 4096
 	for _, dimension := range []int{64, 768} {
-		space := Space{dimension, Cosine}
+		space := Space{Dimension: dimension, Metric: Cosine}
 		vectors := generateVectors(rand.New(rand.NewPCG(1, 0)), space, distributions["gaussian"], nil, rowCount)
 		for _, kernel := range supportedKernels {
 			b.Run(fmt.Sprintf("dimension=%d/%s", dimension, kernel.name), func(b *testing.B) {

@@ -45,7 +45,10 @@ func (s Space) WriteCodes(writer io.Writer, vectors []float32) error {
 	if err := writeLines(writer, vectors, s.Dimension, s.getPanelsSize, s.encodePanels); err != nil || !hasSketches(len(vectors)/s.Dimension) {
 		return err
 	}
-	return writeLines(writer, vectors, s.Dimension, s.getSketchesSize, s.encodeSketches)
+	centerIndex := s.Centers.getCenters().getLatestIndex()
+	return writeLines(writer, vectors, s.Dimension, s.getSketchesSize, func(panels []sketchLine, chunk []float32) {
+		s.encodeSketches(panels, chunk, centerIndex)
+	})
 }
 
 func writeLines[Line any](writer io.Writer, vectors []float32, dimension int, getSize func(rowCount int) int, encode func([]Line, []float32)) error {
@@ -85,9 +88,19 @@ func (b *Block) Extend(rowCount int) {
 	if start, end := b.quantizedRowCount, b.getQuantizedEnd(rowCount); start < end {
 		b.space.encodePanels(b.getPanels(start), b.storage[start*b.space.Dimension:end*b.space.Dimension])
 		b.quantizedRowCount = end
-		start, end = b.getSketchedEnd(start), b.getSketchedEnd(end)
-		b.space.encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension])
+		b.extendSketches(b.getSketchedEnd(start), b.getSketchedEnd(end))
 	}
+}
+
+func (b *Block) extendSketches(start, end int) {
+	if start == end {
+		return
+	}
+	centerIndex := b.space.Centers.getCenters().getLatestIndex()
+	if start > 0 {
+		centerIndex = int(castPointer[sketchHeader](&b.sketches[0]).centerIndex)
+	}
+	b.space.encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension], centerIndex)
 }
 
 // getSketchedEnd returns the number of rows that have sketches once the block holds rowCount rows.

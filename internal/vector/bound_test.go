@@ -14,7 +14,7 @@ func forEachTestRow(trialCount int, visit func(space Space, row []float32)) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for index, name := range slices.Sorted(maps.Keys(distributions)) {
 		for trial := range trialCount {
-			space := Space{[]int{1, 3, 64, 100}[trial%4], []Metric{L2, Cosine, Dot}[(index+trial)%3]}
+			space := Space{Dimension: []int{1, 3, 64, 100}[trial%4], Metric: []Metric{L2, Cosine, Dot}[(index+trial)%3]}
 			if trial%13 == 12 {
 				space.Dimension = 4096
 			}
@@ -85,8 +85,8 @@ func requireFoundAtExactDistance(t *testing.T, block *Block, queries ...[]float3
 func TestEachStageDiscardsMostRows(t *testing.T) {
 	const rowCount = 30_000
 	for _, metric := range []Metric{L2, Cosine, Dot} {
-		space := Space{100, metric}
-		sources, queryVectors := generateDataSet(space, "unit_clusters", rowCount, 30)
+		space := Space{Dimension: 100, Metric: metric, Centers: new(CenterTracker)}
+		sources, queryVectors := generateDataSet(space, "offset_clusters", rowCount, 30)
 		for _, kernel := range supportedKernels {
 			var codedCount, estimatedCount, exactCount int
 			counting := kernel
@@ -112,4 +112,22 @@ func TestEachStageDiscardsMostRows(t *testing.T) {
 			require.Less(t, exactCount, estimatedCount, "%s kernel, %+v", kernel.name, space)
 		}
 	}
+}
+
+func TestCenterFollowsTheMeanDirectionButNotSamplingNoise(t *testing.T) {
+	var tracker CenterTracker
+	random, row := rand.New(rand.NewPCG(1, 0)), make([]float32, 64)
+	addSamples := func(count int, offset float32) {
+		for range count {
+			fillGaussian(random, row, 1)
+			row[0] += offset
+			tracker.addSample(row)
+		}
+	}
+	addSamples(1000, 0)
+	tracker.addSample(make([]float32, len(row)))
+	require.Empty(t, tracker.getCenters())
+	addSamples(20_000, 8)
+	centers := tracker.getCenters()
+	require.InDelta(t, math.Sqrt(0.5), centers.copyCenter(centers.getLatestIndex(), 1)[0], 0.16)
 }

@@ -70,6 +70,14 @@ func newPerturbation(scale float64) distribution {
 	}
 }
 
+// normalizeVector leaves a zero vector unchanged.
+func normalizeVector(vector []float32, norm float64) {
+	scale := norm / max(math.Sqrt(computeWideSquaredNorm(vector)), math.SmallestNonzeroFloat32)
+	for index, value := range vector {
+		vector[index] = float32(float64(value) * scale)
+	}
+}
+
 func fillClusterMember(random *rand.Rand, vector []float32, clusterCount uint64) {
 	center := make([]float32, len(vector))
 	fillGaussian(rand.New(rand.NewPCG(3, random.Uint64N(clusterCount))), center, 1)
@@ -109,10 +117,16 @@ var distributions = map[string]distribution{
 	// The same with unit vectors in 1,024 clusters, like the data of the benchmark command.
 	"unit_clusters": func(random *rand.Rand, _, vector []float32) {
 		fillClusterMember(random, vector, 1024)
-		norm := float32(math.Sqrt(computeWideSquaredNorm(vector)))
+		normalizeVector(vector, 1)
+	},
+	// The same plus a common component, so that unrelated vectors have a cosine similarity of 0.5.
+	"offset_clusters": func(random *rand.Rand, center, vector []float32) {
+		fillClusterMember(random, vector, 1024)
+		normalizeVector(vector, math.Sqrt(computeWideSquaredNorm(center)))
 		for index := range vector {
-			vector[index] /= norm
+			vector[index] += center[index]
 		}
+		normalizeVector(vector, 1)
 	},
 	"one_cluster":      newPerturbation(0.05),
 	"near_duplicates":  newPerturbation(1e-6),

@@ -35,6 +35,7 @@ func NewScanner(workerCount int) *Scanner {
 // scan is the state that the workers of one pass over the sources share.
 type scan struct {
 	space        Space
+	centers      centerList
 	deficitUnit  float64
 	sources      []Source
 	tiles        []tile
@@ -75,11 +76,12 @@ func (s *Scanner) Search(ctx context.Context, space Space, queries []Query, sour
 // runScan stops early if ctx ends.
 func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sources []Source, skippedStages stageSet) []collector {
 	shared := &scan{
-		space: space, deficitUnit: space.getDeficitUnit(), sources: sources, tiles: splitSources(sources, space.getTileRowCount()),
+		space: space, centers: space.Centers.getCenters(), deficitUnit: space.getDeficitUnit(),
+		sources: sources, tiles: splitSources(sources, space.getTileRowCount()),
 		collectors: make([]collector, len(queries)), queryVectors: make([]float32, 0, len(queries)*space.Dimension), skippedStages: skippedStages,
 	}
 	for index, query := range queries {
-		shared.collectors[index].initialize(space, query, sources)
+		shared.collectors[index].initialize(query, sources)
 		shared.queryVectors = append(shared.queryVectors, query.Vector...)
 	}
 	for collectors := range slices.Chunk(shared.collectors, quadSize) {

@@ -18,6 +18,11 @@ func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count
 	hiddenShare := rapid.SampledFrom([]float64{0, 0.1, 0.99}).Draw(t, "hiddenShare")
 	sources := make([]Source, rapid.IntRange(0, 5).Draw(t, "sourceCount"))
 	for index := range sources {
+		if random.IntN(2) == 0 {
+			center := generate(1)
+			normalizeVector(center, random.Float64())
+			space.Centers.centers = append(space.Centers.centers, center)
+		}
 		capacity := random.IntN(min(3000, 200_000/space.Dimension))
 		rows := &testRows{keys: make([][]byte, capacity), hidden: make([]bool, capacity)}
 		for row := range capacity {
@@ -80,6 +85,7 @@ func TestSearchMatchesOracle(t *testing.T) {
 		space := Space{
 			Dimension: rapid.OneOf(rapid.IntRange(1, 130), rapid.IntRange(1, 4096), rapid.SampledFrom([]int{64, 768, 4096})).Draw(t, "dimension"),
 			Metric:    rapid.SampledFrom([]Metric{L2, Cosine, Dot}).Draw(t, "metric"),
+			Centers:   new(CenterTracker),
 		}
 		fill := distributions[rapid.SampledFrom(slices.Sorted(maps.Keys(distributions))).Draw(t, "distribution")]
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
@@ -103,7 +109,7 @@ func TestSearchMatchesOracle(t *testing.T) {
 
 // The source with all hits comes early in the scan for some of the queries, whose first threshold is then too low.
 func TestSearchIsExactIfOneSourceHoldsAllHits(t *testing.T) {
-	space, random := Space{16, L2}, rand.New(rand.NewPCG(1, 0))
+	space, random := Space{Dimension: 16, Metric: L2}, rand.New(rand.NewPCG(1, 0))
 	var sources []Source
 	var queries []Query
 	for range 20 {
@@ -126,7 +132,7 @@ func TestSearchIsExactIfOneSourceHoldsAllHits(t *testing.T) {
 }
 
 func TestExtrapolationRarelyRepeatsScanOfShuffledRows(t *testing.T) {
-	space := Space{8, L2}
+	space := Space{Dimension: 8, Metric: L2}
 	sources, queryVectors := generateDataSet(space, "gaussian", 6400, 100)
 	var queries []Query
 	for vector := range slices.Chunk(queryVectors[:200*space.Dimension], space.Dimension) {
@@ -149,7 +155,7 @@ func TestValidateNamesTheCause(t *testing.T) {
 		"overflows float32":          {1e19, 1e19},
 		"requires a nonzero vector":  {0, 0},
 	} {
-		require.ErrorContains(t, Space{2, Cosine}.Validate(vector), expected)
+		require.ErrorContains(t, Space{Dimension: 2, Metric: Cosine}.Validate(vector), expected)
 	}
-	require.NoError(t, Space{2, L2}.Validate([]float32{0, 0}))
+	require.NoError(t, Space{Dimension: 2, Metric: L2}.Validate([]float32{0, 0}))
 }

@@ -1,11 +1,18 @@
 package vector
 
-import "math"
+import (
+	"encoding/binary"
+	"math"
+	"unsafe"
+)
 
-// A sketch holds a row's direction u = x/|x| in two bits per component: u' = levelStep*(level - 1.5), with
-// levels 0 to 3. For a query's direction v, Cauchy-Schwarz gives
+// The residual of a vector x is x/|x| - center. A row can be a hit only if its direction is near the query's, and
+// then so are their residuals, which implies a minimum cosine between them.
 //
-//	cos(q, x) <= v·u' + |u - u'| = maxCosine - deficit + slack,
+// A sketch holds the direction u of a row's residual in two bits per component: u' = levelStep*(level - 1.5),
+// with levels 0 to 3. For the direction v of a query's residual, Cauchy-Schwarz gives
+//
+//	v·u <= v·u' + |u - u'| = maxCosine - deficit + slack,
 //
 // where maxCosine is v·u' for the best possible levels, and each component adds a non-negative deficit. A byte
 // holds three levels, so one lookup in a query's 64-entry table gives three deficits of a row. Deficits are
@@ -37,8 +44,15 @@ type sketchLine = [sketchRowCount]uint8
 type sketchHeader struct {
 	// slacks are in deficit units, rounded up.
 	slacks [2][sketchRowCount / 2]int16
-	norms  normRange
-	_      [sketchRowCount - 8]byte
+	sketchSummary
+	_ [sketchRowCount - unsafe.Sizeof(sketchSummary{})]byte
+}
+
+// sketchSummary describes the rows of some panels of one block.
+type sketchSummary struct {
+	norms, residualNorms normRange
+	// centerIndex is the same throughout a block.
+	centerIndex int32
 }
 
 const sketchHeaderLineCount = 3
@@ -57,10 +71,21 @@ func (r *normRange) includeRange(other normRange) {
 	}
 }
 
+func (r *normRange) includeNorm(norm float32) {
+	if norm >= minSketchNorm {
+		r.includeRange(normRange{norm, norm})
+	}
+}
+
+// componentGroup is the unit to which a sketchKernel's vectors are padded with zeros.
+type componentGroup = [16]float32
+
 // sketchKernel is the implementation of sketches for one instruction set.
 type sketchKernel struct {
-	// quantize writes the level of each component. levels has room for 16 more.
-	quantize func(vector []float32, levelStep float32, levels []uint8) (norm, slack float32)
+	// subtractCenter replaces vector with its residual.
+	subtractCenter func(vector, center []componentGroup) (norm, residualNorm float32)
+	// quantize writes the level of each of dimension components times scale, and returns the squared error in levels.
+	quantize func(residual []componentGroup, dimension int, scale float32, levels []uint8) (squaredError float32)
 	// fillTables computes the deficits of each step from its components' weights, in deficit units per level.
 	fillTables func(weights []float32, tables []sketchLine)
 	// applyBound clears the mask bits of the rows whose deficit exceeds their slack.
@@ -106,21 +131,23 @@ func (s Space) getDeficitUnit() float64 {
 }
 
 // encodeSketches fills panels from vectors, whose first row starts a panel.
-func (s Space) encodeSketches(panels []sketchLine, vectors []float32) {
-	panels = panels[:s.getSketchLineCount(len(vectors)/s.Dimension)]
-	if len(panels) == 0 {
-		return
-	}
+func (s Space) encodeSketches(panels []sketchLine, vectors []float32, centerIndex int) {
 	stepCount, levelStep, unit := s.getSketchStepCount(), float32(s.getLevelStep()), float32(s.getDeficitUnit())
-	levels := make([]uint8, stepCount*sketchStepSize+16)
-	for ; len(panels) > 0; panels = panels[sketchHeaderLineCount+stepCount:] {
+	residual := make([]componentGroup, (s.Dimension+len(componentGroup{})-1)/len(componentGroup{}))
+	center := castSlice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, len(residual)*len(componentGroup{})))
+	levels := make([]uint8, stepCount*sketchStepSize+len(componentGroup{}))
+	for ; len(vectors) > 0; panels = panels[sketchHeaderLineCount+stepCount:] {
+		s.Centers.addSample(vectors[:s.Dimension])
 		header := castPointer[sketchHeader](&panels[0])
-		*header = sketchHeader{norms: emptyNormRange}
+		*header = sketchHeader{sketchSummary: sketchSummary{emptyNormRange, emptyNormRange, int32(centerIndex)}}
 		for row := range min(sketchRowCount, len(vectors)/s.Dimension) {
-			norm, slack := supportedSketchKernel.quantize(vectors[:s.Dimension], levelStep, levels)
-			if vectors = vectors[s.Dimension:]; norm >= minSketchNorm {
-				header.norms.includeRange(normRange{norm, norm})
+			vectors = vectors[copy(castSlice[float32](residual)[:s.Dimension], vectors):]
+			norm, residualNorm := supportedSketchKernel.subtractCenter(residual, center)
+			header.norms.includeNorm(norm)
+			if norm >= minSketchNorm {
+				header.residualNorms.includeNorm(residualNorm)
 			}
+			slack := levelStep * computeSqrt(supportedSketchKernel.quantize(residual, s.Dimension, 1/(levelStep*max(residualNorm, minSketchNorm)), levels))
 			half, lane := row/(sketchRowCount/2), row%(sketchRowCount/2)
 			header.slacks[half][lane] = int16(slack/unit) + 1
 			packLevels(panels[sketchHeaderLineCount:][:stepCount], uint(2*lane+half), levels)
@@ -128,53 +155,29 @@ func (s Space) encodeSketches(panels []sketchLine, vectors []float32) {
 	}
 }
 
+// packLevels packs eight steps at a time, so levels needs eight bytes of padding.
 func packLevels(steps []sketchLine, column uint, levels []uint8) {
-	first, second, third := levels[:len(steps)], levels[len(steps):][:len(steps)], levels[2*len(steps):][:len(steps)]
-	for step := range steps {
-		steps[step][column%sketchRowCount] = first[step] + 4*(second[step]+4*third[step])
+	stepCount := len(steps)
+	for column %= sketchRowCount; ; steps, levels = steps[8:], levels[8:] {
+		first, second, third := binary.LittleEndian.Uint64(levels), binary.LittleEndian.Uint64(levels[stepCount:]), binary.LittleEndian.Uint64(levels[2*stepCount:])
+		packed := first | second<<2 | third<<4
+		if len(steps) < 8 {
+			for step := range steps {
+				steps[step][column], packed = uint8(packed), packed>>8
+			}
+			return
+		}
+		steps[0][column], steps[1][column], steps[2][column], steps[3][column] = uint8(packed), uint8(packed>>8), uint8(packed>>16), uint8(packed>>24)
+		steps[4][column], steps[5][column], steps[6][column], steps[7][column] = uint8(packed>>32), uint8(packed>>40), uint8(packed>>48), uint8(packed>>56)
 	}
 }
 
-func (s Space) getNormRange(panels []sketchLine) normRange {
-	norms := emptyNormRange
-	for index, lineCount := 0, s.getSketchLineCount(sketchRowCount); index < len(panels); index += lineCount {
-		norms.includeRange(castPointer[sketchHeader](&panels[index]).norms)
+func (s Space) summarizeSketches(panels []sketchLine) sketchSummary {
+	summary, lineCount := castPointer[sketchHeader](&panels[0]).sketchSummary, s.getSketchLineCount(sketchRowCount)
+	for index := lineCount; index < len(panels); index += lineCount {
+		header := castPointer[sketchHeader](&panels[index])
+		summary.norms.includeRange(header.norms)
+		summary.residualNorms.includeRange(header.residualNorms)
 	}
-	return norms
-}
-
-// querySketch is the form of a query that is compared with sketches.
-type querySketch struct {
-	tables    []sketchLine
-	maxCosine float64
-}
-
-// newQuerySketch requires a positive norm.
-func (s Space) newQuerySketch(vector []float32, norm float64) querySketch {
-	tables := make([]sketchLine, s.getSketchStepCount())
-	weights := make([]float32, len(tables)*sketchStepSize)
-	scale, absoluteSum := s.getLevelStep()/s.getDeficitUnit()/norm, 0.0
-	for index, value := range vector {
-		weights[index] = float32(float64(value) * scale)
-		absoluteSum += math.Abs(float64(value))
-	}
-	supportedSketchKernel.fillTables(weights, tables)
-	return querySketch{tables, absoluteSum / norm * sketchLevelOffset * s.getLevelStep()}
-}
-
-// computeMinCosine returns a lower bound on the cosine of any row with one of norms whose score reaches
-// cutoff (see bound.go). A result that is not positive is no bound.
-func (s Space) computeMinCosine(queryNorm float64, cutoff float32, norms normRange) float64 {
-	score := float64(cutoff)
-	if s.Metric != Cosine && score <= 2*minSketchNorm*queryNorm || queryNorm == 0 {
-		return 0
-	}
-	switch s.Metric {
-	case L2:
-		norm := min(max(math.Sqrt(2*score), float64(norms.minimum)), float64(norms.maximum))
-		score = (score + norm*norm/2) / (norm * queryNorm)
-	case Dot:
-		score /= float64(norms.maximum) * queryNorm
-	}
-	return min(score, 1) - sketchMargin
+	return summary
 }

@@ -11,7 +11,7 @@ func detectSketchKernel() *sketchKernel {
 	if !archsimd.X86.AVX512() || !archsimd.X86.AVX512VBMI() {
 		return nil
 	}
-	return &sketchKernel{quantizeSketchAVX512, fillTablesAVX512, applySketchBoundAVX512}
+	return &sketchKernel{subtractCenterAVX512, quantizeSketchAVX512, fillTablesAVX512, applySketchBoundAVX512}
 }
 
 // applySketchBoundAVX512 takes two instructions for 192 products. See addSpanAVX512 about its stepped pointers.
@@ -69,42 +69,38 @@ func lookUpDeficits(tables *[2]sketchLine, first, second archsimd.Uint8x64) arch
 	return archsimd.LoadUint8x64(&tables[0]).Permute(first).AddSaturated(archsimd.LoadUint8x64(&tables[1]).Permute(second))
 }
 
-func quantizeSketchAVX512(vector []float32, levelStep float32, levels []uint8) (norm, slack float32) {
-	groups := castSlice[[16]float32](vector)
-	tail := vector[16*len(groups):]
-	var tailValues archsimd.Float32x16
-	if len(tail) > 0 {
-		var padded [16]float32
-		copy(padded[:], tail)
-		tailValues = archsimd.LoadFloat32x16(&padded)
-	}
-	squares := tailValues.Mul(tailValues)
-	for index := range groups {
-		values := archsimd.LoadFloat32x16(&groups[index])
+func subtractCenterAVX512(vector, center []componentGroup) (norm, residualNorm float32) {
+	var squares, residualSquares archsimd.Float32x16
+	for index := range vector {
+		values := archsimd.LoadFloat32x16(&vector[index])
 		squares = squares.Add(values.Mul(values))
 	}
 	norms := sumWideLanes(squares).Sqrt()
-	levelSteps := archsimd.BroadcastFloat32x4(levelStep)
-	scale := archsimd.BroadcastFloat32x4(1).Div(norms.Max(archsimd.BroadcastFloat32x4(minSketchNorm)).Mul(levelSteps)).Broadcast1To16()
-
-	var minLevel archsimd.Float32x16
-	maxLevel, offset := archsimd.BroadcastFloat32x16(maxSketchLevel), archsimd.BroadcastFloat32x16(sketchLevelOffset)
-	output := castSlice[[16]int8](levels)[:len(groups)+1]
-	roundGroup := func(values archsimd.Float32x16, output *[16]int8) (squaredErrors archsimd.Float32x16) {
-		values = values.MulAdd(scale, offset)
-		rounded := values.RoundToEvenScaled(0).Max(minLevel).Min(maxLevel)
-		rounded.ConvertToInt32().TruncateToInt8().Store(output)
-		return values.Sub(rounded).Mul(values.Sub(rounded))
+	scale := archsimd.BroadcastFloat32x4(1).Div(norms.Max(archsimd.BroadcastFloat32x4(minSketchNorm))).Broadcast1To16()
+	for index := range vector {
+		values := archsimd.LoadFloat32x16(&vector[index]).Mul(scale).Sub(archsimd.LoadFloat32x16(&center[index]))
+		values.Store(&vector[index])
+		residualSquares = residualSquares.Add(values.Mul(values))
 	}
-	squares = roundGroup(tailValues, &output[len(groups)]).Masked(archsimd.Mask32x16FromBits(1<<len(tail) - 1))
-	for index := range groups {
-		squares = squares.Add(roundGroup(archsimd.LoadFloat32x16(&groups[index]), &output[index]))
-	}
-	var results [2][4]float32
-	norms.Store(&results[0])
-	sumWideLanes(squares).Sqrt().Mul(levelSteps).Store(&results[1])
+	norm, residualNorm = norms.GetElem(0), sumWideLanes(residualSquares).Sqrt().GetElem(0)
 	archsimd.ClearAVXUpperBits()
-	return results[0][0], results[1][0]
+	return norm, residualNorm
+}
+
+func quantizeSketchAVX512(residual []componentGroup, dimension int, scale float32, levels []uint8) (squaredError float32) {
+	var minLevel, squares, lastSquares archsimd.Float32x16
+	maxLevel, offset := archsimd.BroadcastFloat32x16(maxSketchLevel), archsimd.BroadcastFloat32x16(sketchLevelOffset)
+	scales, output := archsimd.BroadcastFloat32x16(scale), castSlice[[16]int8](levels)[:len(residual)]
+	for index := range residual {
+		values := archsimd.LoadFloat32x16(&residual[index]).MulAdd(scales, offset)
+		rounded := values.RoundToEvenScaled(0).Max(minLevel).Min(maxLevel)
+		rounded.ConvertToInt32().TruncateToInt8().Store(&output[index])
+		squares, lastSquares = squares.Add(lastSquares), values.Sub(rounded).Mul(values.Sub(rounded))
+	}
+	unpaddedLanes := archsimd.Mask32x16FromBits(math.MaxUint16 >> (16*len(residual) - dimension))
+	squaredError = sumWideLanes(squares.Add(lastSquares.Masked(unpaddedLanes))).GetElem(0)
+	archsimd.ClearAVXUpperBits()
+	return squaredError
 }
 
 func sumWideLanes(values archsimd.Float32x16) archsimd.Float32x4 {

@@ -30,6 +30,8 @@ const (
 type Space struct {
 	Dimension int
 	Metric    Metric
+	// Centers is optional. Searches are fastest if they share one with all blocks of the collection.
+	Centers *CenterTracker
 }
 
 // Validate returns an error unless vector has a finite distance to every other valid vector.

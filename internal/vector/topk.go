@@ -22,7 +22,7 @@ type collector struct {
 	// norm is the query's float32 norm in a cosine distance. The other two are exact enough for the bounds.
 	norm                  float32
 	wideNorm, squaredNorm float64
-	getSketch             func() querySketch
+	sketches              [maxScannedCenters]lazySketch
 	sketchBackoff         sketchBackoff
 	_                     cpu.CacheLinePad
 	// thresholdBits holds a float32 upper bound on the distance of every later hit. It never increases.
@@ -38,6 +38,11 @@ type collector struct {
 	// capacity never decreases.
 	capacity int
 	_        cpu.CacheLinePad
+}
+
+type lazySketch struct {
+	once sync.Once
+	querySketch
 }
 
 // sketchBackoff skips sketches for exponentially many tiles while they discard too few rows.
@@ -59,14 +64,13 @@ func (b *sketchBackoff) recordResult(tileIndex int, isEffective bool) {
 	}
 }
 
-func (c *collector) initialize(space Space, query Query, sources []Source) {
+func (c *collector) initialize(query Query, sources []Source) {
 	c.Query, c.sources, c.squaredNorm = query, sources, computeWideSquaredNorm(query.Vector)
 	var squaredNorm float32
 	for _, value := range query.Vector {
 		squaredNorm += float32(value * value)
 	}
 	c.norm, c.wideNorm = computeSqrt(squaredNorm), math.Sqrt(c.squaredNorm)
-	c.getSketch = sync.OnceValue(func() querySketch { return space.newQuerySketch(c.Vector, c.wideNorm) })
 	threshold := float32(math.Inf(1))
 	if query.MaxDistance != nil {
 		threshold = *query.MaxDistance

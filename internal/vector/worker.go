@@ -22,8 +22,8 @@ type worker struct {
 	block               *Block
 	tileMask            tileMask
 	sketches            []sketchLine
-	// norms is the zero value until a query needs it.
-	norms normRange
+	// summary is the zero value until a query needs it.
+	summary sketchSummary
 	// The rows after a growing block's last full panel have no codes or sketches.
 	codedPanelCount, unsketchedRowCount int
 }
@@ -79,7 +79,7 @@ func newWorker(shared *scan) *worker {
 // scanTile passes every query over a tile. Tiles start with different quads, so that concurrent workers
 // rarely share a collector and profit from each other's thresholds.
 func (w *worker) scanTile(tileIndex int) {
-	w.tile, w.tileIndex, w.norms = w.tiles[tileIndex], tileIndex, normRange{}
+	w.tile, w.tileIndex, w.summary = w.tiles[tileIndex], tileIndex, sketchSummary{}
 	source := &w.sources[w.source]
 	w.firstRow, w.block = w.getFirstRow(), source.Block
 	w.tileMask.selectTile(w.tile)
@@ -115,52 +115,6 @@ func (w *worker) scanQuad(quad int) {
 		}
 	}
 	w.scanCodes(quad, denseQueries)
-}
-
-// minSketchCosine is about the slack of a sketch, so a lower bound on the cosine discards few rows.
-const minSketchCosine = 0.45
-
-// applySketches discards rows for those queries of a quad whose threshold is tight enough.
-func (w *worker) applySketches(firstQuery, queryCount int) (isSketched [quadSize]bool) {
-	if len(w.sketches) == 0 || !activeKernel.scansSketches || w.skippedStages&sketchStage != 0 {
-		return isSketched
-	}
-	var tables quadTables
-	var anyTables []sketchLine
-	for index := range queryCount {
-		minCosine := w.computeMinCosine(firstQuery + index)
-		if isSketched[index] = minCosine >= minSketchCosine; isSketched[index] {
-			sketch := w.collectors[firstQuery+index].getSketch()
-			w.deficits.setInitial(index, int16((minCosine-sketch.maxCosine)/w.deficitUnit)-1)
-			tables[index], anyTables = sketch.tables, sketch.tables
-		}
-	}
-	if anyTables == nil {
-		return isSketched
-	}
-	for index := range isSketched {
-		if !isSketched[index] {
-			w.deficits.setInitial(index, math.MinInt16)
-			tables[index] = anyTables
-		}
-	}
-	supportedSketchKernel.applyBound(w.sketches, tables, &w.deficits, &w.masks)
-	return isSketched
-}
-
-func (w *worker) computeMinCosine(query int) float64 {
-	collector := &w.collectors[query]
-	if w.tileIndex < int(collector.sketchBackoff.resumeIndex.Load()) {
-		return 0
-	}
-	if w.norms == (normRange{}) {
-		// The check spares the cache misses of the norms while the threshold is still loose.
-		if w.getCutoff(query) <= 0 {
-			return 0
-		}
-		w.norms = w.space.getNormRange(w.sketches)
-	}
-	return w.space.computeMinCosine(collector.wideNorm, w.getCutoff(query), w.norms)
 }
 
 // rowsPerSparseRow is the number of rows whose codes cost a lone query as much as one row's estimate.

@@ -1,0 +1,105 @@
+package vector
+
+import "math"
+
+// minSketchCosine is about the slack of a sketch, so a lower bound on the cosine discards few rows.
+const minSketchCosine = 0.45
+
+// querySketch is the form of a query that is compared with the sketches of one center.
+type querySketch struct {
+	tables                  []sketchLine
+	residualNorm, maxCosine float64
+}
+
+// newQuerySketch requires a positive norm.
+func (s Space) newQuerySketch(vector []float32, norm float64, centers centerList, centerIndex int) querySketch {
+	tables := make([]sketchLine, s.getSketchStepCount())
+	weights := centers.copyCenter(centerIndex, len(tables)*sketchStepSize)
+	for index, value := range vector {
+		weights[index] = float32(float64(value)/norm) - weights[index]
+	}
+	residualNorm := max(math.Sqrt(computeWideSquaredNorm(weights)), minSketchNorm)
+	scale, absoluteSum := float32(s.getLevelStep()/s.getDeficitUnit()/residualNorm), 0.0
+	for index := range weights {
+		weights[index] *= scale
+		absoluteSum += math.Abs(float64(weights[index]))
+	}
+	supportedSketchKernel.fillTables(weights, tables)
+	return querySketch{tables, residualNorm, absoluteSum * sketchLevelOffset * s.getDeficitUnit()}
+}
+
+// computeMinCosine returns a lower bound on the cosine of any row with one of norms whose score reaches
+// cutoff (see bound.go). A result that is not positive is no bound.
+func computeMinCosine(metric Metric, queryNorm, cutoff float64, norms normRange) float64 {
+	if metric != Cosine && cutoff <= 2*minSketchNorm*queryNorm || queryNorm == 0 {
+		return 0
+	}
+	switch metric {
+	case L2:
+		norm := math.Sqrt(2 * cutoff)
+		if norm > float64(norms.maximum) {
+			norm = float64(norms.maximum)
+		} else if norm < float64(norms.minimum) {
+			norm = float64(norms.minimum)
+		}
+		cutoff = (cutoff + norm*norm/2) / (norm * queryNorm)
+	case Dot:
+		cutoff /= float64(norms.maximum) * queryNorm
+	}
+	if cutoff > 1 {
+		cutoff = 1
+	}
+	return cutoff - sketchMargin
+}
+
+// applySketches discards rows for those queries of a quad whose threshold is tight enough.
+func (w *worker) applySketches(firstQuery, queryCount int) (isSketched [quadSize]bool) {
+	if len(w.sketches) == 0 || w.block.space != w.space || !activeKernel.scansSketches || w.skippedStages&sketchStage != 0 {
+		return isSketched
+	}
+	var tables quadTables
+	var anyTables []sketchLine
+	for index := range queryCount {
+		sketch, minCosine := w.boundResidualCosine(firstQuery + index)
+		if isSketched[index] = minCosine >= minSketchCosine; isSketched[index] {
+			w.deficits.setInitial(index, int16((minCosine-sketch.maxCosine)/w.deficitUnit)-1)
+			tables[index], anyTables = sketch.tables, sketch.tables
+		}
+	}
+	if anyTables == nil {
+		return isSketched
+	}
+	for index := range isSketched {
+		if !isSketched[index] {
+			w.deficits.setInitial(index, math.MinInt16)
+			tables[index] = anyTables
+		}
+	}
+	supportedSketchKernel.applyBound(w.sketches, tables, &w.deficits, &w.masks)
+	return isSketched
+}
+
+// boundResidualCosine returns the least cosine between the residuals of query and of a hit in the current tile,
+// or 0 if the query should not use the tile's sketches.
+func (w *worker) boundResidualCosine(query int) (sketch *querySketch, minCosine float64) {
+	collector, cutoff := &w.collectors[query], w.getCutoff(query)
+	if cutoff <= 0 || w.tileIndex < int(collector.sketchBackoff.resumeIndex.Load()) {
+		return nil, 0
+	}
+	if w.summary.norms.maximum == 0 {
+		w.summary = w.space.summarizeSketches(w.sketches)
+	}
+	centerIndex := int(w.summary.centerIndex)
+	rowCosine := computeMinCosine(w.space.Metric, collector.wideNorm, float64(cutoff), w.summary.norms)
+	// The range check also covers a damaged header.
+	if rowCosine < minSketchCosine || centerIndex < 0 || uint(w.centers.getLatestIndex()-centerIndex) >= maxScannedCenters {
+		return nil, 0
+	}
+	cached := &collector.sketches[centerIndex%maxScannedCenters]
+	cached.once.Do(func() {
+		cached.querySketch = w.space.newQuerySketch(collector.Vector, collector.wideNorm, w.centers, centerIndex)
+	})
+	// The residuals are as far apart as the directions, whose squared distance is 2 - 2*rowCosine.
+	norm := cached.residualNorm
+	return &cached.querySketch, computeMinCosine(L2, norm, norm*norm/2-(1-rowCosine), w.summary.residualNorms)
+}
