@@ -35,13 +35,13 @@ type kernel struct {
 	// computeSums sets the sums, and for Cosine the squared norms.
 	computeSums func(*pairList)
 	// estimateSums is computeSums with any order and fusion of the operations. It also sets the norms for Dot.
-	estimateSums  func(*pairList)
-	scansSketches bool
+	estimateSums                    func(*pairList)
+	scansSketches, readsPackedLanes bool
 }
 
 // supportedKernels lists the kernels that this build and CPU can run, fastest first.
 var supportedKernels = append(detectSIMDKernels(),
-	kernel{"portable", quantizePortable, addSpanPortable, applyBoundPortable, computeSumsPortable, computeSumsPortable, false})
+	kernel{"portable", quantizePortable, addSpanPortable, applyBoundPortable, computeSumsPortable, computeSumsPortable, false, true})
 
 // supportedSketchKernel is nil if this build or CPU has none.
 var supportedSketchKernel = detectSketchKernel()

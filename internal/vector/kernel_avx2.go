@@ -7,10 +7,10 @@ import "simd/archsimd"
 func detectSIMDKernels() []kernel {
 	var kernels []kernel
 	if archsimd.X86.AVX512() {
-		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, applyBoundAVX512, computeSumsAVX2, estimateSumsAVX2, true})
+		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, applyBoundAVX512, computeSumsAVX2, estimateSumsAVX2, true, false})
 	}
 	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
-		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, applyBoundAVX2, computeSumsAVX2, estimateSumsAVX2, false})
+		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, applyBoundAVX2, computeSumsAVX2, estimateSumsAVX2, false, false})
 	}
 	return kernels
 }

@@ -33,7 +33,10 @@ func (w *worker) rescoreCandidates() {
 	if count == 0 {
 		return
 	}
-	w.prefetchRows(w.candidates.pairs[:count])
+	// The CPU prefetches consecutive rows by itself.
+	if pairs := w.candidates.pairs[:count]; count < maxCandidateCount || pairs[count-1].row != pairs[0].row+count-1 {
+		w.prefetchRows(pairs)
+	}
 	if w.skippedStages&estimateStage == 0 && !w.estimateBypass.shouldSkip() {
 		w.discardByEstimate()
 		w.estimateBypass.recordResult(w.candidates.count < count)

@@ -52,31 +52,39 @@ func computeMinCosine(metric Metric, queryNorm, cutoff float64, norms normRange)
 	return cutoff - sketchMargin
 }
 
-// applySketches discards rows for those queries of a quad whose threshold is tight enough.
-func (w *worker) applySketches(firstQuery, queryCount int) (isSketched [quadSize]bool) {
-	if len(w.sketches) == 0 || w.block.space != w.space || !activeKernel.scansSketches || w.skippedStages&sketchStage != 0 {
-		return isSketched
+// addSketchQuery returns false if the query's threshold is too loose for the sketches of the current tile.
+func (w *worker) addSketchQuery(query int) bool {
+	if len(w.sketches) == 0 {
+		return false
 	}
-	var tables quadTables
-	var anyTables []sketchLine
-	for index := range queryCount {
-		sketch, minCosine := w.boundResidualCosine(firstQuery + index)
-		if isSketched[index] = minCosine >= minSketchCosine; isSketched[index] {
-			w.deficits.setInitial(index, int16((minCosine-sketch.maxCosine)/w.deficitUnit)-1)
-			tables[index], anyTables = sketch.tables, sketch.tables
+	sketch, minCosine := w.boundResidualCosine(query)
+	if isTight := minCosine >= minSketchCosine; !isTight {
+		return false
+	}
+	index := len(w.sketchQueries)
+	w.deficits.setInitial(index, int16((minCosine-sketch.maxCosine)/w.deficitUnit)-1)
+	w.sketchTables[index] = sketch.tables
+	if w.sketchQueries = append(w.sketchQueries, query); len(w.sketchQueries) == quadSize {
+		w.scanSketches()
+	}
+	return true
+}
+
+// scanSketches empties sketchQueries, and passes on their rows that the sketches do not discard.
+func (w *worker) scanSketches() {
+	if len(w.sketchQueries) == 0 {
+		return
+	}
+	for index := range quadSize {
+		if w.sketchMasks[index] = w.tileMask; index >= len(w.sketchQueries) {
+			w.sketchTables[index] = w.sketchTables[0]
 		}
 	}
-	if anyTables == nil {
-		return isSketched
+	supportedSketchKernel.applyBound(w.sketches, w.sketchTables, &w.deficits, &w.sketchMasks)
+	for index, query := range w.sketchQueries {
+		w.routeRows(query, &w.sketchMasks[index], true)
 	}
-	for index := range isSketched {
-		if !isSketched[index] {
-			w.deficits.setInitial(index, math.MinInt16)
-			tables[index] = anyTables
-		}
-	}
-	supportedSketchKernel.applyBound(w.sketches, tables, &w.deficits, &w.masks)
-	return isSketched
+	w.sketchQueries = w.sketchQueries[:0]
 }
 
 // boundResidualCosine returns the least cosine between the residuals of query and of a hit in the current tile,

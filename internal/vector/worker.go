@@ -3,7 +3,6 @@ package vector
 import (
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // worker scans tiles for all queries of a scan. A row passes up to four stages, each more precise and more
@@ -15,6 +14,11 @@ type worker struct {
 	cutoffs    []cachedCutoff
 	codeStates []codeScanState
 	rescorer
+	// Queries need different stages, so each stage collects its own until it has a quad.
+	sketchQueries, codeQueries []int
+	sketchTables               quadTables
+	// mixedQuad holds codeQueries if they are not one of the scan's quads.
+	mixedQuad queryQuad
 
 	// These fields describe the current tile. Bit 0 of a mask is firstRow.
 	tile
@@ -32,8 +36,9 @@ type worker struct {
 type kernelOperands struct {
 	dots     panelDots
 	deficits quadDeficits
-	masks    quadMasks
-	terms    quadTerms
+	// The masks are those of sketchQueries and of codeQueries.
+	sketchMasks, codeMasks quadMasks
+	terms                  quadTerms
 }
 
 // cachedCutoff holds the cutoff of threshold, which is NaN at first.
@@ -86,43 +91,35 @@ func (w *worker) scanTile(tileIndex int) {
 	w.candidates.rows, w.prefetchedRows = w.block.storage, tileMask{}
 	sketchedEnd := min(w.end, w.block.getSketchedEnd(source.End))
 	w.sketches, w.unsketchedRowCount = w.block.getSketches(w.firstRow, sketchedEnd), w.end-sketchedEnd
+	if w.block.space != w.space || !activeKernel.scansSketches || w.skippedStages&sketchStage != 0 {
+		w.sketches = nil
+	}
 	w.codedPanelCount = getPanelCount(min(w.end, w.block.getQuantizedEnd(source.End)) - w.firstRow)
-	for offset := range w.quads {
-		w.scanQuad((tileIndex + offset) % len(w.quads))
+	fullQuadCount := len(w.collectors) / quadSize
+	for quad := range w.quads {
+		if quad < fullQuadCount {
+			quad = (quad + tileIndex) % fullQuadCount
+		}
+		for query := quad * quadSize; query < min((quad+1)*quadSize, len(w.collectors)); query++ {
+			if !w.addSketchQuery(query) {
+				mask := &w.codeMasks[len(w.codeQueries)]
+				*mask = w.tileMask
+				w.routeRows(query, mask, false)
+			}
+		}
 	}
+	w.scanSketches()
+	w.scanCodes()
 	w.rescoreCandidates()
-}
-
-func (w *worker) scanQuad(quad int) {
-	firstQuery, queryCount := quad*quadSize, min(quadSize, len(w.collectors)-quad*quadSize)
-	for index := range queryCount {
-		w.masks[index] = w.tileMask
-	}
-	isSketched := w.applySketches(firstQuery, queryCount)
-	var buffer [quadSize]int
-	denseQueries := buffer[:0]
-	for index := range queryCount {
-		if !w.addSparseRows(firstQuery+index, isSketched[index]) {
-			denseQueries = append(denseQueries, firstQuery+index)
-		}
-	}
-	if len(denseQueries) == 0 {
-		return
-	}
-	for index := range w.masks {
-		if !slices.Contains(denseQueries, firstQuery+index) {
-			w.masks[index] = tileMask{}
-		}
-	}
-	w.scanCodes(quad, denseQueries)
 }
 
 // rowsPerSparseRow is the number of rows whose codes cost a lone query as much as one row's estimate.
 const rowsPerSparseRow = 8
 
-// addSparseRows applies the query's filter if many rows remain. If few do, it adds them as candidates and returns true.
-func (w *worker) addSparseRows(query int, isSketched bool) (isSparse bool) {
-	collector, mask, tileRowCount := &w.collectors[query], &w.masks[query%quadSize], w.end-w.firstRow
+// routeRows applies the query's filter if many rows remain in mask. A few rows become candidates, and
+// many are left for scanCodes.
+func (w *worker) routeRows(query int, mask *tileMask, isSketched bool) {
+	collector, tileRowCount := &w.collectors[query], w.end-w.firstRow
 	elements := mask[:w.getElementCount()]
 	costPerRow := rowsPerSparseRow * min(len(w.collectors), quadSize)
 	rowCount, nonzeroElements := countRows(elements)
@@ -133,11 +130,14 @@ func (w *worker) addSparseRows(query int, isSketched bool) (isSparse bool) {
 		collector.Select(w.source, w.firstRow, mask.getPanelMasks()[:getPanelCount(tileRowCount)])
 		rowCount, nonzeroElements = countRows(elements)
 	}
-	if rowCount*costPerRow > tileRowCount {
-		return false
+	if rowCount*costPerRow <= tileRowCount {
+		w.addMaskedRows(query, mask, nonzeroElements)
+		return
 	}
-	w.addMaskedRows(query, nonzeroElements)
-	return true
+	w.codeMasks[len(w.codeQueries)] = *mask
+	if w.codeQueries = append(w.codeQueries, query); len(w.codeQueries) == quadSize {
+		w.scanCodes()
+	}
 }
 
 // maxUnselectedRowCount is the number of rows whose estimates cost about as much as a call of Query.Select.
@@ -146,7 +146,7 @@ const maxUnselectedRowCount = 6
 // zeroDots is the sum before the first span. Reading it is cheaper than clearing the sums of every panel.
 var zeroDots = new(panelDots)
 
-// codeScanState is a worker's state for the codes and one quad.
+// codeScanState is a worker's state for the codes and one quad. A mixed quad uses that of its first query.
 type codeScanState struct {
 	bypass
 	// runLength is the number of mask elements that are bounded with the same thresholds. It is short while
@@ -154,22 +154,46 @@ type codeScanState struct {
 	runLength int
 }
 
-// scanCodes adds as candidates the masked rows of queries, all of quad, that pass the bound of the codes.
-func (w *worker) scanCodes(quad int, queries []int) {
-	state, elementCount := &w.codeStates[quad], w.getElementCount()
-	w.terms = w.quads[quad].terms
+// getCodeQuad returns a quad that starts with codeQueries.
+func (w *worker) getCodeQuad() *queryQuad {
+	quad, isMixed := w.codeQueries[0]/quadSize, false
+	for index, query := range w.codeQueries {
+		isMixed = isMixed || query != quad*quadSize+index
+	}
+	if !isMixed {
+		return &w.quads[quad]
+	}
+	if w.mixedQuad.spans == nil {
+		w.mixedQuad.spans = make([]querySpan, len(w.quads[quad].spans))
+	}
+	for index, query := range w.codeQueries {
+		w.mixedQuad.copyQuery(index, &w.quads[query/quadSize], query%quadSize)
+	}
+	w.mixedQuad.packLanes()
+	return &w.mixedQuad
+}
+
+// scanCodes empties codeQueries, and adds as candidates their masked rows that pass the bound of the codes.
+func (w *worker) scanCodes() {
+	queries := w.codeQueries
+	if len(queries) == 0 {
+		return
+	}
+	quad, state, elementCount := w.getCodeQuad(), &w.codeStates[queries[0]/quadSize], w.getElementCount()
+	w.terms, w.codeQueries = quad.terms, queries[:0]
+	clear(w.codeMasks[len(queries):])
 	for start, end := 0, 0; start < elementCount; start = end {
 		end = min(start+max(state.runLength, 1), elementCount)
 		if w.skippedStages&codeStage == 0 && !state.shouldSkip() {
-			for _, query := range queries {
-				w.terms[query%quadSize].cutoff = w.getCutoff(query)
+			for index, query := range queries {
+				w.terms[index].cutoff = w.getCutoff(query)
 			}
-			state.recordResult(w.applyCodes(w.quads[quad].spans, start*panelsPerElement, min(end*panelsPerElement, w.codedPanelCount)))
+			state.recordResult(w.applyCodes(quad.spans, start*panelsPerElement, min(end*panelsPerElement, w.codedPanelCount)))
 		}
 		passedCount := 0
-		for _, query := range queries {
-			rowCount, nonzeroElements := countRows(w.masks[query%quadSize][start:end])
-			w.addMaskedRows(query, nonzeroElements<<start)
+		for index, query := range queries {
+			rowCount, nonzeroElements := countRows(w.codeMasks[index][start:end])
+			w.addMaskedRows(query, &w.codeMasks[index], nonzeroElements<<start)
 			passedCount += rowCount
 		}
 		if passedCount > 2*maxCandidateCount {
@@ -186,7 +210,7 @@ func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool
 	lineCount, panels := w.space.getPanelLineCount(), w.block.getPanels(w.firstRow)
 	var boundedRows, discardedRows uint32
 	for panel := start; panel < end; panel++ {
-		rows := w.masks.getPanelUnion(panel)
+		rows := w.codeMasks.getPanelUnion(panel)
 		if rows == 0 {
 			continue
 		}
@@ -195,14 +219,14 @@ func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool
 			activeKernel.addSpan(steps[span*spanSteps:min((span+1)*spanSteps, len(steps))], &spans[span], previous, &w.dots)
 			previous = &w.dots
 		}
-		discardedRows |= activeKernel.applyBound(&w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.masks, panel)
+		discardedRows |= activeKernel.applyBound(&w.dots, (*[termLineCount]panelLine)(steps[len(steps):lineCount]), &w.terms, &w.codeMasks, panel)
 		boundedRows |= rows
 	}
 	return discardedRows != 0 || boundedRows == 0
 }
 
-func (w *worker) addMaskedRows(query int, elements uint64) {
-	for mask := &w.masks[query%quadSize]; elements != 0; elements &= elements - 1 {
+func (w *worker) addMaskedRows(query int, mask *tileMask, elements uint64) {
+	for ; elements != 0; elements &= elements - 1 {
 		index := bits.TrailingZeros64(elements)
 		w.addCandidates(query, w.firstRow+index*sketchRowCount, mask[index])
 	}
