@@ -34,13 +34,14 @@ func NewScanner(workerCount int) *Scanner {
 
 // scan is the state that the workers of one pass over the sources share.
 type scan struct {
-	space        Space
-	centers      centerList
-	deficitUnit  float64
-	sources      []Source
-	tiles        []tile
-	collectors   []collector
-	queryVectors []float32
+	space         Space
+	centers       centerList
+	deficitUnit   float64
+	candidateCost int
+	sources       []Source
+	tiles         []tile
+	collectors    []collector
+	queryVectors  []float32
 	// quads[i] holds the queries of collectors[i*quadSize:].
 	quads         []queryQuad
 	skippedStages stageSet
@@ -76,7 +77,7 @@ func (s *Scanner) Search(ctx context.Context, space Space, queries []Query, sour
 // runScan stops early if ctx ends.
 func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sources []Source, skippedStages stageSet) []collector {
 	shared := &scan{
-		space: space, centers: space.Centers.getCenters(), deficitUnit: space.getDeficitUnit(),
+		space: space, centers: space.Centers.getCenters(), deficitUnit: space.getDeficitUnit(), candidateCost: space.getCandidateCost(len(queries)),
 		sources: sources, tiles: splitSources(sources, space.getTileRowCount()),
 		collectors: make([]collector, len(queries)), queryVectors: make([]float32, 0, len(queries)*space.Dimension), skippedStages: skippedStages,
 	}

@@ -113,24 +113,27 @@ func (w *worker) scanTile(tileIndex int) {
 	w.rescoreCandidates()
 }
 
-// rowsPerSparseRow is the number of rows whose codes cost a lone query as much as one row's estimate.
-const rowsPerSparseRow = 8
+// getCandidateCost returns the number of rows whose codes cost a query as much as one candidate. A candidate has
+// four times the bytes, is read at half the rate, and starts with a cache miss that is worth about 96 components.
+func (s Space) getCandidateCost(queryCount int) int {
+	return 8 * (s.Dimension + 96) / max(s.Dimension, 32) * min(queryCount, quadSize)
+}
 
 // routeRows applies the query's filter if many rows remain in mask. A few rows become candidates, and
 // many are left for scanCodes.
 func (w *worker) routeRows(query int, mask *tileMask, isSketched bool) {
 	collector, tileRowCount := &w.collectors[query], w.end-w.firstRow
 	elements := mask[:w.getElementCount()]
-	costPerRow := rowsPerSparseRow * min(len(w.collectors), quadSize)
 	rowCount, nonzeroElements := countRows(elements)
 	if isSketched {
-		collector.sketchBackoff.recordResult(w.tileIndex, (rowCount-w.unsketchedRowCount)*costPerRow <= tileRowCount)
+		// Sketches cost up to half as much as codes. A single row is no evidence against them in a short tile.
+		collector.sketchBackoff.recordResult(w.tileIndex, (rowCount-w.unsketchedRowCount-1)*w.candidateCost <= tileRowCount/2)
 	}
 	if collector.Select != nil && (!isSketched || rowCount > maxUnselectedRowCount) {
 		collector.Select(w.source, w.firstRow, mask.getPanelMasks()[:getPanelCount(tileRowCount)])
 		rowCount, nonzeroElements = countRows(elements)
 	}
-	if rowCount*costPerRow <= tileRowCount {
+	if rowCount*w.candidateCost <= tileRowCount {
 		w.addMaskedRows(query, mask, nonzeroElements)
 		return
 	}
