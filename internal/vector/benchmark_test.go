@@ -36,18 +36,20 @@ func buildFullBlock(space Space, vectors []float32) *Block {
 func generateDataSet(space Space, distributionName string, rowCount, sourceCount int) ([]Source, []float32) {
 	center := make([]float32, space.Dimension)
 	fillGaussian(rand.New(rand.NewPCG(0, 0)), center, 1)
-	// In a collection that grows over time, few blocks precede the first center. These are all built at once.
-	buildFullBlock(space, generateVectors(rand.New(rand.NewPCG(4, 0)), space, distributions[distributionName], center, firstWindowSize*sketchRowCount))
-	sources := make([]Source, sourceCount)
+	sources, vectors := make([]Source, sourceCount), make([][]float32, sourceCount)
 	var group sync.WaitGroup
 	for index := range sources {
 		group.Go(func() {
 			random, count := rand.New(rand.NewPCG(1, uint64(index))), rowCount/sourceCount
-			rows := newVisibleRows(random, count)
-			sources[index] = Source{Block: buildFullBlock(space, generateVectors(random, space, distributions[distributionName], center, count)), End: count, Rows: rows}
+			sources[index] = Source{End: count, Rows: newVisibleRows(random, count)}
+			vectors[index] = generateVectors(random, space, distributions[distributionName], center, count)
 		})
 	}
 	group.Wait()
+	// The order of the blocks determines the centers.
+	for index := range sources {
+		sources[index].Block = buildFullBlock(space, vectors[index])
+	}
 	return sources, generateVectors(rand.New(rand.NewPCG(2, 0)), space, distributions[distributionName], center, 1024)
 }
 
@@ -66,13 +68,13 @@ func runSearches(b *testing.B, space Space, sources []Source, queryVectors []flo
 }
 
 var scanVariants = map[string]stageSet{
-	"no_sketches": sketchStage, "no_estimates": estimateStage, "no_extrapolation": extrapolationStage, "float32": ^stageSet(0),
+	"no_sketches": sketchStage, "no_prefixes": prefixStage, "no_estimates": estimateStage, "no_extrapolation": extrapolationStage, "float32": ^stageSet(0),
 }
 
 // BenchmarkSearch is a large matrix; select cases with -bench.
 func BenchmarkSearch(b *testing.B) {
 	for _, size := range []struct{ dimension, rowCount, sourceCount int }{{64, 1_000_000, 256}, {64, 1_000_000, 1}, {768, 200_000, 256}} {
-		for _, distributionName := range []string{"gaussian", "clustered", "unit_clusters", "offset_clusters", "near_duplicates"} {
+		for _, distributionName := range []string{"gaussian", "clustered", "unit_clusters", "offset_clusters", "skewed_clusters", "near_duplicates"} {
 			b.Run(fmt.Sprintf("dimension=%d/sources=%d/%s", size.dimension, size.sourceCount, distributionName), func(b *testing.B) {
 				space := Space{Dimension: size.dimension, Metric: L2, Centers: new(CenterTracker)}
 				sources, queryVectors := generateDataSet(space, distributionName, size.rowCount, size.sourceCount)

@@ -45,10 +45,8 @@ func (s Space) WriteCodes(writer io.Writer, vectors []float32) error {
 	if err := writeLines(writer, vectors, s.Dimension, s.getPanelsSize, s.encodePanels); err != nil || !hasSketches(len(vectors)/s.Dimension) {
 		return err
 	}
-	centerIndex := s.Centers.getCenters().getLatestIndex()
-	return writeLines(writer, vectors, s.Dimension, s.getSketchesSize, func(panels []sketchLine, chunk []float32) {
-		s.encodeSketches(panels, chunk, centerIndex)
-	})
+	encoder := s.newSketchEncoder(s.Centers.getCenters().getLatestIndex())
+	return writeLines(writer, vectors, s.Dimension, s.getSketchesSize, encoder.encodeSketches)
 }
 
 func writeLines[Line any](writer io.Writer, vectors []float32, dimension int, getSize func(rowCount int) int, encode func([]Line, []float32)) error {
@@ -100,7 +98,7 @@ func (b *Block) extendSketches(start, end int) {
 	if start > 0 {
 		centerIndex = int(castPointer[sketchHeader](&b.sketches[0]).centerIndex)
 	}
-	b.space.encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension], centerIndex)
+	b.space.newSketchEncoder(centerIndex).encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension])
 }
 
 // getSketchedEnd returns the number of rows that have sketches once the block holds rowCount rows.

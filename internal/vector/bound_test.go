@@ -17,6 +17,8 @@ func forEachTestRow(trialCount int, visit func(space Space, row []float32)) {
 			space := Space{Dimension: []int{1, 3, 64, 100}[trial%4], Metric: []Metric{L2, Cosine, Dot}[(index+trial)%3]}
 			if trial%13 == 12 {
 				space.Dimension = 4096
+			} else if trial%13 == 6 {
+				space.Dimension = 301
 			}
 			center := make([]float32, space.Dimension)
 			fillGaussian(random, center, 1)
@@ -46,40 +48,86 @@ func TestCodesKeepRowInTheWorstDirections(t *testing.T) {
 	}
 }
 
-// A query parallel to the error needs a part of the row itself to reach minSketchCosine.
-func TestSketchKeepsRowInTheWorstDirections(t *testing.T) {
+func skipWithoutSketchKernel(t *testing.T) {
 	if supportedSketchKernel == nil {
 		t.Skip("this build or CPU has no sketch kernel")
 	}
+}
+
+// The bound is tight for a query whose residual is parallel to the row's quantization error, and that of the
+// prefix if the suffix is the row's own. The query needs a part of the row itself to reach minSketchCosine.
+func TestSketchKeepsRowInTheWorstDirections(t *testing.T) {
+	skipWithoutSketchKernel(t)
+	random := rand.New(rand.NewPCG(2, 0))
 	forEachTestRow(25, func(space Space, row []float32) {
-		levelStep := space.getLevelStep() * math.Sqrt(computeWideSquaredNorm(row))
+		center, direction := make([]float32, len(row)), slices.Clone(row)
+		fillGaussian(random, center, float64(random.IntN(2))*0.5/math.Sqrt(float64(len(row))))
+		space.Centers = &CenterTracker{centers: [][]float32{center}}
+		normalizeVector(direction, 1)
+		residual := slices.Clone(direction)
+		for index := range residual {
+			residual[index] -= center[index]
+		}
+		levelStep := space.getLevelStep() * math.Sqrt(computeWideSquaredNorm(residual))
 		queries := [][]float32{row}
-		for _, quantizedWeight := range []float64{1, 0.95, 0.9, 0.8, 0.6} {
-			query := slices.Clone(row)
-			for index, value := range row {
-				level := min(max(math.Round(float64(value)/levelStep+sketchLevelOffset), 0), maxSketchLevel)
-				query[index] -= float32(quantizedWeight * (level - sketchLevelOffset) * levelStep)
+		for _, changedStepCount := range []int{space.getPrefixStepCount(), space.getSketchStepCount()} {
+			for _, quantizedWeight := range []float64{1, 0.95, 0.9, 0.8, 0.6} {
+				query := slices.Clone(direction)
+				for index, value := range residual {
+					if index%space.getSketchStepCount() < changedStepCount {
+						level := min(max(math.Round(float64(value)/levelStep+sketchLevelOffset), 0), maxSketchLevel)
+						query[index] -= float32(quantizedWeight * (level - sketchLevelOffset) * levelStep)
+					}
+				}
+				normalizeVector(query, math.Sqrt(computeWideSquaredNorm(row)))
+				queries = append(queries, query)
 			}
-			queries = append(queries, query)
 		}
 		requireFoundAtExactDistance(t, buildFullBlock(space, slices.Repeat(row, sketchRowCount)), queries...)
 	})
 }
 
-// requireFoundAtExactDistance searches the last row of block for each valid query.
-func requireFoundAtExactDistance(t *testing.T, block *Block, queries ...[]float32) {
+// requireFoundAtExactDistance searches the last row of block for each valid query, alone and in a batch.
+func requireFoundAtExactDistance(t *testing.T, block *Block, vectors ...[]float32) {
 	t.Helper()
 	space, row := block.space, len(block.storage)/block.space.Dimension-1
 	sources := []Source{{Block: block, Start: row, End: row + 1, Rows: visibleRows{}}}
-	for _, query := range queries {
-		if space.Validate(query) != nil {
-			continue
+	var queries []Query
+	for _, vector := range vectors {
+		if space.Validate(vector) == nil {
+			queries = append(queries, Query{Vector: vector, TopK: 1, MaxDistance: new(computeOracleDistance(space.Metric, vector, block.storage[row*space.Dimension:]))})
 		}
-		distance := computeOracleDistance(space.Metric, query, block.storage[row*space.Dimension:])
-		hits, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: query, TopK: 1, MaxDistance: &distance}}, sources)
-		require.NoError(t, err)
-		require.Equal(t, []Hit{{Row: row, Distance: distance}}, hits[0], "%s kernel, %+v", activeKernel.name, space)
 	}
+	for _, batch := range append(slices.Collect(slices.Chunk(queries, 1)), queries) {
+		results, err := NewScanner(1).Search(t.Context(), space, batch, sources)
+		require.NoError(t, err)
+		for index, query := range batch {
+			require.Equal(t, []Hit{{Row: row, Distance: *query.MaxDistance}}, results[index], "%s kernel, %+v", activeKernel.name, space)
+		}
+	}
+}
+
+// stageCounts holds the numbers of rows that reached the stages after the sketches. Codes count once per quad.
+type stageCounts struct{ coded, estimated, exact int }
+
+func countStageRows(t *testing.T, kernel kernel, space Space, queries []Query, sources []Source) (counts stageCounts) {
+	counting := kernel
+	counting.applyBound = func(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
+		counts.coded += PanelRowCount
+		return kernel.applyBound(dots, termLines, queries, masks, panel)
+	}
+	counting.estimateSums = func(list *pairList) {
+		counts.estimated += list.count
+		kernel.estimateSums(list)
+	}
+	counting.computeSums = func(list *pairList) {
+		counts.exact += list.count
+		kernel.computeSums(list)
+	}
+	activateKernel(t, counting)
+	_, err := NewScanner(1).Search(t.Context(), space, queries, sources)
+	require.NoError(t, err)
+	return counts
 }
 
 func TestEachStageDiscardsMostRows(t *testing.T) {
@@ -88,30 +136,44 @@ func TestEachStageDiscardsMostRows(t *testing.T) {
 		space := Space{Dimension: 100, Metric: metric, Centers: new(CenterTracker)}
 		sources, queryVectors := generateDataSet(space, "offset_clusters", rowCount, 30)
 		for _, kernel := range supportedKernels {
-			var codedCount, estimatedCount, exactCount int
-			counting := kernel
-			counting.applyBound = func(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
-				codedCount += PanelRowCount
-				return kernel.applyBound(dots, termLines, queries, masks, panel)
-			}
-			counting.estimateSums = func(list *pairList) {
-				estimatedCount += list.count
-				kernel.estimateSums(list)
-			}
-			counting.computeSums = func(list *pairList) {
-				exactCount += list.count
-				kernel.computeSums(list)
-			}
-			activateKernel(t, counting)
-			_, err := NewScanner(1).Search(t.Context(), space, []Query{{Vector: queryVectors[:space.Dimension], TopK: 2}}, sources)
-			require.NoError(t, err)
+			counts := countStageRows(t, kernel, space, []Query{{Vector: queryVectors[:space.Dimension], TopK: 2}}, sources)
 			if kernel.scansSketches && supportedSketchKernel != nil {
-				require.Less(t, codedCount, rowCount/5, "%s kernel, %+v", kernel.name, space)
+				require.Less(t, counts.coded, rowCount/5, "%s kernel, %+v", kernel.name, space)
 			}
-			require.Less(t, estimatedCount, rowCount/50, "%s kernel, %+v", kernel.name, space)
-			require.Less(t, exactCount, estimatedCount, "%s kernel, %+v", kernel.name, space)
+			require.Less(t, counts.estimated, rowCount/50, "%s kernel, %+v", kernel.name, space)
+			require.Less(t, counts.exact, counts.estimated, "%s kernel, %+v", kernel.name, space)
 		}
 	}
+}
+
+func TestPrefixAloneDiscardsDistantRows(t *testing.T) {
+	skipWithoutSketchKernel(t)
+	space := Space{Dimension: 768, Metric: Cosine}
+	sources, queryVectors := generateDataSet(space, "gaussian", 1024, 1)
+	for panel := range slices.Chunk(sources[0].Block.sketches, space.getSketchLineCount(sketchRowCount)) {
+		// The whole sketch of a row with this slack discards nothing.
+		copy(castSlice[int16](castPointer[sketchHeader](&panel[0]).slacks[:]), slices.Repeat([]int16{math.MaxInt16}, sketchRowCount))
+	}
+	var queries []Query
+	for vector := range slices.Chunk(queryVectors[:(quadSize+1)*space.Dimension], space.Dimension) {
+		queries = append(queries, Query{Vector: vector, TopK: 1, MaxDistance: new(float32(0.1))})
+	}
+	require.Zero(t, countStageRows(t, activeKernel, space, queries, sources))
+}
+
+func TestQueriesOfDifferentQuadsShareOnePassOverTheCodes(t *testing.T) {
+	const rowCount = 1024
+	space := Space{Dimension: 16, Metric: L2}
+	sources, queryVectors := generateDataSet(space, "gaussian", rowCount, 1)
+	sources[0].Block.sketches = nil
+	queries := make([]Query, quadSize*quadSize)
+	for index := range queries {
+		queries[index] = Query{Vector: queryVectors[index*space.Dimension:][:space.Dimension], TopK: 1, MaxDistance: new(float32(1))}
+		if index%quadSize != 1 {
+			queries[index].Select = func(_, _ int, masks []uint32) { clear(masks) }
+		}
+	}
+	require.Equal(t, rowCount, countStageRows(t, activeKernel, space, queries, sources).coded)
 }
 
 func TestCenterFollowsTheMeanDirectionButNotSamplingNoise(t *testing.T) {

@@ -128,6 +128,18 @@ var distributions = map[string]distribution{
 		}
 		normalizeVector(vector, 1)
 	},
+	// Like real embeddings, these have a common component, a power-law spectrum and unequal norms.
+	"skewed_clusters": func(random *rand.Rand, center, vector []float32) {
+		fillClusterMember(random, vector, 1024)
+		for index := range vector {
+			vector[index] /= computeSqrt(float32(index + 1))
+		}
+		normalizeVector(vector, math.Sqrt(computeWideSquaredNorm(center)))
+		for index := range vector {
+			vector[index] += center[index]
+		}
+		normalizeVector(vector, 10*math.Exp(0.2*random.NormFloat64()))
+	},
 	"one_cluster":      newPerturbation(0.05),
 	"near_duplicates":  newPerturbation(1e-6),
 	"exact_duplicates": newPerturbation(0),

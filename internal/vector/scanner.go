@@ -18,6 +18,7 @@ const (
 	codeStage
 	estimateStage
 	extrapolationStage
+	prefixStage
 )
 
 // Scanner searches sources by brute force.

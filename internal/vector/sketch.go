@@ -1,7 +1,6 @@
 package vector
 
 import (
-	"encoding/binary"
 	"math"
 	"unsafe"
 )
@@ -17,6 +16,10 @@ import (
 // where maxCosine is v·u' for the best possible levels, and each component adds a non-negative deficit. A byte
 // holds three levels, so one lookup in a query's 64-entry table gives three deficits of a row. Deficits are
 // rounded down to a multiple of deficitUnit, and their sums saturate, both of which only raise the bound.
+//
+// A long sketch is also bounded after a prefix p of its components, without reading the suffix s:
+//
+//	v·u <= v[p]·u'[p] + |v[p]| |u[p] - u'[p]| + |v[s]| |u[s]|.
 const (
 	sketchRowCount    = 64
 	sketchStepSize    = 3
@@ -24,6 +27,8 @@ const (
 	sketchLevelOffset = 1.5
 	// sketchSpanSteps is the number of deficits that are summed in one byte. It is even.
 	sketchSpanSteps = 22
+	// Below minPrefixDimension, the bound of a prefix varies too much to discard all rows of a panel.
+	minPrefixDimension = 256
 
 	// gaussianLevelStep minimizes the error of four evenly spaced levels for a standard normal value.
 	gaussianLevelStep = 0.996
@@ -51,8 +56,19 @@ type sketchHeader struct {
 // sketchSummary describes the rows of some panels of one block.
 type sketchSummary struct {
 	norms, residualNorms normRange
+	// These are the largest |u[p] - u'[p]| and |u[s]|.
+	maxPrefixSlack, maxSuffixNorm float32
 	// centerIndex is the same throughout a block.
 	centerIndex int32
+}
+
+func (s *sketchSummary) includePrefix(prefixSlack, suffixNorm float32) {
+	if prefixSlack > s.maxPrefixSlack {
+		s.maxPrefixSlack = prefixSlack
+	}
+	if suffixNorm > s.maxSuffixNorm {
+		s.maxSuffixNorm = suffixNorm
+	}
 }
 
 const sketchHeaderLineCount = 3
@@ -84,12 +100,16 @@ type componentGroup = [16]float32
 type sketchKernel struct {
 	// subtractCenter replaces vector with its residual.
 	subtractCenter func(vector, center []componentGroup) (norm, residualNorm float32)
-	// quantize writes the level of each of dimension components times scale, and returns the squared error in levels.
-	quantize func(residual []componentGroup, dimension int, scale float32, levels []uint8) (squaredError float32)
+	// quantize writes the level of each component times scale, and replaces the component with its error in levels.
+	quantize func(residual []componentGroup, scale float32, levels []uint8)
+	// computeNorm returns the norm of the components whose mask is 1. The others have 0.
+	computeNorm func(vector, mask []componentGroup) float32
 	// fillTables computes the deficits of each step from its components' weights, in deficit units per level.
 	fillTables func(weights []float32, tables []sketchLine)
 	// applyBound clears the mask bits of the rows whose deficit exceeds their slack.
 	applyBound func(panels []sketchLine, tables quadTables, deficits *quadDeficits, masks *quadMasks)
+	// applyLoneBound is applyBound for the first query only.
+	applyLoneBound func(panels, tables []sketchLine, deficits *quadDeficits, mask *tileMask)
 }
 
 // quadTables holds a table per step for each query of a quad.
@@ -99,7 +119,12 @@ type quadTables [quadSize][]sketchLine
 type sketchDeficits [quadSize][2][sketchRowCount / 2]int16
 
 // quadDeficits holds the deficits with which every panel starts, and scratch space for those after a span.
-type quadDeficits struct{ initial, partial sketchDeficits }
+type quadDeficits struct {
+	initial, partial sketchDeficits
+	// A panel is discarded if all deficits exceed their query's limit after prefixStepCount steps, unless that is 0.
+	prefixLimits    [quadSize]int16
+	prefixStepCount int
+}
 
 func (d *quadDeficits) setInitial(query int, deficit int16) {
 	word := uint64(uint16(deficit)) * 0x0001_0001_0001_0001
@@ -111,6 +136,15 @@ func (d *quadDeficits) setInitial(query int, deficit int16) {
 // getSketchStepCount returns an even number.
 func (s Space) getSketchStepCount() int {
 	return (s.Dimension + 2*sketchStepSize - 1) / (2 * sketchStepSize) * 2
+}
+
+// getPrefixStepCount returns the whole spans that are nearest to 60% of the steps, or 0. Such a prefix discards
+// unrelated rows if hits need a cosine of about 0.78. A shorter one would need more.
+func (s Space) getPrefixStepCount() int {
+	if s.Dimension < minPrefixDimension {
+		return 0
+	}
+	return (s.getSketchStepCount()*3/5 + sketchSpanSteps/2) / sketchSpanSteps * sketchSpanSteps
 }
 
 // getSketchLineCount returns the size of the panels that hold rowCount rows.
@@ -130,54 +164,13 @@ func (s Space) getDeficitUnit() float64 {
 	return saturatingDeficit / math.MaxUint8 * min(1, sketchSpanSteps*sketchStepSize/float64(s.Dimension))
 }
 
-// encodeSketches fills panels from vectors, whose first row starts a panel.
-func (s Space) encodeSketches(panels []sketchLine, vectors []float32, centerIndex int) {
-	stepCount, levelStep, unit := s.getSketchStepCount(), float32(s.getLevelStep()), float32(s.getDeficitUnit())
-	residual := make([]componentGroup, (s.Dimension+len(componentGroup{})-1)/len(componentGroup{}))
-	center := castSlice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, len(residual)*len(componentGroup{})))
-	levels := make([]uint8, stepCount*sketchStepSize+len(componentGroup{}))
-	for ; len(vectors) > 0; panels = panels[sketchHeaderLineCount+stepCount:] {
-		s.Centers.addSample(vectors[:s.Dimension])
-		header := castPointer[sketchHeader](&panels[0])
-		*header = sketchHeader{sketchSummary: sketchSummary{emptyNormRange, emptyNormRange, int32(centerIndex)}}
-		for row := range min(sketchRowCount, len(vectors)/s.Dimension) {
-			vectors = vectors[copy(castSlice[float32](residual)[:s.Dimension], vectors):]
-			norm, residualNorm := supportedSketchKernel.subtractCenter(residual, center)
-			header.norms.includeNorm(norm)
-			if norm >= minSketchNorm {
-				header.residualNorms.includeNorm(residualNorm)
-			}
-			slack := levelStep * computeSqrt(supportedSketchKernel.quantize(residual, s.Dimension, 1/(levelStep*max(residualNorm, minSketchNorm)), levels))
-			half, lane := row/(sketchRowCount/2), row%(sketchRowCount/2)
-			header.slacks[half][lane] = int16(slack/unit) + 1
-			packLevels(panels[sketchHeaderLineCount:][:stepCount], uint(2*lane+half), levels)
-		}
-	}
-}
-
-// packLevels packs eight steps at a time, so levels needs eight bytes of padding.
-func packLevels(steps []sketchLine, column uint, levels []uint8) {
-	stepCount := len(steps)
-	for column %= sketchRowCount; ; steps, levels = steps[8:], levels[8:] {
-		first, second, third := binary.LittleEndian.Uint64(levels), binary.LittleEndian.Uint64(levels[stepCount:]), binary.LittleEndian.Uint64(levels[2*stepCount:])
-		packed := first | second<<2 | third<<4
-		if len(steps) < 8 {
-			for step := range steps {
-				steps[step][column], packed = uint8(packed), packed>>8
-			}
-			return
-		}
-		steps[0][column], steps[1][column], steps[2][column], steps[3][column] = uint8(packed), uint8(packed>>8), uint8(packed>>16), uint8(packed>>24)
-		steps[4][column], steps[5][column], steps[6][column], steps[7][column] = uint8(packed>>32), uint8(packed>>40), uint8(packed>>48), uint8(packed>>56)
-	}
-}
-
 func (s Space) summarizeSketches(panels []sketchLine) sketchSummary {
 	summary, lineCount := castPointer[sketchHeader](&panels[0]).sketchSummary, s.getSketchLineCount(sketchRowCount)
 	for index := lineCount; index < len(panels); index += lineCount {
 		header := castPointer[sketchHeader](&panels[index])
 		summary.norms.includeRange(header.norms)
 		summary.residualNorms.includeRange(header.residualNorms)
+		summary.includePrefix(header.maxPrefixSlack, header.maxSuffixNorm)
 	}
 	return summary
 }

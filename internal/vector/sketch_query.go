@@ -1,6 +1,9 @@
 package vector
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // minSketchCosine is about the slack of a sketch, so a lower bound on the cosine discards few rows.
 const minSketchCosine = 0.45
@@ -9,6 +12,8 @@ const minSketchCosine = 0.45
 type querySketch struct {
 	tables                  []sketchLine
 	residualNorm, maxCosine float64
+	// maxSuffixCosine is the suffix's part of maxCosine. The norms are |v[p]| and |v[s]|.
+	maxSuffixCosine, prefixNorm, suffixNorm float64
 }
 
 // newQuerySketch requires a positive norm.
@@ -19,13 +24,35 @@ func (s Space) newQuerySketch(vector []float32, norm float64, centers centerList
 		weights[index] = float32(float64(value)/norm) - weights[index]
 	}
 	residualNorm := max(math.Sqrt(computeWideSquaredNorm(weights)), minSketchNorm)
-	scale, absoluteSum := float32(s.getLevelStep()/s.getDeficitUnit()/residualNorm), 0.0
+	sketch, prefixStepCount := querySketch{tables: tables, residualNorm: residualNorm}, s.getPrefixStepCount()
+	for components := range slices.Chunk(weights, len(tables)) {
+		prefix, suffix := components[:prefixStepCount], components[prefixStepCount:]
+		maxLevelValue := sketchLevelOffset * s.getLevelStep() / residualNorm
+		maxSuffixCosine := sumMagnitudes(suffix) * maxLevelValue
+		sketch.maxCosine += sumMagnitudes(prefix)*maxLevelValue + maxSuffixCosine
+		sketch.maxSuffixCosine += maxSuffixCosine
+		sketch.prefixNorm += computeWideSquaredNorm(prefix)
+		sketch.suffixNorm += computeWideSquaredNorm(suffix)
+	}
+	sketch.prefixNorm, sketch.suffixNorm = math.Sqrt(sketch.prefixNorm)/residualNorm, math.Sqrt(sketch.suffixNorm)/residualNorm
+	scale := float32(s.getLevelStep() / s.getDeficitUnit() / residualNorm)
 	for index := range weights {
 		weights[index] *= scale
-		absoluteSum += math.Abs(float64(weights[index]))
 	}
 	supportedSketchKernel.fillTables(weights, tables)
-	return querySketch{tables, residualNorm, absoluteSum * sketchLevelOffset * s.getDeficitUnit()}
+	return sketch
+}
+
+func sumMagnitudes(vector []float32) (sum float64) {
+	for _, value := range vector {
+		sum += math.Abs(float64(value))
+	}
+	return sum
+}
+
+// getPrefixSlack returns the term that replaces a row's slack and the deficits of its suffix in the bound.
+func (q *querySketch) getPrefixSlack(rows *sketchSummary) float64 {
+	return q.prefixNorm*float64(rows.maxPrefixSlack) + q.suffixNorm*float64(rows.maxSuffixNorm) - q.maxSuffixCosine
 }
 
 // computeMinCosine returns a lower bound on the cosine of any row with one of norms whose score reaches
@@ -63,6 +90,7 @@ func (w *worker) addSketchQuery(query int) bool {
 	}
 	index := len(w.sketchQueries)
 	w.deficits.setInitial(index, int16((minCosine-sketch.maxCosine)/w.deficitUnit)-1)
+	w.deficits.prefixLimits[index] = int16(sketch.getPrefixSlack(&w.summary)/w.deficitUnit) + 1
 	w.sketchTables[index] = sketch.tables
 	if w.sketchQueries = append(w.sketchQueries, query); len(w.sketchQueries) == quadSize {
 		w.scanSketches()
@@ -72,15 +100,20 @@ func (w *worker) addSketchQuery(query int) bool {
 
 // scanSketches empties sketchQueries, and passes on their rows that the sketches do not discard.
 func (w *worker) scanSketches() {
-	if len(w.sketchQueries) == 0 {
+	switch len(w.sketchQueries) {
+	case 0:
 		return
-	}
-	for index := range quadSize {
-		if w.sketchMasks[index] = w.tileMask; index >= len(w.sketchQueries) {
-			w.sketchTables[index] = w.sketchTables[0]
+	case 1:
+		w.sketchMasks[0] = w.tileMask
+		supportedSketchKernel.applyLoneBound(w.sketches, w.sketchTables[0], &w.deficits, &w.sketchMasks[0])
+	default:
+		for index := range quadSize {
+			if w.sketchMasks[index] = w.tileMask; index >= len(w.sketchQueries) {
+				w.sketchTables[index], w.deficits.prefixLimits[index] = w.sketchTables[0], math.MinInt16
+			}
 		}
+		supportedSketchKernel.applyBound(w.sketches, w.sketchTables, &w.deficits, &w.sketchMasks)
 	}
-	supportedSketchKernel.applyBound(w.sketches, w.sketchTables, &w.deficits, &w.sketchMasks)
 	for index, query := range w.sketchQueries {
 		w.routeRows(query, &w.sketchMasks[index], true)
 	}

@@ -75,6 +75,9 @@ func newWorker(shared *scan) *worker {
 		codeStates: make([]codeScanState, len(shared.quads)), cutoffs: make([]cachedCutoff, len(shared.collectors)),
 	}
 	w.candidates.space, w.candidates.queries = shared.space, shared.queryVectors
+	if shared.skippedStages&prefixStage == 0 {
+		w.deficits.prefixStepCount = shared.space.getPrefixStepCount()
+	}
 	for index := range w.cutoffs {
 		w.cutoffs[index].threshold = float32(math.NaN())
 	}
