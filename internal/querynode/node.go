@@ -127,6 +127,8 @@ type queryNode struct {
 	interpreterScanner *vector.Scanner
 	searches           *searchQueue
 	responses          *responselimit.Limiter
+	// releaseSlots is a semaphore with an element for each scanInput that is being released.
+	releaseSlots chan struct{}
 	// Only followPlacement replaces assignment.
 	assignment       atomic.Pointer[assignment]
 	pendingReadCount atomic.Int64
@@ -137,6 +139,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	shared.reencodesSeals = config.shouldReencodeSeals()
 	n := &queryNode{dependencies: shared, name: name, config: config, uptime: clock.NewUptime(shared.readClocks), scanner: newScanner(), interpreterScanner: newInterpreterScanner()}
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
+	n.releaseSlots = make(chan struct{}, maxPendingReleases)
 	n.responses = responselimit.New(shared.memory.responseLimit, n.refuseResponse)
 	n.assignment.Store(&assignment{})
 	n.registerGauges(factory)
@@ -168,4 +171,5 @@ func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportR
 		})
 	})
 	tasks.Wait()
+	n.waitForReleases()
 }

@@ -65,11 +65,31 @@ func (s *scanInput) release() {
 	scanInputPool.Put(s)
 }
 
+const maxPendingReleases = 64
+
+// startRelease releases input in the background, because the last view of a chunk unmaps it, which must not delay results.
+func (n *queryNode) startRelease(input *scanInput) {
+	n.releaseSlots <- struct{}{}
+	go func() {
+		input.release()
+		<-n.releaseSlots
+	}()
+}
+
+// waitForReleases returns once the inputs of all finished scans are released.
+func (n *queryNode) waitForReleases() {
+	for range maxPendingReleases {
+		n.releaseSlots <- struct{}{}
+	}
+	for range maxPendingReleases {
+		<-n.releaseSlots
+	}
+}
+
 // scanShards is the node's scanFunc.
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
 	input, coverage := acquireScanInput(shards)
-	// Releasing the last view of a chunk unmaps it, which must not delay the results.
-	defer func() { go input.release() }()
+	defer n.startRelease(input)
 	scanQueries := make([]vector.Query, len(queries))
 	for index := range queries {
 		scanQueries[index] = queries[index].Query
