@@ -85,6 +85,7 @@ func (w *worker) addSketchQuery(query int) bool {
 		return false
 	}
 	sketch, minCosine := w.boundResidualCosine(query)
+	// A damaged header can make minCosine NaN.
 	if isTight := minCosine >= minSketchCosine; !isTight {
 		return false
 	}
