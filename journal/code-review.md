@@ -67,3 +67,59 @@ These were found by reading, and fixed later: see [suspended machines](suspended
   quorum in that time, the writes that they acknowledge are lost.
 - `recover` cannot read a quarantined WAL. If a majority of a group's disks are old or corrupt at once, it keeps only
   what the other replica and the object store hold.
+
+## Second review: the speed changes
+
+Another model that had written none of the code read `058b20a..8685e42`. It found no lost write and no wrong search result.
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| **One log group without a quorum made a gateway refuse most inserts for the other shards** | Blocked inserts stay in flight until their timeout. They passed for a surge, or outlasted a real one, and then filled the limit. Each refusal renewed it | See below | `TestUnavailableShardCausesNoRefusal`, `TestRefusalsEndAfterOverloadAlthoughAShardIsUnavailable` |
+| A query node panics instead of reloading one shard | A rebuild cannot remove a damaged row from the key index. The next lookup of its key used a position that no segment held | One function locates a position, and reports its absence | `TestRebuildReportsDamageOfACompactedRow` |
+| The same | A lookup read a key before verifying its offsets | A key with invalid offsets is nil, which differs from every key and so is verified | `TestLookupFindsItsRowOrReportsDamage` |
+| SIGTERM waits 3 s during a recovery | A frozen replica keeps its Raft role, so the handover waited for it | The handover skips it | `TestShutdownDoesNotWaitForAFrozenGroup` |
+| `GOGC` is ignored | Query and flush nodes set the percentage unconditionally | The role's value is a default | `TestGOGCOverridesTheRoleDefault`, written with the fix |
+
+The other tests failed before their fixes. Damaged attribute offsets still panic in a filtered scan: treating them as empty
+could silently omit a hit.
+
+### Telling a blocked backlog from a queue
+
+The limiter's simulation offers 1,000 requests/s for a minute, a sixth of its capacity. A share of them blocks for 10 s.
+The table counts refusals of the others, before the fix. All are 0 after it, and the overload tests pass unchanged.
+
+| Blocked share | No overload before | 15 s after an overload of 2 s |
+|---|---|---|
+| 2% | 0 | 0 |
+| 10% | 0 | 52,060 |
+| 25% | 40,939 | 44,254 |
+| 50% | 0 | 29,406 |
+
+| Option | Assessment |
+|---|---|
+| Stop counting a request after a few mean latencies | On paper, it also exempts the queue of a leader that is merely the slowest |
+| Compare the bytes in flight with throughput times latency | On paper, one slow sync under overload would remove the limit |
+| **Compare the mean age in flight with the latency of completed requests** | In a queue, the oldest request completes first, whatever the base latency. An excess of 200 ms rules out a surge, and one of 2 s, longer than a failover, removes the limit |
+
+An overload during such an outage is left to the log's admission control and the gateway's byte limit.
+
+### Checks that found nothing
+
+- A separate random test compared 38,172 searches with the oracle: 1 to 4,096 dimensions, sparse and heavy-tailed noise, norms from
+  1e-18 to 1e17, arbitrary centers, and mostly with `max_distance` equal to the last hit's distance. With `sketchMargin`
+  set to -0.01, it failed within 85 searches. It was not kept, because `TestSketchKeepsRowInTheWorstDirections` covers the bound.
+- The new in-process tests that use sockets or goroutines ran about 3,400 times under the race detector, with four processes on each pair of cores.
+  One run failed, because a scan released its views after the node had stopped. `0fb66b1` had just fixed that.
+- The processor limit respects `GOMAXPROCS`, returns to the cgroup-aware default, and starts after the log's worker count is chosen.
+- Outside generated code, the longest repeated runs of lines are imports, tables and the two SIMD widths. A three-line
+  atomic maximum exists in the client, the gateway and the checker, and was left.
+
+### Left as it is
+
+- Claims extended version 1 of the record and snapshot formats. Older data still opens, but an older log node rejects a claim, and an
+  older query node has no search stream. Gateways are therefore upgraded last, and a WAL with claims cannot be downgraded.
+- The freeze of `recover` moved from the WAL to the metadata, and field 10 of `ReplicaDescription` changed its type.
+  A recovery that an older version began must be completed before the upgrade.
+- The gateway still reads requests through three undeclared methods of grpc-go, for the reasons above.
+- grpc-go forbids changing a message after `SendMsg`, for the sake of stats handlers and tracing. The client, the log client and the
+  relay reuse their buffers. They install neither, and the codec has copied the message by then.
