@@ -68,10 +68,10 @@ func runSearches(b *testing.B, space Space, sources []Source, queryVectors []flo
 }
 
 var scanVariants = map[string]stageSet{
-	"no_sketches": sketchStage, "no_prefixes": prefixStage, "no_estimates": estimateStage, "no_extrapolation": extrapolationStage, "float32": ^stageSet(0),
+	"default": 0, "no_sketches": sketchStage, "no_prefixes": prefixStage, "no_estimates": estimateStage, "no_extrapolation": extrapolationStage, "float32": ^stageSet(0),
 }
 
-// BenchmarkSearch is a large matrix; select cases with -bench.
+// BenchmarkSearch is a large matrix; select cases with -bench. GODEBUG=cpu.avx512f=off selects the avx2 kernel.
 func BenchmarkSearch(b *testing.B) {
 	for _, size := range []struct{ dimension, rowCount, sourceCount int }{{64, 1_000_000, 256}, {64, 1_000_000, 1}, {768, 200_000, 256}} {
 		for _, distributionName := range []string{"gaussian", "clustered", "unit_clusters", "offset_clusters", "skewed_clusters", "near_duplicates"} {
@@ -81,12 +81,6 @@ func BenchmarkSearch(b *testing.B) {
 				for _, batchSize := range []int{1, 4, 32, 256} {
 					for _, topK := range []int{10, 100, 1000} {
 						name := fmt.Sprintf("batch=%d/top=%d/", batchSize, topK)
-						for _, kernel := range supportedKernels {
-							b.Run(name+kernel.name, func(b *testing.B) {
-								activateKernel(b, kernel)
-								runSearches(b, space, sources, queryVectors, batchSize, topK, 0)
-							})
-						}
 						for _, variant := range slices.Sorted(maps.Keys(scanVariants)) {
 							b.Run(name+variant, func(b *testing.B) {
 								runSearches(b, space, sources, queryVectors, batchSize, topK, scanVariants[variant])
@@ -104,9 +98,9 @@ func BenchmarkWriteCodes(b *testing.B) {
 	for _, dimension := range []int{64, 768} {
 		space := Space{Dimension: dimension, Metric: Cosine}
 		vectors := generateVectors(rand.New(rand.NewPCG(1, 0)), space, distributions["gaussian"], nil, rowCount)
-		for _, kernel := range supportedKernels {
-			b.Run(fmt.Sprintf("dimension=%d/%s", dimension, kernel.name), func(b *testing.B) {
-				activateKernel(b, kernel)
+		for name, kernel := range map[string]*sketchKernel{"default": activeSketchKernel, "no_sketches": nil} {
+			b.Run(fmt.Sprintf("dimension=%d/%s", dimension, name), func(b *testing.B) {
+				activateSketchKernel(b, kernel)
 				for b.Loop() {
 					require.NoError(b, space.WriteCodes(io.Discard, vectors))
 				}

@@ -48,42 +48,47 @@ func TestCodesKeepRowInTheWorstDirections(t *testing.T) {
 	}
 }
 
-func skipWithoutSketchKernel(t *testing.T) {
-	if supportedSketchKernel == nil {
+func runWithEachSketchKernel(t *testing.T, test func(*testing.T)) {
+	if activeSketchKernel == nil {
 		t.Skip("this build or CPU has no sketch kernel")
+	}
+	for _, kernel := range supportedSketchKernels[:len(supportedSketchKernels)-1] {
+		activateSketchKernel(t, kernel)
+		t.Run(kernel.name, test)
 	}
 }
 
 // The bound is tight for a query whose residual is parallel to the row's quantization error, and that of the
 // prefix if the suffix is the row's own. The query needs a part of the row itself to reach minSketchCosine.
 func TestSketchKeepsRowInTheWorstDirections(t *testing.T) {
-	skipWithoutSketchKernel(t)
-	random := rand.New(rand.NewPCG(2, 0))
-	forEachTestRow(25, func(space Space, row []float32) {
-		center, direction := make([]float32, len(row)), slices.Clone(row)
-		fillGaussian(random, center, float64(random.IntN(2))*0.5/math.Sqrt(float64(len(row))))
-		space.Centers = &CenterTracker{centers: [][]float32{center}}
-		normalizeVector(direction, 1)
-		residual := slices.Clone(direction)
-		for index := range residual {
-			residual[index] -= center[index]
-		}
-		levelStep := space.getLevelStep() * math.Sqrt(computeWideSquaredNorm(residual))
-		queries := [][]float32{row}
-		for _, changedStepCount := range []int{space.getPrefixStepCount(), space.getSketchStepCount()} {
-			for _, quantizedWeight := range []float64{1, 0.95, 0.9, 0.8, 0.6} {
-				query := slices.Clone(direction)
-				for index, value := range residual {
-					if index%space.getSketchStepCount() < changedStepCount {
-						level := min(max(math.Round(float64(value)/levelStep+sketchLevelOffset), 0), maxSketchLevel)
-						query[index] -= float32(quantizedWeight * (level - sketchLevelOffset) * levelStep)
-					}
-				}
-				normalizeVector(query, math.Sqrt(computeWideSquaredNorm(row)))
-				queries = append(queries, query)
+	runWithEachSketchKernel(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(2, 0))
+		forEachTestRow(25, func(space Space, row []float32) {
+			center, direction := make([]float32, len(row)), slices.Clone(row)
+			fillGaussian(random, center, float64(random.IntN(2))*0.5/math.Sqrt(float64(len(row))))
+			space.Centers = &CenterTracker{centers: [][]float32{center}}
+			normalizeVector(direction, 1)
+			residual := slices.Clone(direction)
+			for index := range residual {
+				residual[index] -= center[index]
 			}
-		}
-		requireFoundAtExactDistance(t, buildFullBlock(space, slices.Repeat(row, sketchRowCount)), queries...)
+			levelStep := space.getLevelStep() * math.Sqrt(computeWideSquaredNorm(residual))
+			queries := [][]float32{row}
+			for _, changedStepCount := range []int{space.getPrefixStepCount(), space.getSketchStepCount()} {
+				for _, quantizedWeight := range []float64{1, 0.95, 0.9, 0.8, 0.6} {
+					query := slices.Clone(direction)
+					for index, value := range residual {
+						if index%space.getSketchStepCount() < changedStepCount {
+							level := min(max(math.Round(float64(value)/levelStep+sketchLevelOffset), 0), maxSketchLevel)
+							query[index] -= float32(quantizedWeight * (level - sketchLevelOffset) * levelStep)
+						}
+					}
+					normalizeVector(query, math.Sqrt(computeWideSquaredNorm(row)))
+					queries = append(queries, query)
+				}
+			}
+			requireFoundAtExactDistance(t, buildFullBlock(space, slices.Repeat(row, sketchRowCount)), queries...)
+		})
 	})
 }
 
@@ -137,28 +142,40 @@ func TestEachStageDiscardsMostRows(t *testing.T) {
 		sources, queryVectors := generateDataSet(space, "offset_clusters", rowCount, 30)
 		for _, kernel := range supportedKernels {
 			counts := countStageRows(t, kernel, space, []Query{{Vector: queryVectors[:space.Dimension], TopK: 2}}, sources)
-			if kernel.scansSketches && supportedSketchKernel != nil {
-				require.Less(t, counts.coded, rowCount/5, "%s kernel, %+v", kernel.name, space)
-			}
 			require.Less(t, counts.estimated, rowCount/50, "%s kernel, %+v", kernel.name, space)
 			require.Less(t, counts.exact, counts.estimated, "%s kernel, %+v", kernel.name, space)
 		}
 	}
 }
 
+func TestSketchesDiscardMostRowsDespiteCommonComponent(t *testing.T) {
+	const rowCount = 30_000
+	runWithEachSketchKernel(t, func(t *testing.T) {
+		for _, metric := range []Metric{L2, Cosine, Dot} {
+			space := Space{Dimension: 100, Metric: metric, Centers: new(CenterTracker)}
+			sources, queryVectors := generateDataSet(space, "offset_clusters", rowCount, 30)
+			for _, queryCount := range []int{1, quadSize} {
+				queries := slices.Repeat([]Query{{Vector: queryVectors[:space.Dimension], TopK: 2}}, queryCount)
+				require.Less(t, countStageRows(t, activeKernel, space, queries, sources).coded, rowCount/5, "%d queries, %+v", queryCount, space)
+			}
+		}
+	})
+}
+
 func TestPrefixAloneDiscardsDistantRows(t *testing.T) {
-	skipWithoutSketchKernel(t)
-	space := Space{Dimension: 768, Metric: Cosine}
-	sources, queryVectors := generateDataSet(space, "gaussian", 1024, 1)
-	for panel := range slices.Chunk(sources[0].Block.sketches, space.getSketchLineCount(sketchRowCount)) {
-		// The whole sketch of a row with this slack discards nothing.
-		copy(castSlice[int16](castPointer[sketchHeader](&panel[0]).slacks[:]), slices.Repeat([]int16{math.MaxInt16}, sketchRowCount))
-	}
-	var queries []Query
-	for vector := range slices.Chunk(queryVectors[:(quadSize+1)*space.Dimension], space.Dimension) {
-		queries = append(queries, Query{Vector: vector, TopK: 1, MaxDistance: new(float32(0.1))})
-	}
-	require.Zero(t, countStageRows(t, activeKernel, space, queries, sources))
+	runWithEachSketchKernel(t, func(t *testing.T) {
+		space := Space{Dimension: 768, Metric: Cosine}
+		sources, queryVectors := generateDataSet(space, "gaussian", 1024, 1)
+		for panel := range slices.Chunk(sources[0].Block.sketches, space.getSketchLineCount(sketchRowCount)) {
+			// The whole sketch of a row with this slack discards nothing.
+			copy(castSlice[int16](castPointer[sketchHeader](&panel[0]).slacks[:]), slices.Repeat([]int16{math.MaxInt16}, sketchRowCount))
+		}
+		var queries []Query
+		for vector := range slices.Chunk(queryVectors[:(quadSize+1)*space.Dimension], space.Dimension) {
+			queries = append(queries, Query{Vector: vector, TopK: 1, MaxDistance: new(float32(0.1))})
+		}
+		require.Zero(t, countStageRows(t, activeKernel, space, queries, sources))
+	})
 }
 
 func TestQueriesOfDifferentQuadsShareOnePassOverTheCodes(t *testing.T) {

@@ -35,16 +35,19 @@ type kernel struct {
 	// computeSums sets the sums, and for Cosine the squared norms.
 	computeSums func(*pairList)
 	// estimateSums is computeSums with any order and fusion of the operations. It also sets the norms for Dot.
-	estimateSums                    func(*pairList)
-	scansSketches, readsPackedLanes bool
+	estimateSums     func(*pairList)
+	readsPackedLanes bool
 }
 
 // supportedKernels lists the kernels that this build and CPU can run, fastest first.
 var supportedKernels = append(detectSIMDKernels(),
-	kernel{"portable", quantizePortable, addSpanPortable, applyBoundPortable, computeSumsPortable, computeSumsPortable, false, true})
+	kernel{"portable", quantizePortable, addSpanPortable, applyBoundPortable, computeSumsPortable, computeSumsPortable, true})
 
-// supportedSketchKernel is nil if this build or CPU has none.
-var supportedSketchKernel = detectSketchKernel()
+// supportedSketchKernels is ordered in the same way. The last is nil, which means no sketches.
+var supportedSketchKernels = append(detectSketchKernels(), nil)
+
+// activeSketchKernel determines the layout of every block's sketches.
+var activeSketchKernel = supportedSketchKernels[0]
 
 var activeKernel = supportedKernels[0]
 

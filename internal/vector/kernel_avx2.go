@@ -7,10 +7,10 @@ import "simd/archsimd"
 func detectSIMDKernels() []kernel {
 	var kernels []kernel
 	if archsimd.X86.AVX512() {
-		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, applyBoundAVX512, computeSumsAVX2, estimateSumsAVX2, true, false})
+		kernels = append(kernels, kernel{"avx512", quantizeAVX2, addSpanAVX512, applyBoundAVX512, computeSumsAVX2, estimateSumsAVX2, false})
 	}
 	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
-		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, applyBoundAVX2, computeSumsAVX2, estimateSumsAVX2, false, false})
+		kernels = append(kernels, kernel{"avx2", quantizeAVX2, addSpanAVX2, applyBoundAVX2, computeSumsAVX2, estimateSumsAVX2, false})
 	}
 	return kernels
 }
@@ -66,6 +66,11 @@ func applyBoundAVX2(dots *panelDots, termLines *[termLineCount]panelLine, querie
 // lowByteIndexes gathers the low byte of each of four words into the first word, in both register halves.
 var lowByteIndexes = [32]int8{0, 4, 8, 12, 16: 0, 4, 8, 12}
 
+func packLowBytes(words archsimd.Int32x8) (first, second uint32) {
+	packed := words.AsUint8x32().PermuteOrZeroGrouped(archsimd.LoadInt8x32(&lowByteIndexes)).AsUint32x8()
+	return packed.GetLo().GetElem(0), packed.GetHi().GetElem(0)
+}
+
 // quantizeAVX2 is quantizePortable, two steps at a time.
 func quantizeAVX2(vector []float32, codes []uint32, stride int) quantization {
 	stepPairs := castSlice[[2 * stepSize]float32](vector)
@@ -90,14 +95,12 @@ func quantizeAVX2(vector []float32, codes []uint32, stride int) quantization {
 	scale := chooseScale(max(reduced[0][0], reduced[0][1], reduced[0][2], reduced[0][3]), max(reduced[1][0], reduced[1][1]))
 
 	inverseScale, bias := archsimd.BroadcastFloat32x8(1/scale), archsimd.BroadcastFloat32x8(roundingBias)
-	byteIndexes := archsimd.LoadInt8x32(&lowByteIndexes)
 	for index := range stepPairs {
 		values := archsimd.LoadFloat32x8(&stepPairs[index]).Mul(inverseScale)
 		biased := values.Add(bias)
 		roundingError := values.Sub(biased.Sub(bias))
 		squaredError = squaredError.Add(roundingError.Mul(roundingError))
-		packed := biased.AsUint8x32().PermuteOrZeroGrouped(byteIndexes).AsUint32x8()
-		codes[2*index*stride], codes[(2*index+1)*stride] = packed.GetLo().GetElem(0), packed.GetHi().GetElem(0)
+		codes[2*index*stride], codes[(2*index+1)*stride] = packLowBytes(biased.AsInt32x8())
 	}
 	sumLanes(squaredError).Store(&reduced[0])
 	archsimd.ClearAVXUpperBits()

@@ -4,4 +4,4 @@ package vector
 
 func detectSIMDKernels() []kernel { return nil }
 
-func detectSketchKernel() *sketchKernel { return nil }
+func detectSketchKernels() []*sketchKernel { return nil }

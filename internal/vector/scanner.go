@@ -37,7 +37,6 @@ func NewScanner(workerCount int) *Scanner {
 type scan struct {
 	space         Space
 	centers       centerList
-	deficitUnit   float64
 	candidateCost int
 	sources       []Source
 	tiles         []tile
@@ -78,7 +77,7 @@ func (s *Scanner) Search(ctx context.Context, space Space, queries []Query, sour
 // runScan stops early if ctx ends.
 func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sources []Source, skippedStages stageSet) []collector {
 	shared := &scan{
-		space: space, centers: space.Centers.getCenters(), deficitUnit: space.getDeficitUnit(), candidateCost: space.getCandidateCost(len(queries)),
+		space: space, centers: space.Centers.getCenters(), candidateCost: space.getCandidateCost(len(queries)),
 		sources: sources, tiles: splitSources(sources, space.getTileRowCount()),
 		collectors: make([]collector, len(queries)), queryVectors: make([]float32, 0, len(queries)*space.Dimension), skippedStages: skippedStages,
 	}

@@ -74,10 +74,18 @@ func activateKernel(t testing.TB, kernel kernel) {
 	t.Cleanup(func() { activeKernel = previous })
 }
 
+func activateSketchKernel(t testing.TB, kernel *sketchKernel) {
+	previous := activeSketchKernel
+	activeSketchKernel = kernel
+	t.Cleanup(func() { activeSketchKernel = previous })
+}
+
 func TestSearchMatchesOracle(t *testing.T) {
+	activateSketchKernel(t, activeSketchKernel)
 	activateKernel(t, activeKernel)
 	rapid.Check(t, func(t *rapid.T) {
 		activeKernel = supportedKernels[rapid.IntRange(0, len(supportedKernels)-1).Draw(t, "encodingKernel")]
+		activeSketchKernel = supportedSketchKernels[rapid.IntRange(0, len(supportedSketchKernels)-1).Draw(t, "sketchKernel")]
 		scanner := NewScanner(rapid.IntRange(1, 8).Draw(t, "workerCount"))
 		if rapid.IntRange(0, 3).Draw(t, "skipsStages") == 3 {
 			scanner.skippedStages = stageSet(rapid.Uint8().Draw(t, "skippedStages"))

@@ -14,19 +14,17 @@ import (
 //	v·u <= v·u' + |u - u'| = maxCosine - deficit + slack,
 //
 // where maxCosine is v·u' for the best possible levels, and each component adds a non-negative deficit. A byte
-// holds three levels, so one lookup in a query's 64-entry table gives three deficits of a row. Deficits are
-// rounded down to a multiple of deficitUnit, and their sums saturate, both of which only raise the bound.
+// holds the levels of a step of components, and one lookup in a query's table gives the deficit of several. Deficits
+// are rounded down to a multiple of deficitUnit, and their sums saturate, both of which only raise the bound.
 //
 // A long sketch is also bounded after a prefix p of its components, without reading the suffix s:
 //
 //	v·u <= v[p]·u'[p] + |v[p]| |u[p] - u'[p]| + |v[s]| |u[s]|.
 const (
 	sketchRowCount    = 64
-	sketchStepSize    = 3
+	maxSketchStepSize = 4
 	maxSketchLevel    = 3
 	sketchLevelOffset = 1.5
-	// sketchSpanSteps is the number of deficits that are summed in one byte. It is even.
-	sketchSpanSteps = 22
 	// Below minPrefixDimension, the bound of a prefix varies too much to discard all rows of a panel.
 	minPrefixDimension = 256
 
@@ -42,12 +40,11 @@ const (
 )
 
 // A sketch panel is a sequence of lines for sketchRowCount rows: a sketchHeader, then a line for each step.
-// Row r has byte 2*(r%32) + r/32 of a line, so that the low and high bytes of 16-bit lanes are each in row order.
-// Step i of n holds components i, n+i and 2n+i.
+// A row has the same column of every line. Step i of n holds components i, n+i and so on, from its lowest bits.
 type sketchLine = [sketchRowCount]uint8
 
 type sketchHeader struct {
-	// slacks are in deficit units, rounded up.
+	// slacks are in deficit units, rounded up. Column c has slacks[c%2][c/2], like the low and high bytes of 16-bit lanes.
 	slacks [2][sketchRowCount / 2]int16
 	sketchSummary
 	_ [sketchRowCount - unsafe.Sizeof(sketchSummary{})]byte
@@ -94,10 +91,18 @@ func (r *normRange) includeNorm(norm float32) {
 }
 
 // componentGroup is the unit to which a sketchKernel's vectors are padded with zeros.
-type componentGroup = [16]float32
+type componentGroup = [2][componentGroupSize / 2]float32
+
+const componentGroupSize = 16
+
+type stepPair = [2]sketchLine
 
 // sketchKernel is the implementation of sketches for one instruction set.
 type sketchKernel struct {
+	name string
+	// A step has stepSize components. The deficits of spanSteps steps, an even number, are summed in one byte.
+	stepSize, spanSteps int
+	getColumn           func(row int) int
 	// subtractCenter replaces vector with its residual.
 	subtractCenter func(vector, center []componentGroup) (norm, residualNorm float32)
 	// quantize writes the level of each component times scale, and replaces the component with its error in levels.
@@ -135,7 +140,8 @@ func (d *quadDeficits) setInitial(query int, deficit int16) {
 
 // getSketchStepCount returns an even number.
 func (s Space) getSketchStepCount() int {
-	return (s.Dimension + 2*sketchStepSize - 1) / (2 * sketchStepSize) * 2
+	pairSize := 2 * activeSketchKernel.stepSize
+	return (s.Dimension + pairSize - 1) / pairSize * 2
 }
 
 // getPrefixStepCount returns the whole spans that are nearest to 60% of the steps, or 0. Such a prefix discards
@@ -144,7 +150,8 @@ func (s Space) getPrefixStepCount() int {
 	if s.Dimension < minPrefixDimension {
 		return 0
 	}
-	return (s.getSketchStepCount()*3/5 + sketchSpanSteps/2) / sketchSpanSteps * sketchSpanSteps
+	spanSteps := activeSketchKernel.spanSteps
+	return (s.getSketchStepCount()*3/5 + spanSteps/2) / spanSteps * spanSteps
 }
 
 // getSketchLineCount returns the size of the panels that hold rowCount rows.
@@ -154,14 +161,14 @@ func (s Space) getSketchLineCount(rowCount int) int {
 
 // hasSketches reports whether a block of capacity rows stores sketches.
 func hasSketches(capacity int) bool {
-	return supportedSketchKernel != nil && capacity >= sketchRowCount
+	return activeSketchKernel != nil && capacity >= sketchRowCount
 }
 
 func (s Space) getLevelStep() float64 { return gaussianLevelStep / math.Sqrt(float64(s.Dimension)) }
 
-// getDeficitUnit is at least 1/11,400, so that all deficits of 4,096 components fit an int16.
+// getDeficitUnit is at least 1/11,700, so that all deficits of 4,096 components fit an int16.
 func (s Space) getDeficitUnit() float64 {
-	return saturatingDeficit / math.MaxUint8 * min(1, sketchSpanSteps*sketchStepSize/float64(s.Dimension))
+	return saturatingDeficit / math.MaxUint8 * min(1, float64(activeSketchKernel.spanSteps*activeSketchKernel.stepSize)/float64(s.Dimension))
 }
 
 func (s Space) summarizeSketches(panels []sketchLine) sketchSummary {

@@ -7,14 +7,14 @@ import (
 	"simd/archsimd"
 )
 
-func detectSketchKernel() *sketchKernel {
-	if !archsimd.X86.AVX512() || !archsimd.X86.AVX512VBMI() {
-		return nil
-	}
-	return &sketchKernel{subtractCenterAVX512, quantizeSketchAVX512, computeMaskedNormAVX512, fillTablesAVX512, applySketchBoundAVX512, applyLoneSketchBoundAVX512}
+// A step has three levels, which index a table of 64 entries. The even columns hold the first half of the rows.
+var sketchKernelAVX512 = sketchKernel{
+	name: "avx512", stepSize: 3, spanSteps: spanStepsAVX512, getColumn: func(row int) int { return 2*(row%32) + row/32 },
+	subtractCenter: subtractCenterAVX2, quantize: quantizeSketchAVX2, computeNorm: computeMaskedNormAVX2,
+	fillTables: newTableLayout(3, 3).fillTables, applyBound: applySketchBoundAVX512, applyLoneBound: applyLoneSketchBoundAVX512,
 }
 
-type stepPair = [2]sketchLine
+const spanStepsAVX512 = 22
 
 // applySketchBoundAVX512 takes two instructions for 192 products. See addSpanAVX512 about its stepped pointers.
 func applySketchBoundAVX512(panels []sketchLine, tables quadTables, deficits *quadDeficits, masks *quadMasks) {
@@ -25,7 +25,7 @@ nextPanel:
 		table0, table1 := castPointer[stepPair](&tables[0][0]), castPointer[stepPair](&tables[1][0])
 		table2, table3 := castPointer[stepPair](&tables[2][0]), castPointer[stepPair](&tables[3][0])
 		var sum0, sum1, sum2, sum3, zero archsimd.Uint8x64
-		for spanEnd := min(sketchSpanSteps, stepCount); ; spanEnd = min(spanEnd+sketchSpanSteps, stepCount) {
+		for spanEnd := min(spanStepsAVX512, stepCount); ; spanEnd = min(spanEnd+spanStepsAVX512, stepCount) {
 			for last := &panels[sketchHeaderLineCount+spanEnd-2]; ; {
 				even, odd := archsimd.LoadUint8x64(&steps[0]), archsimd.LoadUint8x64(&steps[1])
 				sum0, sum1 = sum0.AddSaturated(lookUpDeficits(table0, even, odd)), sum1.AddSaturated(lookUpDeficits(table1, even, odd))
@@ -67,7 +67,7 @@ func applyLoneSketchBoundAVX512(panels, tables []sketchLine, deficits *quadDefic
 		steps, previous := castSlice[stepPair](panels[sketchHeaderLineCount:])[:len(tablePairs)], &deficits.initial[0]
 		for pair := 0; ; previous = &deficits.partial[0] {
 			var sum archsimd.Uint8x64
-			for end := min(pair+sketchSpanSteps/2, len(steps)); pair < end; pair++ {
+			for end := min(pair+spanStepsAVX512/2, len(steps)); pair < end; pair++ {
 				sum = sum.AddSaturated(lookUpDeficits(&tablePairs[pair], archsimd.LoadUint8x64(&steps[pair][0]), archsimd.LoadUint8x64(&steps[pair][1])))
 			}
 			if pair == len(steps) {
@@ -87,10 +87,10 @@ func lookUpDeficits(tables *stepPair, even, odd archsimd.Uint8x64) archsimd.Uint
 	return archsimd.LoadUint8x64(&tables[0]).Permute(even).AddSaturated(archsimd.LoadUint8x64(&tables[1]).Permute(odd))
 }
 
-// addSpanSums returns the deficits of both halves of a panel.
+// addSpanSums returns the deficits of both halves of a panel. See splitNibbles about MulHigh.
 func addSpanSums(sums archsimd.Uint8x64, previous *[2][32]int16) (low, high archsimd.Int16x32) {
 	return sums.AsUint16x32().And(archsimd.BroadcastUint16x32(0xff)).AsInt16x32().Add(archsimd.LoadInt16x32(&previous[0])),
-		sums.AsUint16x32().ShiftAllRight(8).AsInt16x32().Add(archsimd.LoadInt16x32(&previous[1]))
+		sums.AsUint16x32().MulHigh(archsimd.BroadcastUint16x32(1 << 8)).AsInt16x32().Add(archsimd.LoadInt16x32(&previous[1]))
 }
 
 func endSpan(sums archsimd.Uint8x64, previous, deficits *[2][32]int16) {
@@ -107,77 +107,4 @@ func (h *sketchHeader) compareSlacks(low, high archsimd.Int16x32) uint64 {
 // exceedsLimit reports whether every deficit is above limit.
 func exceedsLimit(deficits *[2][32]int16, limit int16) bool {
 	return archsimd.LoadInt16x32(&deficits[0]).Min(archsimd.LoadInt16x32(&deficits[1])).Greater(archsimd.BroadcastInt16x32(limit)).ToBits() == math.MaxUint32
-}
-
-func subtractCenterAVX512(vector, center []componentGroup) (norm, residualNorm float32) {
-	var squares, residualSquares archsimd.Float32x16
-	for index := range vector {
-		values := archsimd.LoadFloat32x16(&vector[index])
-		squares = squares.Add(values.Mul(values))
-	}
-	norms := sumWideLanes(squares).Sqrt()
-	scale := archsimd.BroadcastFloat32x4(1).Div(norms.Max(archsimd.BroadcastFloat32x4(minSketchNorm))).Broadcast1To16()
-	for index := range vector {
-		values := archsimd.LoadFloat32x16(&vector[index]).Mul(scale).Sub(archsimd.LoadFloat32x16(&center[index]))
-		values.Store(&vector[index])
-		residualSquares = residualSquares.Add(values.Mul(values))
-	}
-	norm, residualNorm = norms.GetElem(0), sumWideLanes(residualSquares).Sqrt().GetElem(0)
-	archsimd.ClearAVXUpperBits()
-	return norm, residualNorm
-}
-
-func quantizeSketchAVX512(residual []componentGroup, scale float32, levels []uint8) {
-	var minLevel archsimd.Float32x16
-	maxLevel, offset := archsimd.BroadcastFloat32x16(maxSketchLevel), archsimd.BroadcastFloat32x16(sketchLevelOffset)
-	scales, output := archsimd.BroadcastFloat32x16(scale), castSlice[[16]int8](levels)[:len(residual)]
-	for index := range residual {
-		values := archsimd.LoadFloat32x16(&residual[index]).MulAdd(scales, offset)
-		rounded := values.RoundToEvenScaled(0).Max(minLevel).Min(maxLevel)
-		rounded.ConvertToInt32().TruncateToInt8().Store(&output[index])
-		values.Sub(rounded).Store(&residual[index])
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-func computeMaskedNormAVX512(vector, mask []componentGroup) float32 {
-	var squares archsimd.Float32x16
-	for index := range vector {
-		values := archsimd.LoadFloat32x16(&vector[index]).Mul(archsimd.LoadFloat32x16(&mask[index]))
-		squares = squares.Add(values.Mul(values))
-	}
-	norm := sumWideLanes(squares).Sqrt().GetElem(0)
-	archsimd.ClearAVXUpperBits()
-	return norm
-}
-
-func sumWideLanes(values archsimd.Float32x16) archsimd.Float32x4 {
-	return sumLanes(values.GetLo().Add(values.GetHi()))
-}
-
-// tableLevels[c] holds the level of a step's component c for each table index.
-var tableLevels = func() (levels [sketchStepSize][4][16]float32) {
-	for component := range levels {
-		for index := range sketchRowCount {
-			levels[component][index/16][index%16] = float32(index >> (2 * component) & maxSketchLevel)
-		}
-	}
-	return levels
-}()
-
-func fillTablesAVX512(weights []float32, tables []sketchLine) {
-	var zero archsimd.Float32x16
-	maxLevel, maxDeficit := archsimd.BroadcastFloat32x16(maxSketchLevel), archsimd.BroadcastFloat32x16(math.MaxUint8)
-	for step := range tables {
-		quarters := castPointer[[4][16]int8](&tables[step])
-		for quarter := range quarters {
-			deficits := zero
-			for component := range sketchStepSize {
-				weight := archsimd.BroadcastFloat32x16(weights[component*len(tables)+step])
-				deficits = deficits.Add(weight.Max(zero).Mul(maxLevel).Sub(weight.Mul(archsimd.LoadFloat32x16(&tableLevels[component][quarter]))))
-			}
-			deficits.Min(maxDeficit).ConvertToInt32().TruncateToInt8().Store(&quarters[quarter])
-		}
-	}
-	archsimd.ClearAVXUpperBits()
 }

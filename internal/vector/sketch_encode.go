@@ -13,7 +13,7 @@ type sketchEncoder struct {
 }
 
 func (s Space) newSketchEncoder(centerIndex int) *sketchEncoder {
-	groupCount := (s.Dimension + len(componentGroup{}) - 1) / len(componentGroup{})
+	groupCount := (s.Dimension + componentGroupSize - 1) / componentGroupSize
 	newVector := func() []componentGroup { return make([]componentGroup, groupCount) }
 	stepCount, prefixStepCount := s.getSketchStepCount(), s.getPrefixStepCount()
 	newMask := func(startStep, endStep int) []componentGroup {
@@ -27,15 +27,15 @@ func (s Space) newSketchEncoder(centerIndex int) *sketchEncoder {
 	}
 	return &sketchEncoder{
 		Space: s, centerIndex: centerIndex, residual: newVector(),
-		center:   castSlice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, groupCount*len(componentGroup{}))),
+		center:   castSlice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, groupCount*componentGroupSize)),
 		fullMask: newMask(0, stepCount), prefixMask: newMask(0, prefixStepCount), suffixMask: newMask(prefixStepCount, stepCount),
-		levels: make([]uint8, stepCount*sketchStepSize+len(componentGroup{})),
+		levels: make([]uint8, stepCount*maxSketchStepSize+componentGroupSize),
 	}
 }
 
 // encodeSketches fills panels from vectors, whose first row starts a panel.
 func (e *sketchEncoder) encodeSketches(panels []sketchLine, vectors []float32) {
-	kernel, stepCount, levelStep, unit := supportedSketchKernel, e.getSketchStepCount(), float32(e.getLevelStep()), float32(e.getDeficitUnit())
+	kernel, stepCount, levelStep, unit := activeSketchKernel, e.getSketchStepCount(), float32(e.getLevelStep()), float32(e.getDeficitUnit())
 	hasPrefix := e.getPrefixStepCount() > 0
 	for ; len(vectors) > 0; panels = panels[sketchHeaderLineCount+stepCount:] {
 		e.Centers.addSample(vectors[:e.Dimension])
@@ -57,9 +57,9 @@ func (e *sketchEncoder) encodeSketches(panels []sketchLine, vectors []float32) {
 					header.includePrefix(levelStep*kernel.computeNorm(e.residual, e.prefixMask), suffixNorm)
 				}
 			}
-			half, lane := row/(sketchRowCount/2), row%(sketchRowCount/2)
-			header.slacks[half][lane] = int16(levelStep*kernel.computeNorm(e.residual, e.fullMask)/unit) + 1
-			packLevels(panels[sketchHeaderLineCount:][:stepCount], uint(2*lane+half), e.levels)
+			column := uint(kernel.getColumn(row))
+			header.slacks[column%2][column/2] = int16(levelStep*kernel.computeNorm(e.residual, e.fullMask)/unit) + 1
+			packLevels(panels[sketchHeaderLineCount:][:stepCount], column, e.levels)
 		}
 	}
 }
@@ -68,8 +68,8 @@ func (e *sketchEncoder) encodeSketches(panels []sketchLine, vectors []float32) {
 func packLevels(steps []sketchLine, column uint, levels []uint8) {
 	stepCount := len(steps)
 	for column %= sketchRowCount; ; steps, levels = steps[8:], levels[8:] {
-		first, second, third := binary.LittleEndian.Uint64(levels), binary.LittleEndian.Uint64(levels[stepCount:]), binary.LittleEndian.Uint64(levels[2*stepCount:])
-		packed := first | second<<2 | third<<4
+		packed := binary.LittleEndian.Uint64(levels) | binary.LittleEndian.Uint64(levels[stepCount:])<<2 |
+			binary.LittleEndian.Uint64(levels[2*stepCount:])<<4 | binary.LittleEndian.Uint64(levels[3*stepCount:])<<6
 		if len(steps) < 8 {
 			for step := range steps {
 				steps[step][column], packed = uint8(packed), packed>>8

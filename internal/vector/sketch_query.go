@@ -19,7 +19,7 @@ type querySketch struct {
 // newQuerySketch requires a positive norm.
 func (s Space) newQuerySketch(vector []float32, norm float64, centers centerList, centerIndex int) querySketch {
 	tables := make([]sketchLine, s.getSketchStepCount())
-	weights := centers.copyCenter(centerIndex, len(tables)*sketchStepSize)
+	weights := centers.copyCenter(centerIndex, len(tables)*activeSketchKernel.stepSize)
 	for index, value := range vector {
 		weights[index] = float32(float64(value)/norm) - weights[index]
 	}
@@ -39,7 +39,7 @@ func (s Space) newQuerySketch(vector []float32, norm float64, centers centerList
 	for index := range weights {
 		weights[index] *= scale
 	}
-	supportedSketchKernel.fillTables(weights, tables)
+	activeSketchKernel.fillTables(weights, tables)
 	return sketch
 }
 
@@ -106,14 +106,14 @@ func (w *worker) scanSketches() {
 		return
 	case 1:
 		w.sketchMasks[0] = w.tileMask
-		supportedSketchKernel.applyLoneBound(w.sketches, w.sketchTables[0], &w.deficits, &w.sketchMasks[0])
+		activeSketchKernel.applyLoneBound(w.sketches, w.sketchTables[0], &w.deficits, &w.sketchMasks[0])
 	default:
 		for index := range quadSize {
 			if w.sketchMasks[index] = w.tileMask; index >= len(w.sketchQueries) {
 				w.sketchTables[index], w.deficits.prefixLimits[index] = w.sketchTables[0], math.MinInt16
 			}
 		}
-		supportedSketchKernel.applyBound(w.sketches, w.sketchTables, &w.deficits, &w.sketchMasks)
+		activeSketchKernel.applyBound(w.sketches, w.sketchTables, &w.deficits, &w.sketchMasks)
 	}
 	for index, query := range w.sketchQueries {
 		w.routeRows(query, &w.sketchMasks[index], true)

@@ -11,8 +11,9 @@ import (
 type worker struct {
 	*kernelOperands
 	*scan
-	cutoffs    []cachedCutoff
-	codeStates []codeScanState
+	cutoffs     []cachedCutoff
+	codeStates  []codeScanState
+	deficitUnit float64
 	rescorer
 	// Queries need different stages, so each stage collects its own until it has a quad.
 	sketchQueries, codeQueries []int
@@ -75,8 +76,11 @@ func newWorker(shared *scan) *worker {
 		codeStates: make([]codeScanState, len(shared.quads)), cutoffs: make([]cachedCutoff, len(shared.collectors)),
 	}
 	w.candidates.space, w.candidates.queries = shared.space, shared.queryVectors
-	if shared.skippedStages&prefixStage == 0 {
-		w.deficits.prefixStepCount = shared.space.getPrefixStepCount()
+	if activeSketchKernel != nil {
+		w.deficitUnit = shared.space.getDeficitUnit()
+		if shared.skippedStages&prefixStage == 0 {
+			w.deficits.prefixStepCount = shared.space.getPrefixStepCount()
+		}
 	}
 	for index := range w.cutoffs {
 		w.cutoffs[index].threshold = float32(math.NaN())
@@ -94,7 +98,7 @@ func (w *worker) scanTile(tileIndex int) {
 	w.candidates.rows, w.prefetchedRows = w.block.storage, tileMask{}
 	sketchedEnd := min(w.end, w.block.getSketchedEnd(source.End))
 	w.sketches, w.unsketchedRowCount = w.block.getSketches(w.firstRow, sketchedEnd), w.end-sketchedEnd
-	if w.block.space != w.space || !activeKernel.scansSketches || w.skippedStages&sketchStage != 0 {
+	if w.block.space != w.space || w.skippedStages&sketchStage != 0 {
 		w.sketches = nil
 	}
 	w.codedPanelCount = getPanelCount(min(w.end, w.block.getQuantizedEnd(source.End)) - w.firstRow)
