@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -16,6 +17,9 @@ const (
 	maxBatchQueryCount = 256
 	// maxBatchHitCount bounds the sum of top_k in a batch, and with it the memory of one scan.
 	maxBatchHitCount = 65536
+	// scanOverlapDelay is how long a batch waits for a running scan before it starts beside it. Concurrent scans
+	// slow each other and have smaller batches (journal/search-scheduling.md), but a slow one must not block the rest.
+	scanOverlapDelay = 100 * time.Millisecond
 )
 
 // scanFunc answers queries from one set of views of shards. It returns one result per query.
@@ -26,8 +30,8 @@ type searchResult struct {
 	err      error
 }
 
-// searchQueue limits the concurrent scans of each collection. A search starts at once if the limit allows
-// it. Otherwise it joins a queued batch with the same shards, so batches grow only with the load.
+// searchQueue limits the concurrent scans of each collection. A search starts at once if none is running.
+// Otherwise it joins a queued batch with the same shards, so batches grow only with the load.
 type searchQueue struct {
 	scan               scanFunc
 	maxConcurrentScans int
@@ -61,6 +65,9 @@ type searchBatch struct {
 	queries     []searchQuery
 	hitCount    int
 	callerCount int
+	// overdueTimer sets isOverdue after scanOverlapDelay.
+	overdueTimer *time.Timer
+	isOverdue    bool
 
 	// results is set before done is closed.
 	results []searchResult
@@ -95,15 +102,13 @@ func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query
 	if batch = queue.findOpenBatch(shards, query.TopK); batch == nil {
 		batch = &searchBatch{key: key, space: space, shards: shards, done: make(chan struct{})}
 		batch.ctx, batch.cancel = context.WithCancel(context.Background())
+		batch.overdueTimer = time.AfterFunc(scanOverlapDelay, func() { q.markOverdue(batch) })
 		queue.batches = append(queue.batches, batch)
 	}
 	batch.queries = append(batch.queries, query)
 	batch.hitCount += query.TopK
 	batch.callerCount++
-	if queue.runningScanCount < q.maxConcurrentScans {
-		queue.runningScanCount++
-		go q.runBatches(key)
-	}
+	q.startScansLocked(queue)
 	return batch, len(batch.queries) - 1
 }
 
@@ -128,28 +133,36 @@ func (q *searchQueue) leaveBatch(batch *searchBatch) {
 	}
 }
 
-func (q *searchQueue) runBatches(key queueKey) {
-	for batch := q.takeBatch(key); batch != nil; batch = q.takeBatch(key) {
-		batch.results = q.scan(batch.ctx, batch.space, batch.shards, batch.queries)
-		batch.cancel()
-		close(batch.done)
+func (q *searchQueue) markOverdue(batch *searchBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch.isOverdue = true
+	if queue := q.collections[batch.key]; queue != nil {
+		q.startScansLocked(queue)
 	}
 }
 
-// takeBatch returns the oldest queued batch. If there is none, it gives up the caller's scan slot.
-func (q *searchQueue) takeBatch(key queueKey) *searchBatch {
+func (q *searchQueue) startScansLocked(queue *collectionQueue) {
+	for len(queue.batches) > 0 && (queue.runningScanCount == 0 || queue.batches[0].isOverdue && queue.runningScanCount < q.maxConcurrentScans) {
+		batch := queue.batches[0]
+		batch.overdueTimer.Stop()
+		queue.batches = slices.Delete(queue.batches, 0, 1)
+		queue.runningScanCount++
+		go q.runBatch(queue, batch)
+	}
+}
+
+func (q *searchQueue) runBatch(queue *collectionQueue, batch *searchBatch) {
+	batch.results = q.scan(batch.ctx, batch.space, batch.shards, batch.queries)
+	batch.cancel()
+	// The callers are woken last, so that they run on this processor before the next scan does.
+	defer close(batch.done)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	queue := q.collections[key]
-	if len(queue.batches) == 0 {
-		if queue.runningScanCount--; queue.runningScanCount == 0 {
-			delete(q.collections, key)
-		}
-		return nil
+	queue.runningScanCount--
+	if q.startScansLocked(queue); queue.runningScanCount == 0 {
+		delete(q.collections, batch.key)
 	}
-	batch := queue.batches[0]
-	queue.batches = slices.Delete(queue.batches, 0, 1)
-	return batch
 }
 
 // newScanner leaves up to two processors without scan workers. The Go runtime polls the network promptly

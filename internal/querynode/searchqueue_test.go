@@ -3,6 +3,8 @@ package querynode
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,6 +57,28 @@ func TestQueuedSearchesShareScans(t *testing.T) {
 		require.Equal(t, expectedCount, running.queryCount)
 	}
 	close(running.finish)
+}
+
+func TestScansOverlapOnlyAfterDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, scans := newBlockingQueue()
+		queue.maxConcurrentScans = 2
+		served, start := newServedShard(shard.ID{}, vector.Space{}, nil), time.Now()
+		for range 3 {
+			enqueueSearch(queue, 1, served)
+		}
+		slow, overlapping := <-scans, <-scans
+		require.Equal(t, scanOverlapDelay, time.Since(start))
+		require.Equal(t, 2, overlapping.queryCount)
+
+		enqueueSearch(queue, 1, served)
+		time.AfterFunc(time.Hour, func() { close(overlapping.finish) })
+		close((<-scans).finish)
+		require.Equal(t, scanOverlapDelay+time.Hour, time.Since(start), "an overdue batch respects the limit")
+		close(slow.finish)
+		synctest.Wait()
+		require.Empty(t, queue.collections)
+	})
 }
 
 func TestBatchIsCanceledWhenLastCallerLeaves(t *testing.T) {
