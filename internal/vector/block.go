@@ -4,6 +4,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -20,8 +21,10 @@ type Block struct {
 	// never reads memory that the writer is changing.
 	panels   []panelLine
 	sketches []sketchLine
-	// quantizedRowCount is accessed only by the writer.
-	quantizedRowCount int
+	// finalRowCount is the capacity, until Freeze has written the last panels of fewer rows.
+	finalRowCount atomic.Int64
+	// These counts are accessed only by the writer.
+	quantizedRowCount, sketchedRowCount int
 }
 
 // GetCodeSize returns the size in bytes of the codes and sketches of a block of rowCount rows. It is a multiple of 64.
@@ -67,7 +70,7 @@ func writeLines[Line any](writer io.Writer, vectors []float32, dimension int, ge
 // Scans are fastest if codes is aligned to 64 bytes.
 func OpenBlock(space Space, vectors []float32, codes []byte) *Block {
 	block := NewBlock(space, vectors, codes)
-	block.quantizedRowCount = len(vectors) / space.Dimension
+	block.quantizedRowCount, block.sketchedRowCount = block.getEncodedEnds(len(vectors)/space.Dimension, true)
 	return block
 }
 
@@ -75,25 +78,35 @@ func OpenBlock(space Space, vectors []float32, codes []byte) *Block {
 // while searches read its earlier rows. codes has the GetCodeSize of the capacity, and any content.
 func NewBlock(space Space, storage []float32, codes []byte) *Block {
 	panelsSize := space.getPanelsSize(len(storage) / space.Dimension)
-	return &Block{space: space, storage: storage, panels: castSlice[panelLine](codes[:panelsSize]), sketches: castSlice[sketchLine](codes[panelsSize:])}
+	block := &Block{space: space, storage: storage, panels: castSlice[panelLine](codes[:panelsSize]), sketches: castSlice[sketchLine](codes[panelsSize:])}
+	block.finalRowCount.Store(int64(len(storage) / space.Dimension))
+	return block
 }
 
 // GetDimension returns the number of components of a row.
 func (b *Block) GetDimension() int { return b.space.Dimension }
 
 // Extend makes the rows below rowCount searchable. They must not change afterwards.
-func (b *Block) Extend(rowCount int) {
-	if start, end := b.quantizedRowCount, b.getQuantizedEnd(rowCount); start < end {
-		b.space.encodePanels(b.getPanels(start), b.storage[start*b.space.Dimension:end*b.space.Dimension])
-		b.quantizedRowCount = end
-		b.extendSketches(b.getSketchedEnd(start), b.getSketchedEnd(end))
+func (b *Block) Extend(rowCount int) { b.encodeRows(b.getEncodedEnds(rowCount, b.isFinal(rowCount))) }
+
+// Freeze is the last call of Extend. It also encodes the rows that do not fill a panel.
+func (b *Block) Freeze(rowCount int) {
+	b.encodeRows(b.getEncodedEnds(rowCount, true))
+	b.finalRowCount.Store(int64(rowCount))
+}
+
+func (b *Block) encodeRows(quantizedEnd, sketchedEnd int) {
+	if start := b.quantizedRowCount; start < quantizedEnd {
+		b.space.encodePanels(b.getPanels(start), b.storage[start*b.space.Dimension:quantizedEnd*b.space.Dimension])
+		b.quantizedRowCount = quantizedEnd
+	}
+	if b.sketchedRowCount < sketchedEnd {
+		b.extendSketches(b.sketchedRowCount, sketchedEnd)
+		b.sketchedRowCount = sketchedEnd
 	}
 }
 
 func (b *Block) extendSketches(start, end int) {
-	if start == end {
-		return
-	}
 	centerIndex := b.space.Centers.getCenters().getLatestIndex()
 	if start > 0 {
 		centerIndex = int(castPointer[sketchHeader](&b.sketches[0]).centerIndex)
@@ -101,16 +114,18 @@ func (b *Block) extendSketches(start, end int) {
 	b.space.newSketchEncoder(centerIndex).encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension])
 }
 
-// getSketchedEnd returns the number of rows that have sketches once the block holds rowCount rows.
-func (b *Block) getSketchedEnd(rowCount int) int {
-	switch {
-	case len(b.sketches) == 0:
-		return 0
-	case rowCount*b.space.Dimension == len(b.storage):
-		return rowCount
-	default:
-		return rowCount - rowCount%sketchRowCount
+func (b *Block) isFinal(rowCount int) bool { return int64(rowCount) == b.finalRowCount.Load() }
+
+// getEncodedEnds returns the numbers of rows that have codes and sketches once the block holds rowCount rows.
+func (b *Block) getEncodedEnds(rowCount int, isFinal bool) (quantizedEnd, sketchedEnd int) {
+	quantizedEnd, sketchedEnd = rowCount, rowCount
+	if !isFinal {
+		quantizedEnd, sketchedEnd = rowCount-rowCount%PanelRowCount, rowCount-rowCount%sketchRowCount
 	}
+	if len(b.sketches) == 0 {
+		sketchedEnd = 0
+	}
+	return quantizedEnd, sketchedEnd
 }
 
 // getSketches returns the sketch panels of the rows [start, end). start begins a panel.
@@ -119,14 +134,6 @@ func (b *Block) getSketches(start, end int) []sketchLine {
 		return nil
 	}
 	return b.sketches[b.space.getSketchLineCount(start):b.space.getSketchLineCount(end)]
-}
-
-// getQuantizedEnd returns the number of rows that have codes once the block holds rowCount rows.
-func (b *Block) getQuantizedEnd(rowCount int) int {
-	if rowCount*b.space.Dimension == len(b.storage) {
-		return rowCount
-	}
-	return rowCount - rowCount%PanelRowCount
 }
 
 // getPanels returns the panels from the one that holds row.

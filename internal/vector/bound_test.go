@@ -178,6 +178,24 @@ func TestPrefixAloneDiscardsDistantRows(t *testing.T) {
 	})
 }
 
+func TestFrozenBlockEncodesRowsOfPartialPanel(t *testing.T) {
+	const capacity, rowCount = sketchRowCount - 1, 50
+	space, random := Space{Dimension: 768, Metric: Cosine}, rand.New(rand.NewPCG(1, 0))
+	vectors := generateVectors(random, space, distributions["gaussian"], nil, capacity+1)
+	block := NewBlock(space, vectors[space.Dimension:], make([]byte, space.GetCodeSize(capacity)))
+	queries := []Query{{Vector: vectors[:space.Dimension], TopK: 1, MaxDistance: new(float32(0.1))}}
+	sources := []Source{{Block: block, End: rowCount}}
+	block.Extend(rowCount)
+	require.Equal(t, stageCounts{coded: PanelRowCount, estimated: rowCount - PanelRowCount}, countStageRows(t, activeKernel, space, queries, sources))
+
+	block.Freeze(rowCount)
+	var expected stageCounts
+	if activeSketchKernel == nil {
+		expected.coded = 2 * PanelRowCount
+	}
+	require.Equal(t, expected, countStageRows(t, activeKernel, space, queries, sources))
+}
+
 func TestQueriesOfDifferentQuadsShareOnePassOverTheCodes(t *testing.T) {
 	const rowCount = 1024
 	space := Space{Dimension: 16, Metric: L2}

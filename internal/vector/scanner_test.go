@@ -23,7 +23,7 @@ func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count
 			normalizeVector(center, random.Float64())
 			space.Centers.centers = append(space.Centers.centers, center)
 		}
-		capacity := random.IntN(min(3000, 200_000/space.Dimension))
+		capacity := random.IntN(min([]int{100, 3000, 3000}[random.IntN(3)], 200_000/space.Dimension))
 		rows := &testRows{keys: make([][]byte, capacity), hidden: make([]bool, capacity)}
 		for row := range capacity {
 			rows.keys[row], rows.hidden[row] = fmt.Appendf(nil, "%x", random.Uint64()), random.Float64() < hiddenShare
@@ -34,6 +34,9 @@ func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count
 		}
 		block.Extend(random.IntN(end + 1))
 		block.Extend(end)
+		if random.IntN(2) == 0 {
+			block.Freeze(min(end+random.IntN(2), capacity))
+		}
 		sources[index] = Source{Block: block, Start: random.IntN(end/4 + 1), End: end, Rows: rows}
 	}
 	return sources

@@ -159,9 +159,9 @@ func (s Space) getSketchLineCount(rowCount int) int {
 	return (rowCount + sketchRowCount - 1) / sketchRowCount * (sketchHeaderLineCount + s.getSketchStepCount())
 }
 
-// hasSketches reports whether a block of capacity rows stores sketches.
+// hasSketches reports whether a block of capacity rows stores sketches. They save little over a single panel of codes.
 func hasSketches(capacity int) bool {
-	return activeSketchKernel != nil && capacity >= sketchRowCount
+	return activeSketchKernel != nil && capacity > PanelRowCount
 }
 
 func (s Space) getLevelStep() float64 { return gaussianLevelStep / math.Sqrt(float64(s.Dimension)) }

@@ -96,12 +96,13 @@ func (w *worker) scanTile(tileIndex int) {
 	w.firstRow, w.block = w.getFirstRow(), source.Block
 	w.tileMask.selectTile(w.tile)
 	w.candidates.rows, w.prefetchedRows = w.block.storage, tileMask{}
-	sketchedEnd := min(w.end, w.block.getSketchedEnd(source.End))
+	quantizedEnd, sketchedEnd := w.block.getEncodedEnds(source.End, w.block.isFinal(source.End))
+	sketchedEnd = min(w.end, sketchedEnd)
 	w.sketches, w.unsketchedRowCount = w.block.getSketches(w.firstRow, sketchedEnd), w.end-sketchedEnd
 	if w.block.space != w.space || w.skippedStages&sketchStage != 0 {
 		w.sketches = nil
 	}
-	w.codedPanelCount = getPanelCount(min(w.end, w.block.getQuantizedEnd(source.End)) - w.firstRow)
+	w.codedPanelCount = getPanelCount(min(w.end, quantizedEnd) - w.firstRow)
 	fullQuadCount := len(w.collectors) / quadSize
 	for quad := range w.quads {
 		if quad < fullQuadCount {

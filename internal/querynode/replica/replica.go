@@ -111,7 +111,7 @@ func (r *Replica) hasKey(position uint64, key []byte) bool {
 // startChunk starts a chunk with room for at least one row, whose key and attributes have fieldSize bytes.
 func (r *Replica) startChunk(fieldSize int) {
 	if full := r.activeChunk; full != nil {
-		full.block.Extend(full.rowCount)
+		full.block.Freeze(full.rowCount)
 		r.setNextChunkSize(2 * len(full.data))
 	}
 	allocator, space := r.config.Allocator, r.config.Space
