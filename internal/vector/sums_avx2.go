@@ -40,35 +40,39 @@ func computeSumsAVX2(list *pairList) {
 	count := list.space.Dimension / len(octet{})
 	for start := 0; start < list.count; start += groupSize {
 		queries, rows := list.getGroup(start)
-		sumInOrder(queries, rows, count, list.space.Metric == L2).StoreSlice(list.sums[start:])
-		if list.space.Metric == Cosine {
-			sumInOrder(rows, rows, count, false).StoreSlice(list.squaredNorms[start:])
-		}
+		sums, squaredNorms := sumInOrder(queries, rows, count, list.space.Metric)
+		sums.StoreSlice(list.sums[start:])
+		squaredNorms.StoreSlice(list.squaredNorms[start:])
 	}
 	archsimd.ClearAVXUpperBits()
 	addComponents(list, count*len(octet{}))
 }
 
-// sumInOrder sums the products or squared differences of count octets. It transposes the terms of the four
-// pairs, so that each lane adds those of one pair in index order.
-func sumInOrder(left, right vectorGroup, count int, squaresDifferences bool) (sum archsimd.Float32x4) {
+// sumInOrder sums count octets. Each sum waits for its previous addition, so the norms share the loop almost for free.
+func sumInOrder(queries, rows vectorGroup, count int, metric Metric) (sums, squaredNorms archsimd.Float32x4) {
 	for offset := 0; offset < count*octetSize; offset += octetSize {
-		a0, a1, a2, a3 := left.loadOctets(offset)
-		b0, b1, b2, b3 := right.loadOctets(offset)
-		if squaresDifferences {
-			a0, a1, a2, a3 = a0.Sub(b0), a1.Sub(b1), a2.Sub(b2), a3.Sub(b3)
-			a0, a1, a2, a3 = a0.Mul(a0), a1.Mul(a1), a2.Mul(a2), a3.Mul(a3)
-		} else {
-			a0, a1, a2, a3 = a0.Mul(b0), a1.Mul(b1), a2.Mul(b2), a3.Mul(b3)
+		q0, q1, q2, q3 := queries.loadOctets(offset)
+		x0, x1, x2, x3 := rows.loadOctets(offset)
+		if metric == L2 {
+			x0, x1, x2, x3 = q0.Sub(x0), q1.Sub(x1), q2.Sub(x2), q3.Sub(x3)
+			q0, q1, q2, q3 = x0, x1, x2, x3
 		}
-		evenLow, evenHigh := a0.AsInt32x8().InterleaveLoGrouped(a2.AsInt32x8()), a0.AsInt32x8().InterleaveHiGrouped(a2.AsInt32x8())
-		oddLow, oddHigh := a1.AsInt32x8().InterleaveLoGrouped(a3.AsInt32x8()), a1.AsInt32x8().InterleaveHiGrouped(a3.AsInt32x8())
-		terms0, terms1 := evenLow.InterleaveLoGrouped(oddLow).AsFloat32x8(), evenLow.InterleaveHiGrouped(oddLow).AsFloat32x8()
-		terms2, terms3 := evenHigh.InterleaveLoGrouped(oddHigh).AsFloat32x8(), evenHigh.InterleaveHiGrouped(oddHigh).AsFloat32x8()
-		sum = sum.Add(terms0.GetLo()).Add(terms1.GetLo()).Add(terms2.GetLo()).Add(terms3.GetLo())
-		sum = sum.Add(terms0.GetHi()).Add(terms1.GetHi()).Add(terms2.GetHi()).Add(terms3.GetHi())
+		sums = addInOrder(sums, q0.Mul(x0), q1.Mul(x1), q2.Mul(x2), q3.Mul(x3))
+		if metric == Cosine {
+			squaredNorms = addInOrder(squaredNorms, x0.Mul(x0), x1.Mul(x1), x2.Mul(x2), x3.Mul(x3))
+		}
 	}
-	return sum
+	return sums, squaredNorms
+}
+
+// addInOrder transposes the terms of four pairs, so that each lane adds those of one pair in index order.
+func addInOrder(sums archsimd.Float32x4, first, second, third, fourth archsimd.Float32x8) archsimd.Float32x4 {
+	evenLow, evenHigh := first.AsInt32x8().InterleaveLoGrouped(third.AsInt32x8()), first.AsInt32x8().InterleaveHiGrouped(third.AsInt32x8())
+	oddLow, oddHigh := second.AsInt32x8().InterleaveLoGrouped(fourth.AsInt32x8()), second.AsInt32x8().InterleaveHiGrouped(fourth.AsInt32x8())
+	terms0, terms1 := evenLow.InterleaveLoGrouped(oddLow).AsFloat32x8(), evenLow.InterleaveHiGrouped(oddLow).AsFloat32x8()
+	terms2, terms3 := evenHigh.InterleaveLoGrouped(oddHigh).AsFloat32x8(), evenHigh.InterleaveHiGrouped(oddHigh).AsFloat32x8()
+	sums = sums.Add(terms0.GetLo()).Add(terms1.GetLo()).Add(terms2.GetLo()).Add(terms3.GetLo())
+	return sums.Add(terms0.GetHi()).Add(terms1.GetHi()).Add(terms2.GetHi()).Add(terms3.GetHi())
 }
 
 func estimateSumsAVX2(list *pairList) {
