@@ -31,21 +31,21 @@ func compileRowFilter(expression string) (*rowFilter, error) {
 
 // attachToQuery makes the attribute indexes exclude rows in bulk. The expression itself decides about the
 // remaining rows that would enter the top-k.
-func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, sources *replica.SourceList, cache *attributeindex.Cache) {
-	query.Accept = func(source, row int) bool { return f.matchRow(ctx, &sources.Rows[source], row) }
+func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, reader *replica.AttributeReader, cache *attributeindex.Cache) {
+	query.Accept = func(source, row int) bool { return f.matchRow(ctx, reader, source, row) }
 	if selector := f.compiled.GetSelector(); selector != nil {
 		query.Select = func(source, firstRow int, masks []uint32) {
-			sources.FilterMasks(cache, selector, source, firstRow, masks)
+			reader.FilterMasks(cache, selector, source, firstRow, masks)
 		}
 	}
 }
 
 // matchRow evaluates nothing once the search has failed or the scan is canceled.
-func (f *rowFilter) matchRow(ctx context.Context, rows *replica.SourceRows, row int) bool {
+func (f *rowFilter) matchRow(ctx context.Context, reader *replica.AttributeReader, source, row int) bool {
 	if f.err.Load() != nil || ctx.Err() != nil {
 		return false
 	}
-	isMatch, err := f.compiled.Match(rows.GetAttributes(row))
+	isMatch, err := f.compiled.Match(reader.GetAttributes(source, row))
 	if err != nil {
 		f.err.Store(new(err))
 	}

@@ -93,21 +93,22 @@ func BenchmarkFilteredScan(b *testing.B) {
 	for _, chunkSize := range []int{256 << 10, 2 << 20} {
 		b.Run(fmt.Sprintf("chunk=%dKiB", chunkSize>>10), func(b *testing.B) {
 			sources, cache := buildBenchmarkSources(b, random, chunkSize), attributeindex.NewCache(1<<30)
+			reader := new(replica.AttributeReader)
 			for _, batchSize := range []int{1, 32} {
 				for _, benchmark := range benchmarkFilters {
 					queries := make([]vector.Query, batchSize)
 					for index := range queries {
 						queries[index] = vector.Query{Vector: drawBenchmarkVector(random, int(benchmarkSchema.Dimension)), TopK: 10}
 						if filter := drawBenchmarkFilter(b, random, benchmark.template); filter != nil {
-							filter.attachToQuery(b.Context(), &queries[index], sources, cache)
+							filter.attachToQuery(b.Context(), &queries[index], reader, cache)
 						}
 					}
 					name := fmt.Sprintf("batch=%d/%s", batchSize, benchmark.name)
-					b.Run("indexed/"+name, func(b *testing.B) { measureScan(b, queries, sources, cache) })
+					b.Run("indexed/"+name, func(b *testing.B) { measureScan(b, queries, sources, reader, cache) })
 					for index := range queries {
 						queries[index].Select = nil
 					}
-					b.Run("row_by_row/"+name, func(b *testing.B) { measureScan(b, queries, sources, cache) })
+					b.Run("row_by_row/"+name, func(b *testing.B) { measureScan(b, queries, sources, reader, cache) })
 				}
 			}
 		})
@@ -124,10 +125,11 @@ func drawBenchmarkFilter(b *testing.B, random *rand.Rand, expression string) *ro
 }
 
 // measureScan reports CPU time per row and query. The first scan builds any missing column, and is reported apart.
-func measureScan(b *testing.B, queries []vector.Query, sources *replica.SourceList, cache *attributeindex.Cache) {
+func measureScan(b *testing.B, queries []vector.Query, sources *replica.SourceList, reader *replica.AttributeReader, cache *attributeindex.Cache) {
 	scanner, initialByteCount := vector.NewScanner(1), cache.GetByteCount()
 	runScan := func() float64 {
 		startTime := readCPUTime(b)
+		reader.Reset(sources)
 		_, err := scanner.Search(b.Context(), benchmarkSpace, queries, sources.Sources)
 		require.NoError(b, err)
 		return float64(readCPUTime(b)-startTime) / float64(len(queries)*benchmarkRowCount)

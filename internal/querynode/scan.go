@@ -40,6 +40,8 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 type scanInput struct {
 	views   []replica.View
 	sources replica.SourceList
+	// attributes is empty unless a query has a filter.
+	attributes replica.AttributeReader
 }
 
 var scanInputPool = sync.Pool{New: func() any { return new(scanInput) }}
@@ -59,6 +61,7 @@ func acquireScanInput(shards []*servedShard) (*scanInput, *querypb.Coverage) {
 
 func (s *scanInput) release() {
 	s.sources.Reset(nil)
+	s.attributes.Reset(&s.sources)
 	replica.ReleaseAll(s.views)
 	clear(s.views)
 	s.views = s.views[:0]
@@ -90,11 +93,14 @@ func (n *queryNode) waitForReleases() {
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
 	input, coverage := acquireScanInput(shards)
 	defer n.startRelease(input)
+	if slices.ContainsFunc(queries, func(query searchQuery) bool { return query.filter != nil }) {
+		input.attributes.Reset(&input.sources)
+	}
 	scanQueries := make([]vector.Query, len(queries))
 	for index := range queries {
 		scanQueries[index] = queries[index].Query
 		if filter := queries[index].filter; filter != nil {
-			filter.attachToQuery(ctx, &scanQueries[index], &input.sources, n.memory.attributeIndexes)
+			filter.attachToQuery(ctx, &scanQueries[index], &input.attributes, n.memory.attributeIndexes)
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
@@ -105,6 +111,12 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 	hits, err := scanner.Search(ctx, space, scanQueries, input.sources.Sources)
 	if err != nil {
 		return slices.Repeat([]searchResult{{err: status.FromContextError(err).Err()}}, len(queries))
+	}
+	// Another scan may have built an attribute index from damaged rows, so this covers every report for the replica.
+	for index := range input.views {
+		if err := input.views[index].GetDamage(); err != nil {
+			return slices.Repeat([]searchResult{{err: status.Error(codes.Unavailable, err.Error())}}, len(queries))
+		}
 	}
 	results := make([]searchResult, len(queries))
 	scanner.VisitResults(hits, func(index int) {

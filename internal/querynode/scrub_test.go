@@ -3,6 +3,7 @@ package querynode
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/structpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -140,4 +145,46 @@ func TestDamagedRowIsNotServedBeforeTheScrub(t *testing.T) {
 	damageField(fields["key"])
 	f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { f.insertRow(key, 100) })
 	f.requireCurrentRows()
+}
+
+func TestFilterOmitsNoRowWithDamagedAttributes(t *testing.T) {
+	const rowCount = 8
+	f := newFixture(t)
+	f.config.ScrubInterval = time.Hour
+	f.startNode()
+	// Only the first row has attributes, so no other hit causes the verification of its block.
+	encoded, err := attributes.Encode(&structpb.Struct{Fields: map[string]*structpb.Value{"licence": structpb.NewStringValue("editorial")}})
+	require.NoError(t, err)
+	f.appendRow(record.Row{Key: []byte(makeKey(0, 0)), Vector: vector.AsBytes(makeVector(0)), Attributes: encoded})
+	for index := 1; index < rowCount; index++ {
+		f.appendRow(record.Row{Key: []byte(makeKey(0, index)), Vector: vector.AsBytes(makeVector(1))})
+	}
+	f.sealShard(0)
+	f.waitForHandoff(0)
+	path := f.listCacheFiles()[0]
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	endOffset := bytes.Index(intact, bytes.Repeat(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), rowCount))
+	damages := map[string]func(){
+		"offset outside the column": func() { overwriteFile(t, path, int64(endOffset+3), []byte{0x40}) },
+		"offset inside the column":  func() { overwriteFile(t, path, int64(endOffset), []byte{1}) },
+		"value":                     func() { overwriteFile(t, path, int64(bytes.Index(intact, []byte("editorial"))), []byte("x")) },
+	}
+	for _, filter := range []string{`attributes.licence == "editorial"`, `attributes.licence.contains("edit")`, `attributes.licence.matches("^e")`} {
+		runSearch := func() (*querypb.SearchResponse, error) {
+			return f.node.Search(t.Context(), &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Vector: makeVector(0), TopK: 1, Filter: filter})
+		}
+		for name, damageFile := range damages {
+			damageFile()
+			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() {
+				_, err := runSearch()
+				require.ErrorContains(t, err, replica.ErrDamaged.Error(), "%s with a damaged %s", filter, name)
+			})
+			response, err := runSearch()
+			require.NoError(t, err)
+			require.Len(t, response.Hits, 1)
+			// A reload discards the attribute index that this search has built.
+			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { f.node.getAssignment().getLoader(f.getShard(0).id).reportDamage(replica.ErrDamaged) })
+		}
+	}
 }

@@ -30,18 +30,12 @@ type Batch struct {
 func (c *KeyColumns) RowCount() int { return len(c.Positions) }
 
 // GetKey returns the key of a row, or nil if damage to a mapped file has made its offsets invalid.
-func (c *KeyColumns) GetKey(row int) []byte {
-	start, end := uint(c.keys.offsets[row]), uint(c.keys.offsets[row+1])
-	if start > end || end > uint(len(c.keys.data)) {
-		return nil
-	}
-	return c.keys.data[start:end:end]
-}
+func (c *KeyColumns) GetKey(row int) []byte { return c.keys.getValue(row) }
 
 // IsDeleted reports whether a row is a tombstone.
 func (c *KeyColumns) IsDeleted(row int) bool { return bitutil.BitIsSet(c.deleted, row) }
 
-// GetAttributes returns the encoded attributes of a row.
+// GetAttributes returns the encoded attributes of a row, or nil if their offsets are invalid.
 func (b *Batch) GetAttributes(row int) []byte { return b.attributes.getValue(row) }
 
 // GetRow returns a row as it was in the log.
@@ -72,8 +66,11 @@ type binaryColumn struct {
 }
 
 func (c *binaryColumn) getValue(row int) []byte {
-	end := c.offsets[row+1]
-	return c.data[c.offsets[row]:end:end]
+	start, end := uint(c.offsets[row]), uint(c.offsets[row+1])
+	if start > end || end > uint(len(c.data)) {
+		return nil
+	}
+	return c.data[start:end:end]
 }
 
 func (c *binaryColumn) appendValue(value []byte) {

@@ -127,10 +127,14 @@ func (v *RowVerifier) verifyPartRow(p *part, row int, reportDamage func(error)) 
 		actual, expected = p.checksums.computeValue(p.fields, row/checksumRowCount), *blockChecksum
 	}
 	if actual != expected {
-		err := fmt.Errorf("%w: row %d after position %d has checksum %08x, expected %08x", ErrDamaged, row-p.startRow, p.firstPosition, actual, expected)
-		reportDamage(err)
-		return err
+		return p.reportMismatch(row, actual, expected, reportDamage)
 	}
 	v.lastChecksum = blockChecksum
 	return nil
+}
+
+func (p *part) reportMismatch(row int, actual, expected uint32, reportDamage func(error)) error {
+	err := fmt.Errorf("%w: row %d after position %d has checksum %08x, expected %08x", ErrDamaged, row-p.startRow, p.firstPosition, actual, expected)
+	reportDamage(err)
+	return err
 }

@@ -131,9 +131,12 @@ func (c *Chunk) GetKey(row int) []byte {
 	return c.data[start:end:end]
 }
 
-// GetAttributes returns the encoded attributes of the row at index row. The result aliases the buffer.
+// GetAttributes returns the encoded attributes of the row at index row. Like GetKey, it accepts a damaged slot.
 func (c *Chunk) GetAttributes(row int) []byte {
 	_, start, end := c.getFieldOffsets(row)
+	if end > len(c.data) {
+		return nil
+	}
 	return c.data[start:end:end]
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
@@ -49,11 +50,18 @@ type Replica struct {
 	// activeChunk is nil or the last chunk of layout. All other chunks are frozen.
 	activeChunk   *Chunk
 	nextChunkSize int
+	// damage is the latest argument of config.ReportDamage. Views share it.
+	damage *atomic.Pointer[error]
 }
 
 // New returns a replica of an empty log.
 func New(config Config) *Replica {
-	return &Replica{config: config, layout: newLayout(manifest.Manifest{}, nil, nil), nextChunkSize: config.MinChunkSize}
+	damage, reportDamage := new(atomic.Pointer[error]), config.ReportDamage
+	config.ReportDamage = func(err error) {
+		damage.Store(&err)
+		reportDamage(err)
+	}
+	return &Replica{config: config, layout: newLayout(manifest.Manifest{}, nil, nil), nextChunkSize: config.MinChunkSize, damage: damage}
 }
 
 // Close releases the replica's references. Acquired views stay valid.
@@ -144,6 +152,7 @@ func (r *Replica) AcquireView() View {
 		liveRowCount: r.index.keyCount,
 		dimension:    r.config.Space.Dimension,
 		reportDamage: r.config.ReportDamage,
+		damage:       r.damage,
 	}
 }
 

@@ -1,7 +1,8 @@
 package replica
 
 import (
-	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"sync/atomic"
+
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -15,6 +16,7 @@ type View struct {
 	liveRowCount int64
 	dimension    int
 	reportDamage func(error)
+	damage       *atomic.Pointer[error]
 }
 
 // Row is the content of one insert.
@@ -28,6 +30,14 @@ func (v View) Release() { v.layout.Release() }
 
 // Applied returns the position of the last write that the view includes.
 func (v View) Applied() uint64 { return v.applied }
+
+// GetDamage returns ErrDamaged once damage has been reported for the view's replica, by any reader.
+func (v View) GetDamage() error {
+	if damage := v.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}
 
 // LiveRowCount returns the number of keys whose latest write is an insert.
 func (v View) LiveRowCount() int64 { return v.liveRowCount }
@@ -92,10 +102,4 @@ func (l *SourceList) Reset(views []View) {
 	for index := range l.Sources {
 		l.Sources[index].Rows = &l.Rows[index]
 	}
-}
-
-// FilterMasks has the contract of vector.Query.Select. It excludes rows that selector does not select.
-func (l *SourceList) FilterMasks(cache *attributeindex.Cache, selector *attributeindex.Selector, source, firstRow int, masks []uint32) {
-	p := l.Rows[source].part
-	p.attributeIndex.FilterMasks(cache, selector, p.fields, l.Sources[source].End, firstRow, masks)
 }

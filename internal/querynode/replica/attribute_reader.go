@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+)
+
+// AttributeReader reads attributes for the filters of one scan, whose workers may call it concurrently. It verifies
+// each block of rows at its first read, because a damaged attribute would make a filter omit a hit. The caller
+// must check View.GetDamage after the scan. The zero value is empty, and reuse avoids allocation.
+type AttributeReader struct {
+	sources []attributeSource
+	// verifiedBlocks has one bit for each block checksum of each source.
+	verifiedBlocks []atomic.Uint64
+}
+
+type attributeSource struct {
+	SourceRows
+	reader *AttributeReader
+	// firstBit is the source's offset in reader.verifiedBlocks.
+	firstBit int
+}
+
+// Reset starts a scan of list.
+func (r *AttributeReader) Reset(list *SourceList) {
+	clear(r.sources)
+	r.sources = r.sources[:0]
+	bitCount := 0
+	for _, rows := range list.Rows {
+		r.sources = append(r.sources, attributeSource{rows, r, bitCount})
+		if checksums := rows.part.checksums; checksums != nil {
+			bitCount += len(checksums.values)
+		}
+	}
+	wordCount := (bitCount + 63) / 64
+	r.verifiedBlocks = slices.Grow(r.verifiedBlocks[:0], wordCount)[:wordCount]
+	clear(r.verifiedBlocks)
+}
+
+// GetAttributes returns the encoded attributes of a row.
+func (r *AttributeReader) GetAttributes(source, row int) []byte {
+	return r.sources[source].GetAttributes(row)
+}
+
+// FilterMasks has the contract of vector.Query.Select. It excludes rows that selector does not select.
+func (r *AttributeReader) FilterMasks(cache *attributeindex.Cache, selector *attributeindex.Selector, source, firstRow int, masks []uint32) {
+	s := &r.sources[source]
+	s.part.attributeIndex.FilterMasks(cache, selector, s, s.part.getEndRow(s.view.applied), firstRow, masks)
+}
+
+// GetAttributes implements attributeindex.Rows. It reports damage to the row's block, and then returns nil.
+func (s *attributeSource) GetAttributes(row int) []byte {
+	if checksums := s.part.checksums; checksums != nil {
+		block := row / checksumRowCount
+		bit := uint(s.firstBit + block)
+		if word, mask := &s.reader.verifiedBlocks[bit/64], uint64(1)<<(bit%64); word.Load()&mask == 0 {
+			if actual, expected := checksums.computeValue(s.part.fields, block), checksums.values[block]; actual != expected {
+				_ = s.part.reportMismatch(row, actual, expected, s.view.reportDamage) // View.GetDamage returns it.
+				return nil
+			}
+			word.Or(mask)
+		}
+	}
+	return s.part.fields.GetAttributes(row)
+}
