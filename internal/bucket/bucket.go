@@ -3,10 +3,13 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
@@ -14,17 +17,26 @@ import (
 const formatVersion = 1
 
 // ErrUnusable is wrapped by the errors that a retry cannot resolve: the bucket belongs to another
-// cluster, or one of its documents is malformed.
+// cluster, or one of its documents has an unknown format version.
 var ErrUnusable = errors.New("object store is unusable")
 
 // documentHeader is part of every JSON object in the bucket.
 type documentHeader struct {
 	FormatVersion int `json:"format_version"`
+	// Checksum covers the object's bytes with this value empty. A document may lack it.
+	Checksum string `json:"checksum"`
 }
 
-func (h documentHeader) getFormatVersion() int { return h.FormatVersion }
+func (h documentHeader) getHeader() documentHeader { return h }
 
-type document interface{ getFormatVersion() int }
+type document interface{ getHeader() documentHeader }
+
+func computeChecksum(data []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(data)) }
+
+func replaceChecksum(data []byte, previous, next string) []byte {
+	const format = `"checksum": %q`
+	return bytes.Replace(data, fmt.Appendf(nil, format, previous), fmt.Appendf(nil, format, next), 1)
+}
 
 // createDocument keeps an existing object.
 func createDocument(ctx context.Context, store objectstore.Store, key string, value document) error {
@@ -32,21 +44,27 @@ func createDocument(ctx context.Context, store objectstore.Store, key string, va
 	if err != nil {
 		return err
 	}
-	if err := objectstore.CreateFromBytes(ctx, store, key, append(data, '\n')); !errors.Is(err, objectstore.ErrExists) {
+	data = append(data, '\n')
+	if err := objectstore.CreateFromBytes(ctx, store, key, replaceChecksum(data, "", computeChecksum(data))); !errors.Is(err, objectstore.ErrExists) {
 		return err
 	}
 	return nil
 }
 
+// readDocument does not report damage as ErrUnusable, because it may have happened in transit.
 func readDocument(ctx context.Context, store objectstore.Store, key string, value document) error {
 	data, err := objectstore.ReadAll(ctx, store, key)
 	if err != nil {
 		return err
 	}
 	if err := json.Unmarshal(data, value); err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrUnusable, key, err)
+		return fmt.Errorf("%s is corrupt: %w", key, err)
 	}
-	if version := value.getFormatVersion(); version != formatVersion {
+	header := value.getHeader()
+	if actual := computeChecksum(replaceChecksum(data, header.Checksum, "")); header.Checksum != "" && actual != header.Checksum {
+		return fmt.Errorf("%s is corrupt: its checksum is %s, expected %s", key, actual, header.Checksum)
+	}
+	if version := header.FormatVersion; version != formatVersion {
 		return fmt.Errorf("%w: %s has format_version %d, expected %d", ErrUnusable, key, version, formatVersion)
 	}
 	return nil

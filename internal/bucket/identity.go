@@ -70,7 +70,7 @@ func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterI
 		return Identity{}, err
 	}
 	if registeredID == "" && len(collections) == 0 {
-		if err := createDocument(ctx, store, identityKey, Identity{documentHeader{formatVersion}, clusterID, rand.Text()}); err != nil {
+		if err := createDocument(ctx, store, identityKey, Identity{documentHeader{FormatVersion: formatVersion}, clusterID, rand.Text()}); err != nil {
 			return Identity{}, err
 		}
 	}

@@ -36,7 +36,7 @@ func WriteSchema(ctx context.Context, store objectstore.Store, collection *metap
 		return err
 	}
 	return createDocument(ctx, store, getSchemaKey(collection.Id), Schema{
-		documentHeader: documentHeader{formatVersion},
+		documentHeader: documentHeader{FormatVersion: formatVersion},
 		ID:             collection.Id, Name: collection.Name, Revision: revision,
 		Dimension: collection.Dimension, Metric: collection.Metric.String(),
 		ShardCount: collection.ShardCount, SealIntervalNanos: collection.SealIntervalNs, LogGroupCount: collection.LogGroupCount,

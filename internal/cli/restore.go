@@ -45,6 +45,9 @@ func runRestore(ctx context.Context, config restore.Config, output *printer) err
 		progressbar.OptionSetDescription("Restoring"), progressbar.OptionSetItsString("rows"), progressbar.OptionShowIts(),
 		progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
 	config.OnProgress = func(rowCount int) { _ = progress.Add(rowCount) }
+	config.OnMissingSchema = func(collectionID uint64) {
+		fmt.Fprintf(os.Stderr, "veclog: skipping collection ID %016x: its schema.json is missing, which is expected only after a drop\n", collectionID)
+	}
 	results, err := restore.Run(ctx, config)
 	_ = progress.Finish()
 	if err != nil {

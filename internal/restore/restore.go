@@ -30,6 +30,8 @@ type Config struct {
 	Concurrency int
 	// OnProgress receives the number of rows of each acknowledged insert. Calls are concurrent.
 	OnProgress func(rowCount int)
+	// OnMissingSchema receives the ID of each collection that is skipped because it has objects but no schema.
+	OnMissingSchema func(collectionID uint64)
 }
 
 // Result describes one restored collection.
@@ -41,7 +43,7 @@ type Result struct {
 
 // Run creates each collection of the source under a new ID, inserts its live rows and flushes them.
 func Run(ctx context.Context, config Config) ([]Result, error) {
-	schemas, err := readCurrentSchemas(ctx, config.Source)
+	schemas, err := readCurrentSchemas(ctx, config.Source, config.OnMissingSchema)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +63,7 @@ func Run(ctx context.Context, config Config) ([]Result, error) {
 }
 
 // readCurrentSchemas returns the latest collection of each name, in name order.
-func readCurrentSchemas(ctx context.Context, source objectstore.Store) (schemas []bucket.Schema, err error) {
+func readCurrentSchemas(ctx context.Context, source objectstore.Store, onMissingSchema func(collectionID uint64)) (schemas []bucket.Schema, err error) {
 	if _, err := bucket.ReadIdentity(ctx, source); err != nil {
 		return nil, fmt.Errorf("the source is not a readable veclog object store: %w", err)
 	}
@@ -70,9 +72,12 @@ func readCurrentSchemas(ctx context.Context, source objectstore.Store) (schemas 
 		return nil, err
 	}
 	for _, id := range collectionIDs {
-		if schema, err := bucket.ReadSchema(ctx, source, id); err == nil {
+		switch schema, err := bucket.ReadSchema(ctx, source, id); {
+		case err == nil:
 			schemas = append(schemas, schema)
-		} else if !errors.Is(err, objectstore.ErrNotFound) {
+		case errors.Is(err, objectstore.ErrNotFound):
+			onMissingSchema(id)
+		default:
 			return nil, err
 		}
 	}
