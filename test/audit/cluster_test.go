@@ -29,6 +29,8 @@ type devCluster struct {
 	GRPCAddress string     `json:"grpc_address"`
 	Nodes       []*devNode `json:"nodes"`
 	directory   string
+	// objectStore is the URL from which the recorder reads flushed rows.
+	objectStore string
 }
 
 type devNode struct {
@@ -45,6 +47,7 @@ type devNode struct {
 
 func startDevCluster(t *testing.T, flags ...string) *devCluster {
 	cluster := &devCluster{directory: t.TempDir()}
+	cluster.objectStore = "file://" + filepath.Join(cluster.directory, "objects")
 	command := exec.Command(harness.GetBinary(t), append([]string{
 		"dev", "--data-dir", cluster.directory, "--http-address", "127.0.0.1:0", "--grpc-address", "127.0.0.1:0", "--no-restart",
 	}, flags...)...)

@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -37,22 +39,33 @@ func TestGuaranteesUnderFaults(t *testing.T) {
 	t.Setenv("VECLOG_PURGE_DELAY", "3s")
 	t.Setenv("VECLOG_GC_GRACE_PERIOD", "1s")
 	t.Setenv("VECLOG_RETENTION_TIME", "1s")
-	cluster := startDevCluster(t, "--gateways", "2")
+	startCluster := startDevCluster
+	if os.Getenv("VECLOG_TEST_AUDIT_S3") != "" {
+		startCluster = startClusterOnFaultyS3
+	}
+	cluster := startCluster(t, "--gateways", "2")
 
 	var faultCount atomic.Int64
-	events := recordHistory(t, cluster, seed, func(*Recorder) error {
+	events := recordHistory(t, cluster, seed, func(recorder *Recorder) error {
 		random := rand.New(rand.NewPCG(seed, 0))
 		for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
 			if err := runFaultRound(t, cluster, random, min(roundDuration, time.Until(deadline)), &faultCount); err != nil {
 				return err
 			}
 		}
-		return waitUntil("a segment is compacted", func() bool {
-			paths, _ := filepath.Glob(filepath.Join(cluster.directory, "objects/collections/*/*/compacted-*"))
-			return len(paths) > 0
-		})
+		return waitUntil("a segment is compacted", func() bool { return hasCompactedSegment(t.Context(), recorder.bucket.transport.(bucketTransport)) })
 	})
 	t.Logf("seed %d; %d faults; %s", seed, faultCount.Load(), SummarizeHistory(events))
+}
+
+func hasCompactedSegment(ctx context.Context, bucket bucketTransport) bool {
+	for shard := range shardCount {
+		keys, _ := bucket.store.List(ctx, bucket.getShardPrefix(shard))
+		if slices.ContainsFunc(keys, func(key string) bool { return strings.Contains(key, "/compacted-") }) {
+			return true
+		}
+	}
+	return false
 }
 
 // recordHistory runs scenario under load, and fails the test if the history has a violation.
@@ -60,7 +73,7 @@ func recordHistory(t *testing.T, cluster *devCluster, seed uint64, scenario func
 	t.Setenv("PYTHONPATH", "../../clients/python/src")
 	recorder, err := NewRecorder(t.Context(), Config{
 		GRPCAddresses: cluster.getGatewayFlags("--grpc-address"), HTTPAddresses: cluster.getGatewayFlags("--http-address"),
-		Python: os.Getenv("VECLOG_TEST_PYTHON"), ObjectDirectory: filepath.Join(cluster.directory, "objects"), Seed: seed,
+		Python: os.Getenv("VECLOG_TEST_PYTHON"), ObjectStore: cluster.objectStore, Seed: seed,
 	})
 	require.NoError(t, err)
 	ctx, stopLoad := context.WithCancel(t.Context())

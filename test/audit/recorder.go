@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
 
 const (
@@ -26,9 +26,9 @@ type Config struct {
 	HTTPAddresses []string // optional
 	// Python is an interpreter that can import the veclog package. It is optional.
 	Python string
-	// ObjectDirectory is the directory of a file:// object store. It is optional.
-	ObjectDirectory string
-	Seed            uint64
+	// ObjectStore is the URL of the cluster's object store. It is optional.
+	ObjectStore string
+	Seed        uint64
 }
 
 // endpoint is a transport with the Event fields that identify it.
@@ -41,7 +41,7 @@ type endpoint struct {
 type Recorder struct {
 	start   time.Time
 	workers []*worker // the first uses raw gRPC
-	bucket  *endpoint // nil without Config.ObjectDirectory
+	bucket  *endpoint // nil without Config.ObjectStore
 
 	lastVersion atomic.Int64
 	lastToken   atomic.Pointer[string] // of any worker's latest successful call
@@ -65,8 +65,12 @@ func NewRecorder(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, fmt.Errorf("create collection %s: %w", name, err)
 	}
 	r := &Recorder{start: time.Now()}
-	if config.ObjectDirectory != "" {
-		r.bucket = &endpoint{transport: bucketTransport{filepath.Join(config.ObjectDirectory, "collections", collection.ID)}, name: "file"}
+	if config.ObjectStore != "" {
+		store, err := objectstore.Open(config.ObjectStore, nil)
+		if err != nil {
+			return nil, err
+		}
+		r.bucket = &endpoint{transport: bucketTransport{store, collection.ID}, name: "file"}
 	}
 	if err := r.addWorkers(config, name); err != nil {
 		return nil, errors.Join(err, r.Close())

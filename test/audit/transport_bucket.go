@@ -3,10 +3,10 @@ package audit
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
+	"path"
 	"slices"
 	"strings"
 
@@ -16,26 +16,32 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/manifest/manifestpb"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
 
-// bucketTransport reads a shard from a directory object store as docs/formats/bucket.md describes, with the
+// bucketTransport reads a shard from the object store as docs/formats/bucket.md describes, with the
 // Arrow library's reader. It is safe for concurrent use.
 type bucketTransport struct {
-	collectionDirectory string
+	store        objectstore.Store
+	collectionID string
 }
 
 func (bucketTransport) Close() error { return nil }
 
-func (t bucketTransport) sendRequest(_ context.Context, request *Request) Response {
-	directory := filepath.Join(t.collectionDirectory, fmt.Sprintf("%04d", request.Shard))
-	names, end, err := listSegments(directory)
+func (t bucketTransport) getShardPrefix(shard int) string {
+	return fmt.Sprintf("collections/%s/%04d/", t.collectionID, shard)
+}
+
+func (t bucketTransport) sendRequest(ctx context.Context, request *Request) Response {
+	prefix := t.getShardPrefix(request.Shard)
+	names, end, err := t.listSegments(ctx, prefix)
 	rows := map[string]Row{}
 	for index := 0; index < len(names) && err == nil; index++ {
-		err = replaySegment(filepath.Join(directory, names[index]), rows)
+		err = t.replaySegment(ctx, prefix+names[index], rows)
 	}
 	if err != nil {
 		// Garbage collection can delete a listed file.
-		return Response{Failure: &Failure{Message: err.Error(), IsRetryable: os.IsNotExist(err)}}
+		return Response{Failure: &Failure{Message: err.Error(), IsRetryable: errors.Is(err, objectstore.ErrNotFound) || ctx.Err() != nil}}
 	}
 	checkpoints := make([]uint64, shardCount)
 	checkpoints[request.Shard] = end
@@ -45,41 +51,41 @@ func (t bucketTransport) sendRequest(_ context.Context, request *Request) Respon
 const sealNameFormat = "seal-%012d-%012d.arrow"
 
 // listSegments returns the segments of the highest manifest copy, then the seals that reach furthest.
-func listSegments(directory string) (names []string, end uint64, err error) {
-	files, err := os.ReadDir(directory)
-	if err != nil && !os.IsNotExist(err) {
+func (t bucketTransport) listSegments(ctx context.Context, prefix string) (names []string, end uint64, err error) {
+	keys, err := t.store.List(ctx, prefix)
+	if err != nil {
 		return nil, 0, err
 	}
-	for _, file := range slices.Backward(files) {
-		if strings.HasPrefix(file.Name(), "manifest-") {
-			if names, end, err = readManifest(filepath.Join(directory, file.Name())); err != nil {
+	for _, key := range slices.Backward(keys) {
+		if strings.HasPrefix(key, prefix+"manifest-") {
+			if names, end, err = t.readManifest(ctx, key); err != nil {
 				return nil, 0, err
 			}
 			break
 		}
 	}
 	chains := map[uint64][]string{end: names} // by last position
-	for _, file := range files {
+	for _, key := range keys {
 		var sealStart, sealEnd uint64
-		if _, err := fmt.Sscanf(file.Name(), sealNameFormat, &sealStart, &sealEnd); err != nil {
+		if _, err := fmt.Sscanf(path.Base(key), sealNameFormat, &sealStart, &sealEnd); err != nil {
 			continue
 		}
 		if chain, isReachable := chains[sealStart]; isReachable {
-			chains[sealEnd], end = append(slices.Clip(chain), file.Name()), max(end, sealEnd)
+			chains[sealEnd], end = append(slices.Clip(chain), path.Base(key)), max(end, sealEnd)
 		}
 	}
 	return chains[end], end, nil
 }
 
-func readManifest(path string) (names []string, checkpoint uint64, err error) {
+func (t bucketTransport) readManifest(ctx context.Context, key string) (names []string, checkpoint uint64, err error) {
 	const headerSize, checksumSize = 8, 8
-	data, err := os.ReadFile(path)
+	data, err := objectstore.ReadAll(ctx, t.store, key)
 	if err != nil {
 		return nil, 0, err
 	}
 	var manifest manifestpb.Manifest
 	if len(data) < headerSize+checksumSize || proto.Unmarshal(data[headerSize:len(data)-checksumSize], &manifest) != nil {
-		return nil, 0, fmt.Errorf("manifest %s is malformed", path)
+		return nil, 0, fmt.Errorf("manifest %s is malformed", key)
 	}
 	for _, segment := range manifest.Segments {
 		name := fmt.Sprintf(sealNameFormat, segment.Start, segment.End)
@@ -91,8 +97,8 @@ func readManifest(path string) (names []string, checkpoint uint64, err error) {
 	return names, manifest.Checkpoint, nil
 }
 
-func replaySegment(path string, rows map[string]Row) error {
-	data, err := os.ReadFile(path)
+func (t bucketTransport) replaySegment(ctx context.Context, objectKey string, rows map[string]Row) error {
+	data, err := objectstore.ReadAll(ctx, t.store, objectKey)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ func (w *worker) drawChance(percent int) bool { return w.random.IntN(100) < perc
 
 func (w *worker) sendRequest(request Request) Response {
 	if request.Operation == ReadBucket {
+		request.Timeout = attemptTimeout
 		return w.recorder.recordCall(w.recorder.bucket, request)
 	}
 	return w.recorder.recordCall(w.endpoints[w.random.IntN(len(w.endpoints))], request)
