@@ -36,4 +36,25 @@ A scan reads every row, but a read returns few, so those few can be checked.
 The scan itself is unchanged. Returned rows were not the whole problem: a damaged key made a get report its row as absent, and made an overwrite leave
 both versions live. A lookup whose hash matches but whose key differs now verifies the row. That is rare otherwise.
 
-What remains is omission. A damaged code, vector, position or attribute can make a scan reject a row that belongs in the result, until the scrub finds it.
+What remains is omission. A damaged code, vector or position can make a scan reject a row that belongs in the result, until the scrub finds it.
+
+## Verifying what a filter reads
+
+A filter read attributes before any verification. An offset outside the column ended the process, and any other damage could omit a hit. An
+attribute index built at that moment kept the omission even if the page was later read back correctly, so that no scrub would find it.
+
+| Option | Assessment |
+|---|---|
+| Report only invalid offsets | Free, but misses valid wrong offsets and damaged values. On paper |
+| Verify each rejected row | Up to eight checksums of each block, for each query of a batch. On paper |
+| **Verify a block at its first read in a scan** | Chosen. One bit per block, shared by the batch and by index builds |
+
+After the scan, any damage reported for one of its replicas fails it, because a concurrent scan may have built the index that it used.
+
+`go test ./internal/querynode -bench 'FilteredScan/chunk=2048/./batch=1$'`, CPU ns per row, two alternating runs. The machine was noisy: an unfiltered scan took 8 to 17.
+
+| Case | Unverified | Verified |
+|---|---|---|
+| Indexed, three attributes | 15.2, 15.4 | 15.8, 15.3 |
+| First search, which builds one index | 166, 148 | 265, 252 |
+| No index, and no row matches | 193, 130 | 220, 244 |

@@ -80,8 +80,8 @@ Another model that had written none of the code read `058b20a..8685e42`. It foun
 | SIGTERM waits 3 s during a recovery | A frozen replica keeps its Raft role, so the handover waited for it | The handover skips it | `TestShutdownDoesNotWaitForAFrozenGroup` |
 | `GOGC` is ignored | Query and flush nodes set the percentage unconditionally | The role's value is a default | `TestGOGCOverridesTheRoleDefault`, written with the fix |
 
-The other tests failed before their fixes. Damaged attribute offsets still panic in a filtered scan: treating them as empty
-could silently omit a hit.
+The other tests failed before their fixes. Damaged attribute offsets also caused a panic in a filtered scan, which was
+[fixed later](cache-scrub.md#verifying-what-a-filter-reads).
 
 ### Telling a blocked backlog from a queue
 

@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -15,12 +16,16 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
-const benchmarkRowCount = 1 << 20
+const (
+	benchmarkRowCount = 1 << 20
+	largeChunkSize    = 2 << 20
+)
 
 var benchmarkSchema = &metapb.Collection{Dimension: 64, Metric: metapb.Metric_METRIC_L2, ShardCount: 256}
 
@@ -46,7 +51,7 @@ func drawBenchmarkRow(b *testing.B, random *rand.Rand) record.Row {
 	return record.Row{Key: strconv.AppendUint(nil, random.Uint64(), 36), Attributes: encoded, Vector: vector.AsBytes(drawBenchmarkVector(random, int(benchmarkSchema.Dimension)))}
 }
 
-// buildBenchmarkSources returns the chunks of 256 shards. Large chunks have as many rows as sealed batches do.
+// buildBenchmarkSources returns the chunks of 256 shards. Large chunks have as many rows as sealed batches do, and checksums too.
 func buildBenchmarkSources(b *testing.B, random *rand.Rand, chunkSize int) *replica.SourceList {
 	config := (&dependencies{memory: newMemoryBudget(0, 0)}).getReplicaConfig(benchmarkSpace, benchmarkSchema.ShardCount)
 	config.MinChunkSize, config.MaxChunkSize = chunkSize, chunkSize
@@ -58,6 +63,10 @@ func buildBenchmarkSources(b *testing.B, random *rand.Rand, chunkSize int) *repl
 		}
 		shardReplica := replica.New(config)
 		require.NoError(b, shardReplica.Apply(1, record.Build(config.Space.Dimension, []record.Write{{Rows: rows}})))
+		if chunkSize == largeChunkSize {
+			shardReplica.FreezeActiveChunk()
+			new(replicatest.Allocator).SpillChunks(shardReplica, shardReplica.RetainFrozenChunks(math.MaxInt))
+		}
 		views[shardIndex] = shardReplica.AcquireView()
 		shardReplica.Close()
 	}
@@ -90,7 +99,7 @@ var benchmarkFilters = []struct{ name, template string }{
 
 func BenchmarkFilteredScan(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 0))
-	for _, chunkSize := range []int{256 << 10, 2 << 20} {
+	for _, chunkSize := range []int{256 << 10, largeChunkSize} {
 		b.Run(fmt.Sprintf("chunk=%dKiB", chunkSize>>10), func(b *testing.B) {
 			sources, cache := buildBenchmarkSources(b, random, chunkSize), attributeindex.NewCache(1<<30)
 			reader := new(replica.AttributeReader)
