@@ -52,6 +52,8 @@ type shardLoader struct {
 	installedVersion uint64
 	// segments holds one reference to each loaded segment, so that a retry resumes a partial load.
 	segments map[manifest.SegmentID]*replica.Segment
+	// loadCount is the number of successful segment loads.
+	loadCount int
 }
 
 func newShardLoader(shared *dependencies, schema *metapb.Collection, space vector.Space, shardIndex uint32) *shardLoader {
@@ -100,10 +102,15 @@ func (l *shardLoader) run(ctx context.Context) {
 	}
 }
 
-// retryOperation calls operation until it succeeds. It returns false if ctx ends first.
+// retryOperation calls operation until it succeeds. It returns false if ctx ends first. An attempt that loads a
+// segment resets the backoff, because a shard with many segments meets many transient errors.
 func (l *shardLoader) retryOperation(ctx context.Context, name string, operation func(context.Context) error) bool {
 	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		loadCount := l.loadCount
 		err := operation(ctx)
+		if l.loadCount > loadCount {
+			delay = minRetryDelay
+		}
 		if err == nil {
 			l.shard.loadError.Store(nil)
 			return true
@@ -261,6 +268,7 @@ func (l *shardLoader) loadSegments(ctx context.Context, m manifest.Manifest) ([]
 				return nil, err
 			}
 			l.segments[entry.SegmentID] = loaded
+			l.loadCount++
 		}
 		segments[index] = l.segments[entry.SegmentID]
 	}
