@@ -18,7 +18,7 @@ message and the attribute encoding. All figures are single runs on a shared, loa
 | Limits on names, dimension, shards, rows, `top_k`, requests, responses and filters; malformed JSON, protobuf, files and flags | Once: about 100 HTTP and 120 gRPC requests, 65 commands, 500 damaged files, 22 Python calls |
 | Every buffer has a limit | Peak anonymous memory of each node under `veclog dev --memory-limit 6GiB`; commands under `prlimit --data` |
 
-A [second pass](#second-pass) covers TLS, API keys, drain and restore. Not checked: latency, S3, recover and the purge deadline.
+A [second pass](#second-pass) covers TLS, API keys, drain and restore, and a [third](#third-pass) S3, recover and the purge deadline. Latency was not checked.
 
 ## The checker
 
@@ -114,3 +114,33 @@ node requires anyway. The change no longer checked the disk generation after the
 **The injector of `veclog bench chaos` (bcbd17b): as strict as before.** It accepts status 1 only from the node with an injected disk
 error, whose exit a moment earlier was already accepted. No check of an answer changed. One earlier gap remains: an exit before the
 kill is accepted with any status, so `chaos` would not report a panic of that node during that fault.
+
+## Third pass
+
+A model that had written none of the code tried the promises that were new or unchecked, on `veclog dev` clusters. Each row is one run.
+
+| Checked | Result |
+|---|---|
+| 1,500 `request_id`s, each sent with different rows to two gateways at once, while each log node is killed in turn | One winner each, and only its rows. After a flush and a kill of all log nodes and gateways, all 3,000 resends had the same outcome and positions |
+| A dropped collection's `expected_id` in insert, delete and drop, on two gateways and the CLI; malformed IDs; an ID in the body or query of a `DELETE` | 404 or 400, as documented |
+| A gateway and all query and flush nodes cut off from one log node | 109 rounds of insert, strong get and flush were right; the slowest insert and get took 0.63 s. The tunnels closed afterwards. `status` shows that node as down, which is the gateway's view |
+| `recover` with two empty log disks and a lagging survivor; with a quorum; without the flag; with another object store | Exactly the 1,499 rows through the reported positions; the other three changed nothing |
+| Purge bound of 11 s: an idle shard, a delete in the insert's seal, an overwritten row, all flush nodes killed once | The bytes left the store after 8.4, 8.5, 9.0 and 9.6 s |
+| README on a fresh clone; requests with another origin or host; non-loopback addresses without credentials, in a network namespace | As documented, for four of the six address flags. The other two runs ended before they reached the check |
+| S3 through a proxy that disturbs 15% of requests, beside the usual node faults (seeds 31 and 32) | After the first fix below, no violation in 24,817 calls, 71 node faults and 8,689 S3 faults |
+
+The libraries' sources were not read again; see the [code review](code-review.md#libraries). The proxy tests what that review read about minio-go's retries.
+
+### Findings of the third pass
+
+| Finding | Before | Fix |
+|---|---|---|
+| **`cluster.json` and `schema.json` had no checksum.** The first S3 run failed because a flipped bit in transit made a flush node exit with "belongs to another cluster" | With one bit of `shard_count` flipped, `restore` loaded 961 of 1,000 rows and exited with status 0 | Both have a checksum, and a flush node retries a damaged read. `TestNoFlippedBitChangesADocument` |
+| `restore` skipped a collection without a schema silently | Status 0 and an empty table | A warning. An error would block every restore after an interrupted drop. `TestCollectionWithoutSchemaIsReported` |
+| **A filter read damaged attributes unverified** | A panic, or an omitted hit | [Verified once a scan](cache-scrub.md#verifying-what-a-filter-reads). `TestFilterOmitsNoRowWithDamagedAttributes` |
+| A shard's load backoff grew although each attempt loaded more segments | 3 s for every S3 error after the sixth | Progress resets it. `TestBackoffGrowsOnlyWithoutProgress` |
+| The purge bound claimed to hold through changes of owner, but each restarts the grace period | 11.8 s instead of 11 s, with all flush nodes killed every 3 s | The manual says so. By default that is a minute in a day, and skipping the grace period would fail downloads at every takeover |
+| A purged row's bytes stay in the WAL files of an idle cluster | Outside the promise, but not stated | The manual says so. Not fixed |
+
+The recorder now reads the bucket through `internal/objectstore`, so that it can check flushed rows on S3. Such a read now has a timeout, after which it
+counts as a retryable failure; the final read of every shard must still succeed.
