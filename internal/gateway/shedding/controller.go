@@ -7,6 +7,10 @@ const (
 	// least minTargetLatency. A longer queue adds little throughput, and takes the CPU time that refusals need.
 	baseLatencyFactor = 1.5
 	minTargetLatency  = 50 * time.Millisecond
+	// On a network, latency grows with the batch size before a link is full, which a probe mistakes for queueing. The target
+	// therefore allows pipelineBytes, up to maxPipelineLatency (journal/separate-machine-faults.md).
+	pipelineBytes      = 8 << 20
+	maxPipelineLatency = 250 * time.Millisecond
 	// A probe lowers the limit to probeLimitRatio until the requests that it admitted have shown the base latency.
 	probeLimitRatio = 0.5
 	// The next probe starts probeIntervalFactor target latencies after the end of the last.
@@ -51,12 +55,17 @@ func (c *controller) getBaseLatency() time.Duration {
 	return min(c.probedLatencies[0], c.probedLatencies[1])
 }
 
+func (c *controller) getPeakThroughput() float64 {
+	return max(c.peakBytesPerSecond[0], c.peakBytesPerSecond[1])
+}
+
 func (c *controller) getTargetLatency() time.Duration {
-	return max(minTargetLatency, time.Duration(baseLatencyFactor*float64(c.getBaseLatency())))
+	pipelineLatency := time.Duration(min(pipelineBytes/c.getPeakThroughput(), maxPipelineLatency.Seconds()) * float64(time.Second))
+	return max(minTargetLatency, pipelineLatency, time.Duration(baseLatencyFactor*float64(c.getBaseLatency())))
 }
 
 func (c *controller) getLimitBytes() int64 {
-	limitBytes := max(c.peakBytesPerSecond[0], c.peakBytesPerSecond[1]) * c.getTargetLatency().Seconds()
+	limitBytes := c.getPeakThroughput() * c.getTargetLatency().Seconds()
 	if c.isProbing {
 		limitBytes *= probeLimitRatio
 	}

@@ -125,6 +125,25 @@ func TestGoodputDoesNotCollapseAtAnyBaseLatency(t *testing.T) {
 	}
 }
 
+// Across machines, each hop forwards whole batches, so the latency grows with the bytes in flight before any link is full.
+func TestGoodputOfASlowLogThatCommitsInBatches(t *testing.T) {
+	const roundTrip, timePerRequest = 20 * time.Millisecond, 500 * time.Microsecond
+	s, completedCount := newSimulation(), 0
+	for millisecond := range 120_000 {
+		if millisecond == 60_000 {
+			completedCount = 0
+		}
+		step := phase{duration: time.Millisecond, offeredCount: 3}
+		if len(s.served) == 0 {
+			step.servedCount, step.delay = len(s.queued), roundTrip+time.Duration(len(s.queued))*timePerRequest
+		}
+		completedCount += s.runPhase(step).completedCount
+	}
+	goodputShare := float64(completedCount) / float64(time.Minute/timePerRequest)
+	t.Logf("goodput %.0f%%", 100*goodputShare)
+	require.Greater(t, goodputShare, 0.7)
+}
+
 func TestBackoffCoversOnlyBrieflyRefusedShards(t *testing.T) {
 	var backoff ShardBackoff
 	now := time.Unix(0, 0)
