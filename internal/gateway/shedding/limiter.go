@@ -14,15 +14,19 @@ import (
 const (
 	windowDuration = 50 * time.Millisecond
 	// The limit applies in a surge, or after overloadWindowCount consecutive windows with a mean queueing delay above
-	// overloadDelay. The backlog of a failover or of one slow sync drains sooner than that.
+	// overloadDelay, unless the bytes in flight have meanwhile fallen below drainingRatio, as they do after a failover.
+	drainingRatio       = 0.9
 	overloadDelay       = 500 * time.Millisecond
 	overloadWindowCount = 8
 	// releaseTimeout is the time without a refusal, besides two target latencies, after which the limit is removed.
 	releaseTimeout = time.Second
-	// A surge counts only with a backlog of at least minSurgeDelay and minSurgeBytes, whose excess age is
-	// below minSurgeDelay.
+	// A surge counts only with a backlog of at least minSurgeDelay and minSurgeBytes.
 	minSurgeDelay = 200 * time.Millisecond
 	minSurgeBytes = 32 << 20
+	// An excess age above failoverExcessAge shows blocked shards. For failoverDuration after it no surge counts,
+	// because clients resend the requests of a gateway that failed together with those shards' leaders.
+	failoverExcessAge = 100 * time.Millisecond
+	failoverDuration  = 2 * time.Second
 	// No limit applies while the requests in flight are maxExcessAge older than those that complete. They wait for an
 	// unavailable shard, for longer than a failover, and would fill any limit until their timeouts.
 	maxExcessAge = 2 * time.Second
@@ -47,8 +51,11 @@ type Limiter struct {
 	// lastNeeded is when the limit began to apply or last refused a request.
 	lastNeeded      time.Time
 	slowWindowCount int
-	surge           surgeDetector
-	bytesPerSecond  float64
+	// slowStartBytes is inFlightBytes at the end of the first slow window.
+	slowStartBytes int64
+	failoverEnd    time.Time
+	surge          surgeDetector
+	bytesPerSecond float64
 	// baseLatency estimates the latency without queueing.
 	baseLatency time.Duration
 
@@ -128,7 +135,7 @@ func (l *Limiter) endWindow(now time.Time) {
 	elapsed := now.Sub(l.windowStart)
 	windowBytesPerSecond := l.window.bytes / elapsed.Seconds()
 	l.bytesPerSecond += min(1, elapsed.Seconds()/throughputTimeConstant.Seconds()) * (windowBytesPerSecond - l.bytesPerSecond)
-	isOverloaded := l.detectOverload(elapsed)
+	isOverloaded := l.detectOverload(now, elapsed)
 	if l.getExcessAge() > maxExcessAge {
 		l.controller.Store(nil)
 	} else if c := l.controller.Load(); c != nil {
@@ -142,14 +149,30 @@ func (l *Limiter) endWindow(now time.Time) {
 }
 
 // detectOverload is called once for each window.
-func (l *Limiter) detectOverload(elapsed time.Duration) bool {
+func (l *Limiter) detectOverload(now time.Time, elapsed time.Duration) bool {
+	hasStandingQueue, isSurge := l.detectStandingQueue(), l.detectSurge(now, elapsed)
+	return hasStandingQueue || isSurge
+}
+
+func (l *Limiter) detectStandingQueue() bool {
 	l.baseLatency = min(l.baseLatency, l.window.getMean())
-	l.slowWindowCount++
 	if l.window.getMean() <= l.baseLatency+overloadDelay {
 		l.slowWindowCount = 0
+		return false
+	}
+	l.slowWindowCount++
+	if l.slowWindowCount == 1 || float64(l.inFlightBytes) < drainingRatio*float64(l.slowStartBytes) {
+		l.slowWindowCount, l.slowStartBytes = 1, l.inFlightBytes
+	}
+	return l.slowWindowCount >= overloadWindowCount
+}
+
+func (l *Limiter) detectSurge(now time.Time, elapsed time.Duration) bool {
+	if l.getExcessAge() > failoverExcessAge {
+		l.failoverEnd = now.Add(failoverDuration)
 	}
 	arrivedBytes := l.window.bytes + float64(l.inFlightBytes-l.windowStartBytes)
 	isSurge := l.surge.recordWindow(elapsed, arrivedBytes, l.window.bytes, l.bytesPerSecond)
 	minBacklogBytes := max(minSurgeBytes, l.window.bytes/elapsed.Seconds()*minSurgeDelay.Seconds())
-	return l.slowWindowCount >= overloadWindowCount || isSurge && float64(l.inFlightBytes) >= minBacklogBytes && l.getExcessAge() < minSurgeDelay
+	return isSurge && float64(l.inFlightBytes) >= minBacklogBytes && now.After(l.failoverEnd)
 }

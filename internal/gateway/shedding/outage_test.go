@@ -53,3 +53,19 @@ func TestRefusalsEndAfterOverloadAlthoughAShardIsUnavailable(t *testing.T) {
 		assert.Zero(t, s.countRefusals(time.Minute, 1, blockedShare), "blocked share %g", blockedShare)
 	}
 }
+
+// A lost zone blocks some shards until their elections, and adds the backlog and the load of its gateway.
+func TestZoneFailoverCausesNoRefusal(t *testing.T) {
+	s := newOutageSimulation()
+	assert.Zero(t, s.countRefusals(350*time.Millisecond, 2, 0.6))
+	assert.Zero(t, s.countRefusals(200*time.Millisecond, 6, 0.6))
+	assert.Zero(t, s.countRefusals(100*time.Millisecond, 4, 0.6))
+	s.queued, s.blocked = append(s.queued, s.blocked...), nil
+	assert.Zero(t, s.countRefusals(5*time.Second, 4, 0))
+}
+
+func TestDrainingBacklogCausesNoRefusal(t *testing.T) {
+	s := newSimulation()
+	assert.Zero(t, s.runPhase(phase{800 * time.Millisecond, 5 * time.Millisecond, 4, 0}).refusedCount)
+	assert.Zero(t, s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, 4, capacity}).refusedCount)
+}
