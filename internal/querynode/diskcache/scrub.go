@@ -93,6 +93,7 @@ func (t *scrubTarget) updateChecksum(checksum *uint32, data []byte) (isReleased 
 	if t.isReleased {
 		return true, nil
 	}
+	prefetchMapping(data)
 	return false, accessMapping(func() { *checksum = crc32.Update(*checksum, checksumTable, data) })
 }
 

@@ -133,7 +133,9 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 }
 
 func (l *segmentLoad) newMappedSegment(file *segment.File, content, codes checkedRange, unmap func()) *replica.Segment {
-	release := l.addScrubTarget(&scrubTarget{shardID: l.shardID, name: l.entry.GetName(), ranges: []checkedRange{content, codes}}, unmap)
+	releaseSplitMapping := l.disableReadahead(content.data)
+	target := &scrubTarget{shardID: l.shardID, name: l.entry.GetName(), ranges: []checkedRange{content, codes}}
+	release := l.addScrubTarget(target, func() { unmap(); releaseSplitMapping() })
 	return replica.NewSegment(l.space, l.entry, file, codes.data, release)
 }
 
