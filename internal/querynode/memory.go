@@ -11,6 +11,8 @@ import (
 const (
 	minChunkSize       = 4 << 10
 	maxChunkSize       = 8 << 20
+	maxSpillFileSize   = 8 << 20
+	spillWriterCount   = 4
 	memoryPollInterval = 20 * time.Millisecond
 	// gcPercent is low because a large heap is mostly key indexes, which hold no pointers and cost nothing to mark.
 	gcPercent = 50
@@ -50,6 +52,11 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 // spill threshold before rounding. Running scans can then hold two more sets without pausing the logs.
 func (b *memoryBudget) getMaxChunkSize(shardCount uint32) int {
 	return int(min(max(b.spillThreshold/12/int64(shardCount), minChunkSize), maxChunkSize))
+}
+
+// getSpillFileSize keeps the buffers in which spill files are built to about a quarter of the spill threshold.
+func (b *memoryBudget) getSpillFileSize() int64 {
+	return min(b.spillThreshold/4/spillWriterCount, maxSpillFileSize)
 }
 
 func (b *memoryBudget) getGrowingBytes() int64 { return b.allocator.allocatedBytes.Load() }

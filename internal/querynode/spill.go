@@ -4,16 +4,22 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
-	maxSpillFileSize = 32 << 20
-	spillRetryDelay  = 500 * time.Millisecond
+	// maxShardSpillSize is the most that one pass takes from a shard.
+	maxShardSpillSize = 32 << 20
+	spillRetryDelay   = 500 * time.Millisecond
 )
+
+var spillBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // spillExcessChunks keeps growing memory at the spill threshold until ctx ends.
 func (n *queryNode) spillExcessChunks(ctx context.Context) {
@@ -65,49 +71,59 @@ func (n *queryNode) spillShards(ctx context.Context, excessBytes int64) error {
 	sortSpillCandidates(sizes, spilledBytes > n.memory.spillThreshold/2)
 
 	for _, freezesActiveChunks := range []bool{false, true} {
+		writers, passContext := errgroup.WithContext(ctx)
+		writers.SetLimit(spillWriterCount)
 		for _, size := range sizes {
 			// If the excess is only what running scans hold, freezing active chunks would just fragment them.
-			if excessBytes <= 0 || freezesActiveChunks && residentBytes <= n.memory.spillThreshold {
-				return nil
+			if excessBytes <= 0 || freezesActiveChunks && residentBytes <= n.memory.spillThreshold || passContext.Err() != nil {
+				break
 			}
-			writtenBytes, err := n.spillShard(ctx, size.shard, freezesActiveChunks)
-			if err != nil {
-				return err
+			for chunks := size.shard.retainChunksToSpill(freezesActiveChunks); len(chunks) > 0; {
+				fileChunks, fileSize := selectFileChunks(chunks, n.memory.getSpillFileSize())
+				writers.Go(func() error { return n.spillChunks(ctx, size.shard, fileChunks) })
+				chunks, excessBytes, residentBytes = chunks[len(fileChunks):], excessBytes-fileSize, residentBytes-fileSize
 			}
-			n.metrics.spillWrittenBytes.Add(float64(writtenBytes))
-			excessBytes, residentBytes = excessBytes-writtenBytes, residentBytes-writtenBytes
+		}
+		if err := writers.Wait(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// spillShard writes the shard's oldest frozen chunks to one file, and replaces them with mapped copies.
-func (n *queryNode) spillShard(ctx context.Context, served *servedShard, freezesActiveChunk bool) (writtenBytes int64, err error) {
-	var chunks []*replica.Chunk
-	served.accessReplica(func(r *replica.Replica) {
+func (s *servedShard) retainChunksToSpill(freezesActiveChunk bool) (chunks []*replica.Chunk) {
+	s.accessReplica(func(r *replica.Replica) {
 		if freezesActiveChunk {
 			r.FreezeActiveChunk()
 		}
-		chunks = r.RetainFrozenChunks(maxSpillFileSize)
+		chunks = r.RetainFrozenChunks(maxShardSpillSize)
 	})
-	if len(chunks) == 0 {
-		return 0, nil
+	return chunks
+}
+
+// selectFileChunks returns the shortest prefix of chunks that has targetSize bytes, or all of them.
+func selectFileChunks(chunks []*replica.Chunk, targetSize int64) (prefix []*replica.Chunk, size int64) {
+	for index, chunk := range chunks {
+		if size += int64(chunk.GetSize()); size >= targetSize {
+			return chunks[:index+1], size
+		}
 	}
+	return chunks, size
+}
+
+// spillChunks replaces chunks with one mapped file, and releases them.
+func (n *queryNode) spillChunks(ctx context.Context, served *servedShard, chunks []*replica.Chunk) error {
 	defer replica.ReleaseAll(chunks)
-	buffers := make([][]byte, len(chunks))
-	for index, chunk := range chunks {
-		buffers[index] = chunk.Bytes()
-		writtenBytes += int64(len(chunk.Bytes()))
-	}
-	mappedBuffers, freeCopy, err := n.cache.SpillBuffers(ctx, served.id, buffers)
+	scratch := spillBuffers.Get().(*[]byte)
+	defer spillBuffers.Put(scratch)
+	spilled, err := replica.SpillChunks(chunks, scratch, func(data []byte) ([]byte, func(), error) {
+		return n.cache.SpillBuffer(ctx, served.id, data)
+	})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	copies := make([]*replica.Chunk, len(chunks))
-	for index, chunk := range chunks {
-		copies[index] = chunk.NewSpilledCopy(mappedBuffers[index], freeCopy)
-	}
-	defer replica.ReleaseAll(copies)
-	served.accessReplica(func(r *replica.Replica) { r.ReplaceChunks(copies) })
-	return writtenBytes, nil
+	defer spilled.Release()
+	n.metrics.spillWrittenBytes.Add(float64(spilled.GetSize()))
+	served.accessReplica(func(r *replica.Replica) { r.ReplaceChunks(spilled) })
+	return nil
 }

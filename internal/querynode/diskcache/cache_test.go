@@ -49,14 +49,14 @@ func TestMappingLimitFallsBackOnMemory(t *testing.T) {
 	_, err := cache.LoadSegment(t.Context(), testShardID, testSpace, entries[4])
 	require.ErrorContains(t, err, "vm.max_map_count")
 
-	buffers := [][]byte{[]byte("first"), []byte("second")}
-	copies, freeCopy, err := cache.SpillBuffers(t.Context(), testShardID, buffers)
+	buffer := []byte("rows")
+	mapped, freeCopy, err := cache.SpillBuffer(t.Context(), testShardID, buffer)
 	require.NoError(t, err, "small segments leave mappings for spill files")
-	require.Equal(t, buffers, copies)
-	_, _, err = cache.SpillBuffers(t.Context(), testShardID, buffers)
+	require.Equal(t, buffer, mapped)
+	_, _, err = cache.SpillBuffer(t.Context(), testShardID, buffer)
 	require.ErrorIs(t, err, errMappingLimit)
 
-	for _, free := range append(freeFunctions, freeCopy, freeCopy) {
+	for _, free := range append(freeFunctions, freeCopy) {
 		free()
 	}
 	require.Zero(t, cache.GetMemoryBytes())

@@ -10,7 +10,7 @@ import (
 
 func TestScrubChecksSpillFiles(t *testing.T) {
 	cache, shardID := New(t.TempDir(), nil, nil, 0), shard.ID{Collection: 1, Index: 2}
-	_, freeCopy, err := cache.SpillBuffers(t.Context(), shardID, [][]byte{make([]byte, 2*scrubStepSize+1)})
+	_, freeCopy, err := cache.SpillBuffer(t.Context(), shardID, make([]byte, 2*scrubStepSize+1))
 	require.NoError(t, err)
 	defer freeCopy()
 	findDamage := func() (shardIDs []shard.ID) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/gunnarsen-visual/veclog/internal/disk"
@@ -14,42 +13,28 @@ import (
 // reservedDiskBytes is the free space that spill files leave for the downloads that make them obsolete.
 const reservedDiskBytes = 256 << 20
 
-// SpillBuffers writes buffers to one unlinked file and returns a mapped copy of each. The caller calls
-// freeCopy once per copy; the last call returns the disk space, as does the end of the process.
-func (c *Cache) SpillBuffers(ctx context.Context, shardID shard.ID, buffers [][]byte) (copies [][]byte, freeCopy func(), err error) {
+// SpillBuffer writes buffer to an unlinked file and returns a mapping of it. A call of free returns the
+// disk space, as does the end of the process.
+func (c *Cache) SpillBuffer(ctx context.Context, shardID shard.ID, buffer []byte) (data []byte, free func(), err error) {
 	if err := c.faults.Inject(ctx, FaultWriteSpill, shardID.String()); err != nil {
 		return nil, nil, err
 	}
-	var size int64
-	for _, buffer := range buffers {
-		size += int64(len(buffer))
-	}
+	size := int64(len(buffer))
 	file, err := c.createSpillFile(size)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close()
 	writer := &checksumWriter{output: file}
-	for _, buffer := range buffers {
-		if _, err := writer.Write(buffer); err != nil {
-			return nil, nil, err
-		}
+	if _, err := writer.Write(buffer); err != nil {
+		return nil, nil, err
 	}
 	data, unmap, err := c.mapFile(file, size, c.maxMappingCount)
 	if err != nil {
 		return nil, nil, err
 	}
-	unmap = c.addScrubTarget(&scrubTarget{shardID: shardID, name: "spill file", ranges: []checkedRange{writer.getRange(data)}}, c.dirtyFiles.trackFile(file, spillFile, unmap))
-	for _, buffer := range buffers {
-		copies, data = append(copies, data[:len(buffer):len(buffer)]), data[len(buffer):]
-	}
-	var unfreedCount atomic.Int64
-	unfreedCount.Store(int64(len(copies)))
-	return copies, func() {
-		if unfreedCount.Add(-1) == 0 {
-			unmap()
-		}
-	}, nil
+	target := &scrubTarget{shardID: shardID, name: "spill file", ranges: []checkedRange{writer.getRange(data)}}
+	return data, c.addScrubTarget(target, c.dirtyFiles.trackFile(file, spillFile, unmap)), nil
 }
 
 func (c *Cache) createSpillFile(size int64) (*os.File, error) {

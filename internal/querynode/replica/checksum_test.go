@@ -26,12 +26,7 @@ func newSpilledReplica(t *testing.T, m *model, rowCount uint64, reportDamage fun
 		require.NoError(t, r.Apply(position+1, m.log.GetRecordAfter(position)))
 	}
 	r.FreezeActiveChunk()
-	chunks := r.RetainFrozenChunks(1)
-	data = bytes.Clone(chunks[0].Bytes())
-	chunks = append(chunks, chunks[0].NewSpilledCopy(data, func() {}))
-	defer replica.ReleaseAll(chunks)
-	r.ReplaceChunks(chunks[1:])
-	return r, data
+	return r, new(replicatest.Allocator).SpillChunks(r, r.RetainFrozenChunks(1))
 }
 
 // A damaged row cannot be removed from the key index, which then names a position that the new segments lack.

@@ -76,8 +76,8 @@ func newChunk(space vector.Space, firstPosition uint64, capacity int, data []byt
 	return c
 }
 
-// Bytes returns the buffer of a frozen chunk.
-func (c *Chunk) Bytes() []byte { return c.data }
+// GetSize returns the size of the chunk's buffer in bytes.
+func (c *Chunk) GetSize() int { return len(c.data) }
 
 func (c *Chunk) getLastPosition() uint64 { return c.firstPosition + uint64(c.rowCount) - 1 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
@@ -14,11 +15,14 @@ func (r *Replica) FreezeActiveChunk() {
 	}
 }
 
-// RetainFrozenChunks returns the oldest frozen chunks that are not spilled, stopping once their size
-// reaches maxBytes. The caller must release each chunk.
+// RetainFrozenChunks returns the oldest run of adjacent frozen chunks that are not spilled, stopping once
+// their size reaches maxBytes. The caller must release each chunk.
 func (r *Replica) RetainFrozenChunks(maxBytes int) (chunks []*Chunk) {
 	for _, c := range r.layout.chunks {
-		if maxBytes > 0 && !c.isSpilled && c != r.activeChunk {
+		if maxBytes <= 0 || c == r.activeChunk || c.isSpilled && len(chunks) > 0 {
+			break
+		}
+		if !c.isSpilled {
 			c.Retain()
 			chunks = append(chunks, c)
 			maxBytes -= len(c.data)
@@ -27,27 +31,54 @@ func (r *Replica) RetainFrozenChunks(maxBytes int) (chunks []*Chunk) {
 	return chunks
 }
 
-// NewSpilledCopy returns a chunk with the rows of the frozen chunk c, stored in data, which must equal
-// c.Bytes(). The caller holds the first reference, and the last Release calls freeData.
-func (c *Chunk) NewSpilledCopy(data []byte, freeData func()) *Chunk {
-	spilled := newChunk(c.space, c.firstPosition, len(c.vectors)/c.space.Dimension, data, freeData)
-	spilled.isSpilled, spilled.rowCount, spilled.fieldsStart = true, c.rowCount, c.fieldsStart
-	spilled.block = vector.OpenBlock(c.space, spilled.vectors, spilled.codes)
-	spilled.checksums = computeRowChecksums(c, c.rowCount, encodeVectorChecksums(c.vectors[:c.rowCount*c.space.Dimension], c.space.Dimension))
-	return spilled
+// SpillChunks returns one spilled chunk with the rows of chunks, which must be frozen, adjacent and not empty. A scan
+// of one large block costs a fraction of that of many small ones, which have no sketches (journal/storage-stall.md).
+//
+// The chunk is built in *scratch, which grows as needed. storeData returns a copy of its argument, and the
+// function that the last Release calls. The caller holds the first reference.
+func SpillChunks(chunks []*Chunk, scratch *[]byte, storeData func([]byte) ([]byte, func(), error)) (*Chunk, error) {
+	merged := mergeChunks(chunks, scratch)
+	defer merged.Release()
+	data, freeData, err := storeData(merged.data)
+	if err != nil {
+		return nil, err
+	}
+	spilled := newChunk(merged.space, merged.firstPosition, merged.rowCount, data, freeData)
+	spilled.isSpilled, spilled.rowCount, spilled.fieldsStart = true, merged.rowCount, merged.fieldsStart
+	spilled.block = vector.OpenBlock(merged.space, spilled.vectors, spilled.codes)
+	spilled.checksums = computeRowChecksums(merged, merged.rowCount, encodeVectorChecksums(merged.vectors, merged.space.Dimension))
+	return spilled, nil
 }
 
-// ReplaceChunks makes later views read copies instead of the chunks that they were made from.
-// It ignores the copy of a chunk that has been handed off. The replica takes its own references.
-func (r *Replica) ReplaceChunks(copies []*Chunk) {
-	chunks := slices.Clone(r.layout.chunks)
-	for _, spilled := range copies {
-		index := slices.IndexFunc(chunks, func(c *Chunk) bool {
-			return c != r.activeChunk && c.firstPosition == spilled.firstPosition && c.rowCount == spilled.rowCount
-		})
-		if index >= 0 {
-			chunks[index] = spilled
+func mergeChunks(chunks []*Chunk, buffer *[]byte) *Chunk {
+	rowCount, fieldBytes := 0, 0
+	for _, c := range chunks {
+		rowCount, fieldBytes = rowCount+c.rowCount, fieldBytes+len(c.data)-c.fieldsStart
+	}
+	size := getChunkSize(chunks[0].space, rowCount) + fieldBytes
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	merged := newChunk(chunks[0].space, chunks[0].firstPosition, rowCount, *buffer, func() {})
+	for _, c := range chunks {
+		for row := range c.rowCount {
+			merged.appendRow(&record.Row{
+				Key: c.GetKey(row), Attributes: c.GetAttributes(row), Deleted: c.IsDeleted(row),
+				Vector: c.data[c.vectorsStart+row*c.vectorSize:][:c.vectorSize],
+			})
 		}
 	}
-	r.replaceLayout(r.layout.manifest, r.layout.segments, chunks)
+	merged.block.Extend(rowCount)
+	return merged
+}
+
+// ReplaceChunks makes later views read spilled instead of the frozen chunks that it covers. The first of its
+// sources may have been handed off meanwhile; if all were, nothing changes. The replica takes its own reference.
+func (r *Replica) ReplaceChunks(spilled *Chunk) {
+	chunks := r.layout.chunks
+	first := slices.IndexFunc(chunks, func(c *Chunk) bool { return c.getLastPosition() >= spilled.firstPosition })
+	last := slices.IndexFunc(chunks, func(c *Chunk) bool { return c.getLastPosition() == spilled.getLastPosition() })
+	// The boundaries can differ if spilled was made from an earlier replica of the shard.
+	if last < 0 || chunks[last] == r.activeChunk || chunks[first].firstPosition < spilled.firstPosition {
+		return
+	}
+	r.replaceLayout(r.layout.manifest, r.layout.segments, slices.Concat(chunks[:first], []*Chunk{spilled}, chunks[last+1:]))
 }

@@ -7,6 +7,7 @@ import "github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 type Allocator struct {
 	// BufferCount is the number of buffers that have not been freed.
 	BufferCount int
+	scratch     []byte
 }
 
 // Allocate implements replica.Allocator.
@@ -36,13 +37,19 @@ func (a *Allocator) Copy(data []byte) (buffer []byte, free func()) {
 	return buffer, func() { a.Free(buffer) }
 }
 
-// SpillChunks replaces chunks in target with copies, and releases the caller's references to them.
-func (a *Allocator) SpillChunks(target *replica.Replica, chunks []*replica.Chunk) {
-	copies := make([]*replica.Chunk, len(chunks))
-	for index, chunk := range chunks {
-		copies[index] = chunk.NewSpilledCopy(a.Copy(chunk.Bytes()))
+// SpillChunks replaces chunks in target with a merged copy, and releases the caller's references to them.
+// It returns the copy's buffer, or nil if chunks is empty.
+func (a *Allocator) SpillChunks(target *replica.Replica, chunks []*replica.Chunk) (data []byte) {
+	if len(chunks) == 0 {
+		return nil
 	}
-	target.ReplaceChunks(copies)
-	replica.ReleaseAll(copies)
-	replica.ReleaseAll(chunks)
+	defer replica.ReleaseAll(chunks)
+	spilled, _ := replica.SpillChunks(chunks, &a.scratch, func(merged []byte) (_ []byte, free func(), _ error) {
+		data, free = a.Copy(merged)
+		return data, free, nil
+	})
+	defer spilled.Release()
+	poisonBuffer(a.scratch)
+	target.ReplaceChunks(spilled)
+	return data
 }
