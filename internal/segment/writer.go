@@ -50,6 +50,9 @@ func NewWriter(output io.Writer, header Header) *Writer {
 	w.output = hashingWriter{destination: output, digest: xxhash.New()}
 	w.batch = batchPool.Get().(*Batch)
 	w.batch.reset()
+	// Growing a new batch row by row would allocate about five times its final size.
+	batchRowCount := min(header.End-header.Start, uint64(TargetBatchSize/(4*header.Dimension)+1))
+	w.batch.Vectors = slices.Grow(w.batch.Vectors, int(batchRowCount)*header.Dimension)
 	w.schema = buildArrowSchema(header.Dimension)
 	w.arrowWriter, w.err = ipc.NewFileWriter(&w.output, ipc.WithSchema(w.schema))
 	return w
