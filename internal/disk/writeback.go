@@ -37,6 +37,8 @@ func WriteBackRange(file *os.File, start, end int64) error {
 type WritebackState struct {
 	DirtyPageCount, MaxDirtyPageCount int64
 	MaxDirtyAge                       time.Duration
+	// WrittenPageCount counts the pages written back since boot.
+	WrittenPageCount int64
 }
 
 // ReadWritebackState fails on systems other than Linux.
@@ -49,6 +51,7 @@ func ReadWritebackState() (state WritebackState, err error) {
 	centiseconds, err := strconv.Atoi(strings.TrimSpace(string(expiry)))
 	state.MaxDirtyAge = time.Duration(centiseconds) * 10 * time.Millisecond
 	err = cmp.Or(err,
+		parseStatistic(statistics, "nr_written", &state.WrittenPageCount),
 		parseStatistic(statistics, "nr_dirty", &state.DirtyPageCount),
 		parseStatistic(statistics, "nr_dirty_background_threshold", &state.MaxDirtyPageCount))
 	return state, err

@@ -17,6 +17,11 @@ const (
 	writebackPollInterval = 100 * time.Millisecond
 	// maxDirtyFileCount limits the descriptors that dirtyFiles holds.
 	maxDirtyFileCount = 16384
+	// Linux scales a device's threshold by its share of recent writeback. After about 30 s without any, as in a
+	// storage stall, that leaves a ninth, and gigabytes are written at once. The machine must therefore write
+	// minWrittenPageCount pages in each minWritebackInterval. See journal/disk-writeback.md.
+	minWrittenPageCount  = 2048
+	minWritebackInterval = time.Second
 )
 
 // dirtyFiles holds the cache files that may have dirty pages, oldest first.
@@ -26,6 +31,9 @@ type dirtyFiles struct {
 	mutex sync.Mutex
 	// files holds values of type dirtyFile.
 	files list.List
+	// Files are due from quotaDeadline until the machine's WrittenPageCount reaches quotaPageCount.
+	quotaPageCount int64
+	quotaDeadline  time.Time
 }
 
 type dirtyFile struct {
@@ -84,7 +92,7 @@ func (d *dirtyFiles) findDueFile(now time.Time, state disk.WritebackState) *list
 	if oldest := d.files.Front(); oldest == nil || now.Sub(oldest.Value.(dirtyFile).writeTime) > state.MaxDirtyAge/4*3 {
 		return oldest
 	}
-	if state.DirtyPageCount <= state.MaxDirtyPageCount/4*3 && d.files.Len() <= d.limit/4*3 {
+	if !d.isBehindQuotaLocked(now, state) && state.DirtyPageCount <= state.MaxDirtyPageCount/4*3 && d.files.Len() <= d.limit/4*3 {
 		return nil
 	}
 	// The best choice is the file that will be deleted last. An old segment outlives a young one, which
@@ -95,6 +103,13 @@ func (d *dirtyFiles) findDueFile(now time.Time, state disk.WritebackState) *list
 		}
 	}
 	return d.files.Back()
+}
+
+func (d *dirtyFiles) isBehindQuotaLocked(now time.Time, state disk.WritebackState) bool {
+	if state.WrittenPageCount >= d.quotaPageCount {
+		d.quotaPageCount, d.quotaDeadline = state.WrittenPageCount+minWrittenPageCount, now.Add(minWritebackInterval)
+	}
+	return now.After(d.quotaDeadline) && state.DirtyPageCount > state.MaxDirtyPageCount/10
 }
 
 // writeBackDueFile reports whether a file was due. The scrub finds the effect of a failed write, so errors are ignored.

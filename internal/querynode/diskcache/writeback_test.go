@@ -68,3 +68,23 @@ func TestDirtyFileDescriptorsAreLimitedAndReleased(t *testing.T) {
 	require.Zero(t, files.files.Len())
 	require.ErrorIs(t, newest.Close(), os.ErrClosed)
 }
+
+func TestSomeFilesAreWrittenBackWhileTheMachineWritesNothingElse(t *testing.T) {
+	files := &dirtyFiles{limit: 100}
+	defer trackNewFile(t, files, spillFile, func() {})()
+	start := time.Now()
+	for _, step := range []struct {
+		seconds, dirtyPageCount, writtenPageCount int64
+		isDue                                     bool
+	}{
+		{0, 50, 0, false},
+		{1, 50, 0, false},
+		{2, 5, 0, false},
+		{2, 50, minWrittenPageCount - 1, true},
+		{2, 50, minWrittenPageCount, false},
+		{4, 50, minWrittenPageCount, true},
+	} {
+		state := disk.WritebackState{DirtyPageCount: step.dirtyPageCount, MaxDirtyPageCount: 100, MaxDirtyAge: time.Hour, WrittenPageCount: step.writtenPageCount}
+		require.Equal(t, step.isDue, files.findDueFile(start.Add(time.Duration(step.seconds)*time.Second), state) != nil, "%+v", step)
+	}
+}
