@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
@@ -47,6 +49,8 @@ type fileSet struct {
 	wakeup wait.Signal
 	// created is notified after each new file.
 	created wait.Signal
+	// removals limits the bytes of released files that are removed.
+	removals *rate.Limiter
 
 	mutex sync.RWMutex
 	// files[i] has the number oldest+i, and oldest <= firstNeeded <= active < oldest+len(files).

@@ -19,6 +19,10 @@ const (
 	minFillDurationForZeroing = time.Second
 	zeroingWriteSize          = 256 << 10
 	spacePollInterval         = 100 * time.Millisecond
+	// Released files are removed at removalRate bytes per second while the volume has room, because the
+	// discards of a whole backlog would delay syncs just when its replay needs the disk. See journal/storage-stall.md.
+	removalRate       = 32 << 20
+	removalBurstBytes = 2 * DefaultFileSize
 )
 
 // run maintains the files until ctx ends or an operation fails.
@@ -47,6 +51,7 @@ func (s *fileSet) runStep(ctx context.Context) (progressed bool, err error) {
 	end, hasReleased, isWriterWaiting := s.getEndLocked(), s.oldest < s.firstNeeded, s.isWriterWaiting
 	spareCount := end - s.active - 1
 	isRecyclable := hasReleased && s.files[0].size == s.config.FileSize
+	needsSpace := s.space.FreeBytes < 2*s.diskBytes
 	s.mutex.RUnlock()
 	if isRecyclable && spareCount < maxSpareFileCount {
 		return true, s.recycleOldestFile(end)
@@ -57,9 +62,9 @@ func (s *fileSet) runStep(ctx context.Context) (progressed bool, err error) {
 		if err != nil && isWriterWaiting && !hasReleased {
 			return false, fmt.Errorf("create WAL file %d: %w", end, err)
 		}
-		progressed = err == nil
+		progressed, needsSpace = err == nil, needsSpace || err != nil
 	}
-	if hasReleased {
+	if hasReleased && (needsSpace || s.removals.AllowN(time.Now(), int(min(s.config.FileSize, removalBurstBytes)))) {
 		return true, s.removeFile(s.detachOldestFile())
 	}
 	if file, path := s.detachSurplusFile(); file != nil {

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
@@ -132,7 +134,7 @@ func Open(config Config, apply ApplyFunc) (*Log, error) {
 		config.FileSystem = OSFileSystem{}
 	}
 	l := &Log{config: config, apply: apply, queued: wait.NewSignal(), tasks: make(chan func(*writer))}
-	l.files = fileSet{config: &l.config, wakeup: wait.NewSignal(), created: wait.NewSignal()}
+	l.files = fileSet{config: &l.config, wakeup: wait.NewSignal(), created: wait.NewSignal(), removals: rate.NewLimiter(removalRate, removalBurstBytes)}
 	l.queue.drained.L = &l.queue.mutex
 	l.cache.limit = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	l.queue.limit = int(max(l.cache.limit, minQueueLimit))
