@@ -8,8 +8,8 @@ import (
 // journal/replay-pacing.md has the measurements behind these values.
 const (
 	replayControlInterval = 50 * time.Millisecond
-	// Replay may add minTargetDelay plus half the base latency to the mean commit latency.
-	minTargetDelay = 10 * time.Millisecond
+	// Replay may add minTargetDelay, or half the base latency if that is more, to the mean commit latency.
+	minTargetDelay = 40 * time.Millisecond
 	// In one interval the rate rises by at most replayGain, and falls by at most maxDecreaseSteps times that.
 	replayGain       = 0.1
 	maxDecreaseSteps = 3
@@ -66,7 +66,7 @@ func (p *ReplayPacer) adjustRate(latency time.Duration) {
 	} else if isReplaying := p.interval.hasReplay || p.interval.wasThrottled; !isReplaying || latency < p.baseLatency {
 		p.baseLatency += (latency - p.baseLatency) / baseLatencyWeight
 	}
-	targetDelay := minTargetDelay + p.baseLatency/2
+	targetDelay := max(minTargetDelay, p.baseLatency/2)
 	headroom := 1 - float64(latency-p.baseLatency)/float64(targetDelay)
 	if headroom < 0 || p.interval.wasThrottled {
 		p.rate *= 1 + replayGain*min(max(headroom, -maxDecreaseSteps), 1)
