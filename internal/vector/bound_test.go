@@ -15,10 +15,11 @@ func forEachTestRow(trialCount int, visit func(space Space, row []float32)) {
 	for index, name := range slices.Sorted(maps.Keys(distributions)) {
 		for trial := range trialCount {
 			space := Space{Dimension: []int{1, 3, 64, 100}[trial%4], Metric: []Metric{L2, Cosine, Dot}[(index+trial)%3]}
-			if trial%13 == 12 {
-				space.Dimension = 4096
-			} else if trial%13 == 6 {
+			switch trial % 13 {
+			case 6:
 				space.Dimension = 301
+			case 12:
+				space.Dimension = 4096
 			}
 			center := make([]float32, space.Dimension)
 			fillGaussian(random, center, 1)

@@ -40,29 +40,50 @@ func computeSumsAVX2(list *pairList) {
 	count := list.space.Dimension / len(octet{})
 	for start := 0; start < list.count; start += groupSize {
 		queries, rows := list.getGroup(start)
-		sums, squaredNorms := sumInOrder(queries, rows, count, list.space.Metric)
-		sums.StoreSlice(list.sums[start:])
-		squaredNorms.StoreSlice(list.squaredNorms[start:])
+		sumInOrder(queries, rows, count, list.space.Metric, (*groupSums)(list.sums[start:]), (*groupSums)(list.squaredNorms[start:]))
 	}
 	archsimd.ClearAVXUpperBits()
 	addComponents(list, count*len(octet{}))
 }
 
+type groupSums = [groupSize]float32
+
+// zeroSums is loaded instead of a zero value. The compiler zeroes and moves 128-bit registers with SSE instructions,
+// which some CPUs run slowly between AVX instructions. For the same reason, each metric has a loop without branches.
+var zeroSums [2]groupSums
+
 // sumInOrder sums count octets. Each sum waits for its previous addition, so the norms share the loop almost for free.
-func sumInOrder(queries, rows vectorGroup, count int, metric Metric) (sums, squaredNorms archsimd.Float32x4) {
-	for offset := 0; offset < count*octetSize; offset += octetSize {
-		q0, q1, q2, q3 := queries.loadOctets(offset)
-		x0, x1, x2, x3 := rows.loadOctets(offset)
-		if metric == L2 {
+func sumInOrder(queries, rows vectorGroup, count int, metric Metric, sums, squaredNorms *groupSums) {
+	size := count * octetSize
+	switch metric {
+	case L2:
+		sum := archsimd.LoadFloat32x4(&zeroSums[0])
+		for offset := 0; offset < size; offset += octetSize {
+			q0, q1, q2, q3 := queries.loadOctets(offset)
+			x0, x1, x2, x3 := rows.loadOctets(offset)
 			x0, x1, x2, x3 = q0.Sub(x0), q1.Sub(x1), q2.Sub(x2), q3.Sub(x3)
-			q0, q1, q2, q3 = x0, x1, x2, x3
+			sum = addInOrder(sum, x0.Mul(x0), x1.Mul(x1), x2.Mul(x2), x3.Mul(x3))
 		}
-		sums = addInOrder(sums, q0.Mul(x0), q1.Mul(x1), q2.Mul(x2), q3.Mul(x3))
-		if metric == Cosine {
-			squaredNorms = addInOrder(squaredNorms, x0.Mul(x0), x1.Mul(x1), x2.Mul(x2), x3.Mul(x3))
+		sum.Store(sums)
+	case Cosine:
+		sum, squaredNorm := archsimd.LoadFloat32x4(&zeroSums[0]), archsimd.LoadFloat32x4(&zeroSums[1])
+		for offset := 0; offset < size; offset += octetSize {
+			q0, q1, q2, q3 := queries.loadOctets(offset)
+			x0, x1, x2, x3 := rows.loadOctets(offset)
+			sum = addInOrder(sum, q0.Mul(x0), q1.Mul(x1), q2.Mul(x2), q3.Mul(x3))
+			squaredNorm = addInOrder(squaredNorm, x0.Mul(x0), x1.Mul(x1), x2.Mul(x2), x3.Mul(x3))
 		}
+		sum.Store(sums)
+		squaredNorm.Store(squaredNorms)
+	default:
+		sum := archsimd.LoadFloat32x4(&zeroSums[0])
+		for offset := 0; offset < size; offset += octetSize {
+			q0, q1, q2, q3 := queries.loadOctets(offset)
+			x0, x1, x2, x3 := rows.loadOctets(offset)
+			sum = addInOrder(sum, q0.Mul(x0), q1.Mul(x1), q2.Mul(x2), q3.Mul(x3))
+		}
+		sum.Store(sums)
 	}
-	return sums, squaredNorms
 }
 
 // addInOrder transposes the terms of four pairs, so that each lane adds those of one pair in index order.
