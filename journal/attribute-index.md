@@ -50,8 +50,12 @@ The first version found every term by binary search. Adding a hash table per col
 alternating runs before tiles were aligned to stripes): unequal 1.5 to 3.0 became 1.2; 10 values 1.7 to 3.0 became
 0.6 to 0.7; 100 values 10 to 12 became 2.8 to 3.4. It costs 8 bytes per distinct term.
 
+A blocked Bloom filter per column (`260541e`) then rejects most absent values of a set without probing, for 1.3 bytes per term. Switched off and on (three runs each):
+100 values cost 2.3 to 2.8 and 1.1 to 1.4 in a batch, and 7.9 to 9.4 and 3.6 to 3.9 alone. In those runs the most expensive filter cost 1.4x to 2.0x an unfiltered batch,
+and 1.3x to 1.9x a lone search.
+
 ## Misses
 
-- In a batch, three tests are at about twice the unfiltered cost, and a set of 100 values at about three times.
+- Broad filters are close to twice the unfiltered cost, because each tile pays a few cache misses for its bitmaps.
 - The first search on an attribute builds its columns: 55 to 85 ns and 3 bytes per row with a few distinct
   values, 290 to 430 ns and 33 to 38 bytes with nearly unique ones. That is 10 to 70 lone unfiltered scans.

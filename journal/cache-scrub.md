@@ -33,6 +33,10 @@ A scan reads every row, but a read returns few, so those few can be checked.
 | 64 | 1.7-1.9 µs | 41-69 ns |
 | 768 | 5.4-6.5 µs | 540-620 ns |
 
+Reading eight vectors per hit proved too slow for a large `top_k`. Since `018f5f0` each vector has its own checksum, stored after a segment's codes and
+so off the heap, and the 8-row checksum covers the other columns. On a busier machine, a random row then took 0.9-1.8 µs at 64 dimensions and 1.5-2.0 µs at 768,
+and a row in sequence 116-134 and 510-730 ns.
+
 The scan itself is unchanged. Returned rows were not the whole problem: a damaged key made a get report its row as absent, and made an overwrite leave
 both versions live. A lookup whose hash matches but whose key differs now verifies the row. That is rare otherwise.
 

@@ -66,3 +66,6 @@ Two changes remove that feedback. Figures are ranges of three alternating runs.
 The first version did not scale at all. This one stops at 5 million rows a second, probably on the shared shard heads
 (not profiled), which is far above any cluster on the same machine. A key now takes 32 bytes and an unsettled row 72.
 A count is bounded one partition at a time, which is sound because each key's permitted versions are independent.
+
+Nearly every 100-row write touches the partition of the hottest keys. Once its holder was preempted, thousands of writes queued there and never caught up.
+A write now queues its update for the next holder instead of waiting (`7417105`). The figures of that change are not recorded.

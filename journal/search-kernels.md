@@ -66,9 +66,9 @@ profile in `search`. Quantizing that tail once per batch of six or more queries 
 Random data leaves Cauchy-Schwarz loose, so a test also aims queries along each row's quantization error,
 where it is tight. With the bound's weight cut to 0.4, that test and the oracle property test both fail.
 
-## The missed targets
+## The targets missed at `058b20a`
 
-[Performance](../docs/performance.md#search) has the end-to-end figures. Three targets are missed.
+[Sketches](search-sketches.md), [scheduling](search-scheduling.md) and the [fan-out](search-fan-out.md) continue from here.
 
 - **`search-only` at 2x Faiss.** The scanner alone is 2.2x Faiss at batch 32. End to end, the gateway takes 3.6
   of the 16 cores, about 440 µs a search, in a flat profile of three gRPC calls. In the query nodes,

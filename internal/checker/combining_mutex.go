@@ -9,7 +9,7 @@ import (
 // the queued updates in order, so the state that any holder sees is as if every update had waited.
 //
 // Nearly every large write overwrites a hot key. With a plain mutex, one preempted holder made thousands
-// of writes queue for that key's partition, and they never caught up (journal/load-generator.md).
+// of writes queue for that key's partition, and they never caught up (journal/history-checker.md).
 type combiningMutex struct {
 	mutex sync.Mutex
 	// newest is the top of a stack.
