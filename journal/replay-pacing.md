@@ -41,3 +41,8 @@ Live traffic takes about 220 MB/s (calculated). One run each:
 | Paced | 35 ms | 60 / 94 ms | 105 ms | 121 MB |
 
 The signal does not see a queue that no commit passes through, such as the inbound link of a machine that runs both a flush node and a gateway.
+
+## A higher target
+
+The figures above are for a target delay of 10 ms plus half the base latency. That was too slow on a shared disk ([storage-stall.md](storage-stall.md#the-replay)), and the
+target is now the larger of 40 ms and half the base latency. The model then catches up in 1.02 to 1.06 times the shortest time, with queues of at most 91 ms.
