@@ -66,6 +66,9 @@ func newRoleCommand[Config any, Pointer roleConfig[Config]](
 				// The other roles gain nothing, and a query node needs every core for each search.
 				go processors.FollowLoad(command.Context())
 			}
+			if role == metapb.RoleQuery {
+				processors.AddSpareProcessor()
+			}
 			return ignoreInterruption(command.Context(), runRole(command.Context(), runtime, config))
 		},
 	}

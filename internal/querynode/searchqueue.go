@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -165,11 +166,9 @@ func (q *searchQueue) runBatch(queue *collectionQueue, batch *searchBatch) {
 	}
 }
 
-// newScanner leaves up to two processors without scan workers. The Go runtime polls the network promptly
-// only on an idle processor, so a scan on all of them would delay log consumption.
+// newScanner leaves processors without scan workers, so that a scan does not delay log consumption.
 func newScanner() *vector.Scanner {
-	processorCount := runtime.GOMAXPROCS(0)
-	return vector.NewScanner(processorCount - min(2, processorCount/8))
+	return vector.NewScanner(processors.GetComputeWorkerCount())
 }
 
 // newInterpreterScanner has workers of its own, because a tile with an interpreted filter can hold one for seconds.

@@ -1,4 +1,4 @@
-// Package processors lowers GOMAXPROCS while a process is lightly loaded.
+// Package processors lowers GOMAXPROCS while a process is lightly loaded, and keeps a processor free beside a long computation.
 //
 // As long as the Go scheduler has an idle processor, it wakes a thread for nearly every goroutine that becomes
 // runnable. A node that handles small messages on a large machine spends a third of its CPU time on that, and on the
