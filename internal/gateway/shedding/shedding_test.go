@@ -98,6 +98,15 @@ func TestPartialOutageIsNoSurge(t *testing.T) {
 	require.Zero(t, s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, capacity - 1, capacity}).refusedCount)
 }
 
+func TestGradualSlowdownAtAConstantLoadIsNoSurge(t *testing.T) {
+	const offeredCount = 10
+	s := newSimulation()
+	s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, offeredCount, 2 * offeredCount})
+	for _, servedCount := range []int{9, 7, 7, 9, 8, 2 * offeredCount} {
+		require.Zero(t, s.runPhase(phase{300 * time.Millisecond, 5 * time.Millisecond, offeredCount, servedCount}).refusedCount)
+	}
+}
+
 func TestRefusalsEndWhenLatencyIsNotQueueing(t *testing.T) {
 	s := newSimulation()
 	slow := phase{40 * time.Second, 700 * time.Millisecond, capacity / 3, capacity}

@@ -4,10 +4,12 @@ import "time"
 
 const (
 	// In a surge, bytes arrive at least surgeArrivalRatio times as fast as they complete for surgeWindowCount windows,
-	// while the throughput stays above surgeThroughputRatio of its earlier average.
+	// while the throughput stays above surgeThroughputRatio of its earlier average. They also arrive that much faster
+	// than the recent peak throughput, which decays with peakTimeConstant.
 	surgeArrivalRatio    = 1.25
 	surgeThroughputRatio = 0.9
 	surgeWindowCount     = 3
+	peakTimeConstant     = 20 * time.Second
 )
 
 // surgeDetector recognizes an offered load above the capacity long before the latency shows it. A failover or a
@@ -16,6 +18,7 @@ type surgeDetector struct {
 	windowCount int
 	// baselineBytesPerSecond is the average throughput before the backlog began to grow.
 	baselineBytesPerSecond float64
+	peakBytesPerSecond     float64
 	isBacklogGrowing       bool
 }
 
@@ -25,8 +28,10 @@ func (d *surgeDetector) recordWindow(elapsed time.Duration, arrivedBytes, comple
 		d.baselineBytesPerSecond = averageBytesPerSecond
 	}
 	d.isBacklogGrowing = arrivedBytes >= surgeArrivalRatio*completedBytes
+	d.peakBytesPerSecond = max(averageBytesPerSecond, d.peakBytesPerSecond*(1-elapsed.Seconds()/peakTimeConstant.Seconds()))
+	hasLoadRisen := arrivedBytes/elapsed.Seconds() >= surgeArrivalRatio*d.peakBytesPerSecond
 	d.windowCount++
-	if !d.isBacklogGrowing || completedBytes/elapsed.Seconds() < surgeThroughputRatio*d.baselineBytesPerSecond {
+	if !d.isBacklogGrowing || !hasLoadRisen || completedBytes/elapsed.Seconds() < surgeThroughputRatio*d.baselineBytesPerSecond {
 		d.windowCount = 0
 	}
 	return d.windowCount >= surgeWindowCount
