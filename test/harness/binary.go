@@ -49,7 +49,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 })
 
 // GetBinary returns the path of the veclog binary, which the first call builds.
-func GetBinary(t *testing.T) string {
+func GetBinary(t testing.TB) string {
 	t.Helper()
 	require.NotEmpty(t, binaryDirectory, "TestMain must call harness.RunTests")
 	path, err := buildBinary()
