@@ -5,6 +5,8 @@ import (
 	"os"
 
 	"github.com/gunnarsen-visual/veclog/internal/cli"
+	// The import lowers the CPU time of the Go runtime's monitor thread.
+	_ "github.com/gunnarsen-visual/veclog/internal/node/timerslack"
 )
 
 func main() {
