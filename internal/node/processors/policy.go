@@ -3,16 +3,19 @@ package processors
 import "math"
 
 const (
-	// A limit is between minLimit and maxLimit. One processor would be held up by every system call, and more
-	// than maxLimit save too little.
-	minLimit = 2
-	maxLimit = 4
-	// A limit is chosen for targetUtilization, and removed above maxUtilization. The CPU time includes that of
+	// Under light load, the limit is between minLimit and maxLightLimit. One processor would be held up by every
+	// system call, and more than maxLightLimit save too few wake-ups.
+	minLimit      = 2
+	maxLightLimit = 4
+	// busyLimit applies to a higher load for as long as it suffices. A garbage collection runs on every processor, and
+	// waits for each thread that the kernel has descheduled (journal/overload-latency.md).
+	busyLimit = 12
+	// A limit is chosen for targetUtilization, and raised above maxUtilization. The CPU time includes that of
 	// threads in system calls, which need no processor.
 	targetUtilization = 0.65
 	maxUtilization    = 0.9
 	// A limit is chosen from the mean of a window of samples. The window doubles after each limit that was
-	// removed within one window, so that a bursty load does not stop the world every second.
+	// raised within one window, so that a bursty load does not stop the world every second.
 	minWindowSampleCount = 10
 	maxWindowSampleCount = 320
 )
@@ -39,19 +42,35 @@ type policy struct {
 func (p *policy) recordSample(s sample) {
 	p.windowSampleCount = max(p.windowSampleCount, minWindowSampleCount)
 	p.sampleCount, p.coreSum = p.sampleCount+1, p.coreSum+s.cores
+	isSaturated := s.cores > maxUtilization*float64(p.limit)
 	switch {
-	case p.limit > 0 && (s.isDelayed || s.cores > maxUtilization*float64(p.limit)):
-		p.limit, p.windowSampleCount = 0, min(2*p.windowSampleCount, maxWindowSampleCount)
+	case p.limit == busyLimit && isSaturated:
+		p.raiseLimit(0)
+	case p.limit > 0 && p.limit < busyLimit && (s.isDelayed || isSaturated):
+		p.raiseLimit(busyLimit)
 	case s.isDelayed:
 	case p.sampleCount < p.windowSampleCount:
 		return
 	default:
-		if p.limit > 0 {
+		previousLimit := p.limit
+		if p.limit = chooseLimit(p.coreSum / float64(p.sampleCount)); p.limit > 0 && p.limit == previousLimit {
 			p.windowSampleCount = minWindowSampleCount
-		}
-		if p.limit = max(minLimit, int(math.Ceil(p.coreSum/float64(p.sampleCount)/targetUtilization))); p.limit > maxLimit {
-			p.limit = 0
 		}
 	}
 	p.sampleCount, p.coreSum = 0, 0
+}
+
+func (p *policy) raiseLimit(limit int) {
+	p.limit, p.windowSampleCount = limit, min(2*p.windowSampleCount, maxWindowSampleCount)
+}
+
+func chooseLimit(meanCores float64) int {
+	switch neededCount := int(math.Ceil(meanCores / targetUtilization)); {
+	case neededCount <= maxLightLimit:
+		return max(minLimit, neededCount)
+	case neededCount <= busyLimit:
+		return busyLimit
+	default:
+		return 0
+	}
 }

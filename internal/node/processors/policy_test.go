@@ -18,19 +18,22 @@ func recordSamples(p *policy, sampleCount int, s sample) (changeCount int) {
 }
 
 func TestLimitFollowsSteadyLoad(t *testing.T) {
-	for cores, expectedLimit := range map[float64]int{0: 2, 1.2: 2, 1.5: 3, 2.5: 4, 3: 0} {
+	for cores, expectedLimit := range map[float64]int{0: 2, 1.2: 2, 1.5: 3, 2.5: 4, 3: busyLimit, 7: busyLimit, 8: 0} {
 		var p policy
 		require.LessOrEqual(t, recordSamples(&p, 1000, sample{cores: cores}), 1)
 		require.Equal(t, expectedLimit, p.limit, "%g cores", cores)
 	}
 }
 
-func TestOneBusyOrDelayedSampleRemovesLimit(t *testing.T) {
+func TestOneBusyOrDelayedSampleRaisesLimit(t *testing.T) {
 	for _, s := range []sample{{cores: 1.9}, {cores: 0.1, isDelayed: true}} {
 		var p policy
 		recordSamples(&p, minWindowSampleCount, sample{cores: 1})
 		require.Equal(t, minLimit, p.limit)
 		p.recordSample(s)
+		require.Equal(t, busyLimit, p.limit)
+		require.Zero(t, recordSamples(&p, 1000, sample{cores: 5, isDelayed: true}))
+		p.recordSample(sample{cores: 11})
 		require.Zero(t, p.limit)
 	}
 }

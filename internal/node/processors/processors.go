@@ -1,4 +1,4 @@
-// Package processors lowers GOMAXPROCS while a process is lightly loaded, and keeps a processor free beside a long computation.
+// Package processors lowers GOMAXPROCS while a process needs only a part of the machine, and keeps a processor free beside a long computation.
 //
 // As long as the Go scheduler has an idle processor, it wakes a thread for nearly every goroutine that becomes
 // runnable. A node that handles small messages on a large machine spends a third of its CPU time on that, and on the
@@ -28,22 +28,30 @@ const (
 
 // FollowLoad adjusts GOMAXPROCS until ctx ends. It does nothing if the GOMAXPROCS variable is set.
 func FollowLoad(ctx context.Context) {
-	if os.Getenv("GOMAXPROCS") != "" || runtime.GOMAXPROCS(0) <= maxLimit {
+	if isSetByUser() || runtime.GOMAXPROCS(0) <= maxLightLimit {
 		return
 	}
-	defer runtime.SetDefaultGOMAXPROCS()
+	defer SetLimit(0)
 	var p policy
 	buffer := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	for previous := readCounters(buffer); wait.Sleep(ctx, sampleInterval) == nil; {
 		current, previousLimit := readCounters(buffer), p.limit
 		p.recordSample(current.subtract(previous))
-		switch previous = current; p.limit {
-		case previousLimit:
-		case 0:
-			runtime.SetDefaultGOMAXPROCS()
-		default:
-			runtime.GOMAXPROCS(p.limit)
+		if previous = current; p.limit != previousLimit {
+			SetLimit(p.limit)
 		}
+	}
+}
+
+func isSetByUser() bool { return os.Getenv("GOMAXPROCS") != "" }
+
+// SetLimit sets GOMAXPROCS to its default, or to a positive limit below that. It does nothing if the GOMAXPROCS variable is set.
+func SetLimit(limit int) {
+	if isSetByUser() {
+		return
+	}
+	if runtime.SetDefaultGOMAXPROCS(); limit > 0 && limit < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(limit)
 	}
 }
 
