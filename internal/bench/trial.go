@@ -14,7 +14,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 )
 
-const sampleInterval = time.Second
+const (
+	sampleInterval = time.Second
+	// Beside a temporary cluster, a generator of writes takes half of the processors, and at least minProcessorCount.
+	// With all of them, each of its garbage collections delays requests for about 200 ms (journal/overload-latency.md).
+	minProcessorCount = 16
+)
 
 // Sample describes one sampling interval. Counts and counters are cumulative; latencies cover the requests that
 // ended in the interval.
@@ -104,6 +109,10 @@ func (t *target) runFinalChecks(ctx context.Context, report *Report) error {
 }
 
 func (r *trial) measureLoad(ctx context.Context) error {
+	if r.cluster.local != nil && r.config.RowRate > 0 {
+		processors.SetLimit(max(minProcessorCount, runtime.GOMAXPROCS(0)/2))
+		defer processors.SetLimit(0)
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	loadEnded := make(chan struct{})
 	r.start = time.Now()
