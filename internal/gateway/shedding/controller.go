@@ -31,6 +31,10 @@ type controller struct {
 	phaseStart time.Time
 	// probed describes the completed requests that started during the current probe.
 	probed latencySum
+	// hasRefused is set if a request was refused since the last probe ended.
+	hasRefused bool
+	// unlimitedPhaseCount counts the consecutive intervals between probes that had no refusal.
+	unlimitedPhaseCount int
 }
 
 // latencySum accumulates latencies, weighted by size.
@@ -78,6 +82,8 @@ func (c *controller) recordRequest(startTime, now time.Time, size int) {
 	}
 }
 
+func (c *controller) recordRefusal() { c.hasRefused = !c.isProbing }
+
 func (c *controller) recordWindow(now time.Time, bytesPerSecond float64) {
 	c.peakBytesPerSecond[0] = max(c.peakBytesPerSecond[0], bytesPerSecond)
 	switch {
@@ -86,6 +92,9 @@ func (c *controller) recordWindow(now time.Time, bytesPerSecond float64) {
 		c.isProbing, c.phaseStart, c.probed = false, now, latencySum{}
 	case !c.isProbing && now.Sub(c.phaseStart) >= probeIntervalFactor*c.getTargetLatency():
 		c.peakBytesPerSecond = [2]float64{0, c.peakBytesPerSecond[0]}
-		c.isProbing, c.phaseStart = true, now
+		if c.unlimitedPhaseCount++; c.hasRefused {
+			c.unlimitedPhaseCount = 0
+		}
+		c.isProbing, c.phaseStart, c.hasRefused = true, now, false
 	}
 }

@@ -20,9 +20,11 @@ const (
 	overloadWindowCount = 8
 	// releaseTimeout is the time without a refusal, besides two target latencies, after which the limit is removed.
 	releaseTimeout = time.Second
+	// The limit is also removed once it has refused nothing, except during probes, for releasePhaseCount probe intervals.
+	releasePhaseCount = 2
 	// A surge counts only with a backlog of at least minSurgeDelay and minSurgeBytes.
 	minSurgeDelay = 200 * time.Millisecond
-	minSurgeBytes = 32 << 20
+	minSurgeBytes = 80 << 20
 	// An excess age above failoverExcessAge shows blocked shards. For failoverDuration after it no surge counts,
 	// because clients resend the requests of a gateway that failed together with those shards' leaders.
 	failoverExcessAge = 100 * time.Millisecond
@@ -102,10 +104,11 @@ func (l *Limiter) Refuse(now time.Time) bool {
 func (l *Limiter) refuseLocked(now time.Time) bool {
 	switch c := l.controller.Load(); {
 	case c == nil:
-	case now.Sub(l.lastNeeded) > releaseTimeout+2*c.getTargetLatency():
+	case now.Sub(l.lastNeeded) > releaseTimeout+2*c.getTargetLatency(), c.unlimitedPhaseCount >= releasePhaseCount:
 		l.controller.Store(nil)
 	case l.inFlightCount >= minRequestCount && l.inFlightBytes >= c.getLimitBytes():
 		l.lastNeeded = now
+		c.recordRefusal()
 		return true
 	}
 	return false

@@ -107,6 +107,16 @@ func TestGradualSlowdownAtAConstantLoadIsNoSurge(t *testing.T) {
 	}
 }
 
+// The load needs more than the limit of a probe, and less than the full limit.
+func TestRefusalsOfProbesDoNotProlongTheLimit(t *testing.T) {
+	const delay = minTargetLatency * 3 / 4
+	s := newSimulation()
+	require.Positive(t, s.runPhase(phase{2 * time.Second, delay, 3 * capacity, capacity}).refusedCount)
+	sustainable := phase{3 * time.Second, delay, capacity - 1, capacity}
+	s.runPhase(sustainable)
+	require.Zero(t, s.runPhase(sustainable).refusedCount)
+}
+
 func TestRefusalsEndWhenLatencyIsNotQueueing(t *testing.T) {
 	s := newSimulation()
 	slow := phase{40 * time.Second, 700 * time.Millisecond, capacity / 3, capacity}
