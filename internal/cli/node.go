@@ -20,6 +20,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
+// minProcessorCounts holds the roles whose GOMAXPROCS follows their load. The others gain nothing, and a query node
+// needs every core for each search. A log node's WAL writer and file preparation can each block one processor.
+var minProcessorCounts = map[string]int{metapb.RoleGateway: 2, metapb.RoleLog: 3}
+
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node ROLE",
@@ -62,9 +66,8 @@ func newRoleCommand[Config any, Pointer roleConfig[Config]](
 			}
 			defer runtime.Close()
 			runtime.ConfigureGarbageCollector()
-			if role == metapb.RoleGateway || role == metapb.RoleLog {
-				// The other roles gain nothing, and a query node needs every core for each search.
-				go processors.FollowLoad(command.Context())
+			if count := minProcessorCounts[role]; count > 0 {
+				go processors.FollowLoad(command.Context(), count)
 			}
 			if role == metapb.RoleQuery {
 				processors.AddSpareProcessor()

@@ -3,9 +3,7 @@ package processors
 import "math"
 
 const (
-	// Under light load, the limit is between minLimit and maxLightLimit. One processor would be held up by every
-	// system call, and more than maxLightLimit save too few wake-ups.
-	minLimit      = 2
+	// Under light load, the limit is at most maxLightLimit. A higher one saves too few wake-ups.
 	maxLightLimit = 4
 	// busyLimit applies to a higher load for as long as it suffices. A garbage collection runs on every processor, and
 	// waits for each thread that the kernel has descheduled (journal/overload-latency.md).
@@ -28,8 +26,9 @@ type sample struct {
 	isDelayed bool
 }
 
-// policy chooses the processor limit. The zero value has no limit.
+// policy chooses the processor limit. It starts without one.
 type policy struct {
+	minLimit int
 	// limit is 0 if there is none.
 	limit             int
 	windowSampleCount int
@@ -53,7 +52,7 @@ func (p *policy) recordSample(s sample) {
 		return
 	default:
 		previousLimit := p.limit
-		if p.limit = chooseLimit(p.coreSum / float64(p.sampleCount)); p.limit > 0 && p.limit == previousLimit {
+		if p.limit = p.chooseLimit(p.coreSum / float64(p.sampleCount)); p.limit > 0 && p.limit == previousLimit {
 			p.windowSampleCount = minWindowSampleCount
 		}
 	}
@@ -64,10 +63,10 @@ func (p *policy) raiseLimit(limit int) {
 	p.limit, p.windowSampleCount = limit, min(2*p.windowSampleCount, maxWindowSampleCount)
 }
 
-func chooseLimit(meanCores float64) int {
+func (p *policy) chooseLimit(meanCores float64) int {
 	switch neededCount := int(math.Ceil(meanCores / targetUtilization)); {
 	case neededCount <= maxLightLimit:
-		return max(minLimit, neededCount)
+		return max(p.minLimit, neededCount)
 	case neededCount <= busyLimit:
 		return busyLimit
 	default:

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const minLimit = 2
+
 // recordSamples returns the number of changes of the limit.
 func recordSamples(p *policy, sampleCount int, s sample) (changeCount int) {
 	for range sampleCount {
@@ -19,7 +21,7 @@ func recordSamples(p *policy, sampleCount int, s sample) (changeCount int) {
 
 func TestLimitFollowsSteadyLoad(t *testing.T) {
 	for cores, expectedLimit := range map[float64]int{0: 2, 1.2: 2, 1.5: 3, 2.5: 4, 3: busyLimit, 7: busyLimit, 8: 0} {
-		var p policy
+		p := policy{minLimit: minLimit}
 		require.LessOrEqual(t, recordSamples(&p, 1000, sample{cores: cores}), 1)
 		require.Equal(t, expectedLimit, p.limit, "%g cores", cores)
 	}
@@ -27,7 +29,7 @@ func TestLimitFollowsSteadyLoad(t *testing.T) {
 
 func TestOneBusyOrDelayedSampleRaisesLimit(t *testing.T) {
 	for _, s := range []sample{{cores: 1.9}, {cores: 0.1, isDelayed: true}} {
-		var p policy
+		p := policy{minLimit: minLimit}
 		recordSamples(&p, minWindowSampleCount, sample{cores: 1})
 		require.Equal(t, minLimit, p.limit)
 		p.recordSample(s)
@@ -39,7 +41,7 @@ func TestOneBusyOrDelayedSampleRaisesLimit(t *testing.T) {
 }
 
 func TestBurstyLoadSeldomChangesLimit(t *testing.T) {
-	var p policy
+	p := policy{minLimit: minLimit}
 	changeCount := 0
 	for range 100 {
 		changeCount += recordSamples(&p, 15, sample{cores: 0.5}) + recordSamples(&p, 1, sample{cores: 4})

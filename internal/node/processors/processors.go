@@ -1,7 +1,7 @@
 // Package processors lowers GOMAXPROCS while a process needs only a part of the machine, and keeps a processor free beside a long computation.
 //
 // As long as the Go scheduler has an idle processor, it wakes a thread for nearly every goroutine that becomes
-// runnable. A node that handles small messages on a large machine spends a third of its CPU time on that, and on the
+// runnable. A node that handles small messages on a large machine spends a fifth of its CPU time on that, and on the
 // cache misses of work that moves between cores (journal/peak-cpu.md).
 package processors
 
@@ -27,12 +27,13 @@ const (
 )
 
 // FollowLoad adjusts GOMAXPROCS until ctx ends. It does nothing if the GOMAXPROCS variable is set.
-func FollowLoad(ctx context.Context) {
+// It sets no limit below minProcessorCount.
+func FollowLoad(ctx context.Context, minProcessorCount int) {
 	if isSetByUser() || runtime.GOMAXPROCS(0) <= maxLightLimit {
 		return
 	}
 	defer SetLimit(0)
-	var p policy
+	p := policy{minLimit: minProcessorCount}
 	buffer := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	for previous := readCounters(buffer); wait.Sleep(ctx, sampleInterval) == nil; {
 		current, previousLimit := readCounters(buffer), p.limit
