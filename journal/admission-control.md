@@ -60,7 +60,7 @@ On real clusters the evidence is mixed:
 The target of 50 ms for a refusal is missed, and at that rate shedding shows no gain. A goroutine dump found about 1,200
 requests inside the gateway, while the generator allows 16,384: the queue forms ahead of the admission check, in the generator or
 the transport. We guessed that four connections were the limit, but 32 gave the same 7.1 s. Not tried: a generator
-on another machine, refusing from the request's headers, and throttling in the client.
+on another machine, refusing from the request's headers, and throttling in the client. [overload-latency.md](overload-latency.md) continues from here.
 
 ## A bug that the fault tests found
 

@@ -39,7 +39,8 @@ latencies may be too high.
   10 ms acknowledgement target.
 - **Ballast.** An untouched allocation of up to 128 MiB saves the gateway 0.24 core and adds 40 to 130 MB
   of resident memory to each data path process.
-- **`GOMAXPROCS`** stays as it is. Lowering it saves a core at peak, and would cap the ceiling.
+- **`GOMAXPROCS`** stays as it is. Lowering it saves a core at peak, and would cap the ceiling. It later came to
+  [follow the load](peak-cpu.md).
 
 ## A bug on the way
 

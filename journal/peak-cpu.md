@@ -1,0 +1,89 @@
+# The write path's CPU at peak, and the budget of a row
+
+## Problem
+
+At 058b20a the write path took 5.0 to 5.4 cores at `peak`, against a target of 4. The same nodes move 20 times the rows with twice the
+CPU, so the cost is in wake-ups.
+
+Runs are `veclog bench peak --duration 8s` (or 10s) on new, otherwise idle 32-vCPU VMs, unless they say "slow VM": a shared
+development VM on which the same load takes about 40% more CPU. Cores are those of the gateway, log, flush and meta nodes.
+
+## Budget of a row
+
+64 dimensions, summed over the nodes of a role. One 10 s sample each on the slow VM, at 3c7468b, from the Go metrics, `/proc` and `ss`.
+Each cell is `peak` / 500,000 rows/s in 100-row requests. Query nodes include the searches.
+
+| | Gateway | Three log nodes | Two query nodes | Flush nodes | Meta nodes |
+|---|---|---|---|---|---|
+| CPU, µs | 27 / 5.6 | 91 / 8.7 | 49 / 12 | 11 / 2.4 | 14 / 1.0 |
+| Allocations | 16 / 1.9 | 33 / 1.2 | 2.8 / 0.5 | 0.6 / 0.07 | 1.5 / 0.1 |
+| Allocated bytes | 1,920 / 870 | 6,020 / 2,730 | 2,110 / 990 | 1,200 / 830 | 125 / 8 |
+| Read and write system calls | 0.39 / 0.027 | 0.68 / 0.033 | 0.19 / 0.010 | 0.03 / 0.004 | 0.07 / 0.005 |
+| Context switches | 0.11 / 0.015 | 0.60 / 0.027 | 0.23 / 0.015 | 0.06 / 0.007 | 0.11 / 0.008 |
+| Bytes received | 328 / 243 | 1,030 / 833 | 663 / 553 | 329 / 276 | 1 / 0 |
+| Bytes sent | 361 / 285 | 1,690 / 1,390 | 4 / 0 | 1 / 0 | 3 / 0 |
+| Disk bytes written | 0 | 2,150 / 882 | 526 / 243 | 199 / 134 | 37 / 3 |
+| Copies of the vector in user space, per node (read from the code, with gRPC's) | 5 | 3 on a follower; on the leader 5, and 1 for each of 5 recipients | 3 | 4 | 0 |
+
+The second figures are too low by about a sixth: the sample began before the load did, as the gateway's 243 bytes for a 256-byte vector show.
+Both samples cover the first round of seals, which are short, so the steady disk bytes of flush and query nodes are higher. At `peak` the logs'
+disk bytes include the zeroing of new files and the padding of each sync to 4 KiB.
+
+**Roofline.** At the second column's cost, corrected, 40,000 rows/s would take 0.85 core. The rest is the price of a frame every 2 ms.
+
+## Profile
+
+Go's profile of a log node is flat: system calls 27%, copies and their page faults 10%, allocation 11%, the scheduler 8%, Raft's `Step` 6%.
+It also accounted for less CPU than the kernel did. `perf` showed the rest: the runtime's monitor thread took 16% of the samples and
+63,000 of 138,000 context switches. It sleeps 20 µs at a time, and every system call after an idle period restarts that.
+
+## Options
+
+| Variant | Cores | Acknowledgement p99, ms |
+|---|---|---|
+| *First VM, alternating* | | |
+| 058b20a | 5.36, 4.97, 5.18 | 11.1, 9.2, 10.2 |
+| e49e952: `GOMAXPROCS` 2 on lightly loaded gateways and log nodes (d6006f9), among other commits | 4.33, 4.64, 4.63 | 8.6, 9.9, 9.8 |
+| The same, and the WAL waits up to 1 ms for the other leaders' entries | 4.41, 4.48 | 9.3, 9.6 |
+| The same, with the client coalescing for 2 ms instead of 1 | 4.50 | 10.4 |
+| The same, with 3 ms frames | 3.81 | 9.5 |
+| *Second VM; its first two rows alternated* | | |
+| Two processors | 4.74, 4.75, 4.81 | 9.5, 10.6, 9.9 |
+| Two processors, 1 ms of timer slack on the monitor (660443f) | 4.09, 3.64, 3.75 | 15.5, 15.9, 13.1 |
+| The same, with 2.5 / 3 ms frames | 3.43 / 3.29 | 13.4 / 14.0 |
+| The same, with huge pages for the heap | 3.76 | 15.8 |
+| All 32 processors, timer slack | 4.56 | 8.8 |
+
+- By itself the slack saves 0.9 core, and with it the processor limit saves 0.7.
+- Together they raised p99 by half. We think that a log node's WAL writer and its file preparation each hold one of the two processors until
+  the monitor takes them back; we did not trace it. Log nodes therefore keep three (373fcfa). On the slow VM, one run each, that gave 13.4 ms
+  against 22.5 with two and 11.8 without the slack; two later runs there were too noisy to tell (14 and 43 against 20 and 22).
+- Waiting for a burst in the WAL and longer coalescing gained nothing, and were not committed.
+- Longer frames save about 0.5 core for 0.7 ms of median latency. We kept 2 ms, because latency is the first goal.
+- Slack on all threads is one system call and saved about as much on the slow VM, but it also delays the frame timer and the scheduler's own short sleeps.
+  Setting only the monitor's through `/proc` needs `CAP_SYS_NICE`. Our first unprivileged version missed spinning threads, and child processes
+  inherited their slack; it now runs with one processor.
+
+**A wasted series.** One round of experiments showed no effect of any switch. The file that read them was excluded from the commit under test.
+
+## Idle cluster
+
+| VM | Cores before | With the slack |
+|---|---|---|
+| New | 0.29 | 0.24 |
+| Slow, beside other work | 0.37 | 0.28 |
+| Slow, otherwise idle | 0.54 | 0.45 |
+
+One sample of 4 to 6 s each. The earlier figures of 0.27 and 0.59 are thus both plausible: an idle cluster does nothing but wake up, and the cost of that depends on the VM.
+
+## Acknowledgement p99 in long runs
+
+It rises with the collection, because searches compete for the cores: with 3.5 million preloaded rows it was 13.7 to 17.5 ms in four runs, against 8.7 to 12.2 ms
+in seven of eight runs on an empty collection. After the AVX2 sketch kernel it was 11.1 ms with 3 million. A 6 ms scheduler slice for query and flush nodes, so that others
+preempt them, gave 12.2 ms.
+
+## 10,000 connections
+
+Each frame then holds one write, and the gateway takes 3.5 to 4.7 cores instead of 0.8: 27% of its profile is the scheduler and 18% system calls.
+Sharing the streams' deadline timers gave 4.25 against 3.45 cores in one run each, and was dropped. The median stays at 5 ms. The p99 of 1.1 to 1.3 s comes from the first
+two seconds, in which the generator opens all connections.

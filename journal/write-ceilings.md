@@ -1,0 +1,42 @@
+# The highest write rates
+
+Runs are single trials (`veclog bench ceiling --trials 1 --rows-per-s RATE`) on new, otherwise idle 32-vCPU VMs.
+
+## Single-row requests
+
+058b20a stopped at 115,000 rows/s with most cores idle. The limits were locks and work proportional to the backlog, in the generator as well as the server.
+
+| Commit | Change |
+|---|---|
+| f793504 | The log client no longer visits every pending write each 50 ms with the stream's mutex held |
+| 39f86b5 | Producers number writes without a shared mutex |
+| a072aae | The client advances session positions under a read lock, wakes callers outside its mutex, and reuses request storage |
+| 6ba93f5, 884eb31, 5ef1e64 | The generator has no shared locks, several dispatchers, and a resident heap |
+
+The measurements that led to them were lost. These were made afterwards, with 280,000 rows/s offered:
+
+| Version | Acknowledged rows/s | Acknowledgement p50 / p99, ms |
+|---|---|---|
+| 058b20a, 4 s | 147,000 | 1,890 / over 10,000 |
+| e49e952, three runs of 6 s | 279,000-280,000 | 10-12 / 132-194 |
+
+At that rate the generator takes 10 cores, the gateway 5 and the log nodes 3.5. Part of the gain over 058b20a is therefore the generator's, not the server's.
+
+## 100-row requests: the gateway refused a load that it could carry
+
+Trials at 840,000 and 900,000 rows/s failed with 1 to 2% of their rows refused, and two with 12 and 18%, although most had a maximum latency below 0.5 s.
+058b20a refused 22% at 900,000. We found three causes in the [limiter](overload-latency.md).
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A gradual slowdown at a constant load counted as a surge | Simulated: 1,440 refusals | A surge needs arrivals above the recent peak throughput (05a83a9). We took this for the cause of the failed trials, but they still failed |
+| The first 200 ms of a cold cluster counted as a surge | The missing rows were those of the first second | A surge needs a backlog of 80 MiB instead of 32 (3c7468b) |
+| Refusals by the limiter's own probes renewed the limit | 12% refused over a whole trial at a median of 27 ms; simulated: 540 refusals | They no longer count (3c7468b) |
+
+**Roofline.** At 900,000 rows/s the machine is 22 of 32 vCPUs busy: query nodes 8.8 with their searches, log nodes 4.9, gateway 3.6, generator 2.9, flush nodes 1.7. The disk
+takes about 1.2 GB/s (calculated), which is within its burst limit of 1.1 to 1.6.
+
+## 768 dimensions
+
+90,000 and 100,000 rows/s were sustained for 12 s. Before the AVX2 sketch kernel, three trials at 112,000 failed alike: the median latency stayed below 60 ms for 4 s and then
+rose to 500 ms or more. That rate writes 1.55 GB/s (calculated), the top of the disk's burst range. The write path used 8 to 10 cores.
