@@ -55,7 +55,7 @@ Nine machines take about 60,000 rows/s, so 6 s is the least possible. We tried n
 
 ## Second run: 768 dimensions
 
-[Capacity](../docs/capacity.md#faults-at-peak) has the results. Two targets were missed:
+Two targets were missed:
 
 - A destroyed log machine delayed writes by 1.4 s, and a lost zone by 1.06 s. Detection takes 0.5 s. We believe that the rest is
   the resending of the backlog over links that carry about 300 MB/s, but did not trace it.
@@ -64,6 +64,53 @@ Nine machines take about 60,000 rows/s, so 6 s is the least possible. We tried n
 
 We returned the machines before the second generator of the run with destroyed machines had finished reading back its keys, so
 only the first one's 2.2 million were confirmed at the end. Both checked every search during the run.
+
+## Third run
+
+[Capacity](../docs/capacity.md#faults-at-peak) has the results. A destroyed log machine now costs 0.77 to 0.79 s at the failover, of which 0.5 s is
+detection, and up to 0.83 s during the repair. [Scattered groups](placement.md#scattering-log-groups) and [paced catch-up](slow-log-node.md) came in between;
+we did not measure them apart. Two new faults were both in the gateway's load shedding, which had been tuned on loopback.
+
+### A failover looked like overload
+
+Cutting off a zone refused 83,000 rows and delayed writes by 2.4 s. A surviving gateway sees blocked shards, the lost gateway's resent
+requests and half as much load again. We did not trace which rule fired, but a model of that sequence trips each:
+
+| Rule | Change | Refusals in `outage_test.go`, before / after |
+|---|---|---|
+| Surge: arrivals exceed completions for 150 ms | Ignored for 2 s after requests were seen waiting for a blocked shard | 896 / 0 |
+| Latency above 500 ms for 400 ms | The 400 ms restart whenever the bytes in flight have fallen by a tenth | 1,516 / 0 |
+
+Two zone partitions afterwards, on other machines, took 0.83 and 0.80 s without a refusal. A mistake in our restart script ended that run before
+its keys were read back; the run with the refusals did read back all 1.6 million.
+
+### Shedding that never ended
+
+On nine slow machines, a short backlog left the cluster at 27,000 of 40,000 rows/s for the rest of the run, although it had just carried the full rate. The
+log's queues held only 1 MB. The limit of 50 ms had fallen to about its floor of 1 MiB, which is three 100-row requests.
+
+Each hop forwards whole batches, so the latency is about `a + bW` for W bytes in flight. The controller aims at 1.5 times the latency at half its limit.
+That settles at `bW = 2a`, where the throughput is two thirds of the capacity. The target now allows 8 MiB, up to 250 ms. Above 168 MB/s a gateway, nothing changes.
+
+| Test, old and new alternately | 50 ms | With 8 MiB |
+|---|---|---|
+| `peak-768` on nine machines at their limit, log nodes paused for 2 s: rows/s | 25,800 | 32,600 |
+| The same on nine faster machines: time to recover | 6 s | 10 s, with six leader changes against two |
+| 15 machines, paused for 3 s: time to recover | 4 s | 4 s |
+| 80,000 rows/s offered to the nine faster machines, twice: rows/s | 60,700; 45,700 | 40,900; 57,600 |
+| Model at 1.5 / 3 times the capacity (`TestGoodputOfASlowLogThatCommitsInBatches` has the first) | 61 / 84% | 75 / 84% |
+
+Only the first row and the model show a gain; the machines' variation hides any other difference. We kept the change because the first row is an
+outage that does not end. It is not a full cure: the clients still sent twice the offered bytes, since a new insert bypasses the resend window. An adaptive window for all inserts is not built.
+
+### Targets still missed
+
+| Target | Profile and roofline | Attempts |
+|---|---|---|
+| Acknowledgement p99 of 20 ms: 57 to 68 ms | No node uses over 1.7 cores. The mean is 14 ms inside a gateway. A 100-row request has 310 KB, which takes 2 to 9 ms on one connection, and single rows queue behind it. Three round trips take 6 to 9 ms when idle; one takes 5 to 29 ms on a full link. The hypervisor withholds up to 1.3 cores | Six log machines instead of three: 97 to 68 ms. 12 log groups instead of 24: 57 ms, on other machines. Not tried: separate connections for large requests |
+| No refusal after a stall, on nine machines | Live traffic takes 210 MB/s of a log machine's link, and replay raised one to 374. Refusals began 7 s after the stall, and the slowest leader's commits took up to 0.58 s | Replay pacing cut the longest write from 7.6 to 1.3 s. Fifteen machines refuse nothing |
+
+After the power loss, searches resumed 5 s later than writes. We believe that the restarted query nodes' replay was paced behind the clients' backlog, and did not trace it.
 
 ## A flush node without storage
 

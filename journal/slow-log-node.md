@@ -30,6 +30,9 @@ A request that spans shards waits for every leader. One slow machine held 18 mac
 | One node recovers after 30 minutes | 1,800 s | 17 s; all groups return | 56 |
 | All fast, all slow, shared stalls, or one 500 ms stall every 5 s | | Unchanged | 0 |
 
+On nine separate machines at 40,000 rows/s, a slow node released three groups within 6 s, and the acknowledgement p50 fell from about 200 to 35 ms.
+It rose to 240 ms when they returned 10 s later, until the next release. Each return is an experiment on live traffic.
+
 ## Slow delivery: read from a follower
 
 A node could commit quickly and still deliver seconds late. The `query_lag` limit then refused writes for the whole cluster, and
