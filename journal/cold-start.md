@@ -22,9 +22,11 @@ The method: `bench preload --rows 100000000` into `veclog dev` (64 dimensions, 7
 The commits also differ in sketches and checksums, so only the system time is this change's own gain. The second row was the first start after
 the load, and read 5 GB more. The index is 70% full after a rebuild, where growth leaves it between 56 and 85%; the target is 24 bytes per row.
 
+On a VM without AVX-512, f25685f took 16.0 and 14.6 s, with 74-75 s of user and 15 s of system time per query node. A time limit cut off a third run.
+
 ## Roofline
 
-The cold start reads 2.9 GB/s, the highest rate that we have seen from this disk, and the CPUs wait for it for 38% of the time. The warm start shows what
+The 12.0 s start reads 2.9 GB/s, the highest rate that we have seen from this disk, and the CPUs wait for it for 38% of the time. The warm start shows what
 is left: quantization takes 33% of the CPU time, checksums 27%, the index 12% and system calls 9%.
 
 | Option | Verdict |

@@ -1,6 +1,7 @@
 # `bench stall` on one disk
 
-Runs are single unless stated, on 32-vCPU VMs whose hosts have other tenants. [docs/performance.md](../docs/performance.md#storage-stall) has the final figures.
+Runs are single unless stated, on 32-vCPU VMs whose hosts have other tenants. [docs/performance.md](../docs/performance.md#storage-stall) has the final figures:
+three runs of f25685f at 25,000 rows/s, and the third row below for the full rate. 30,000 rows/s was not run again after the changes.
 
 ## Where it stood
 
@@ -19,7 +20,7 @@ We had blamed the disk's bandwidth for everything. Three other limits came first
 In a profile of the whole machine, the largest item was `init_pages_in_batches` under the spill's `write`: 4.4 cores for 330 MB/s. These VMs appear to get memory from their host
 on first touch, at about 75 MB/s per thread, and a query node must spill 165 MB/s. It had one writer, and now has four.
 
-A 256 KiB chunk holds 63 rows of 768 dimensions, one too few for sketches, and was spilled unchanged. A spill now merges up to 8 MiB of chunks into one
+A 256 KiB chunk held 63 rows of 768 dimensions, one too few for sketches at the time, and was spilled unchanged. A spill now merges up to 8 MiB of chunks into one
 block and quantizes it again, for about 0.15 core per node. A lone search of 479,000 rows takes 3.4-3.6 ms in blocks of 63 rows, and 2.4 ms in blocks of 1,197 (three runs).
 
 | `bench stall --duration 45s --fault-duration 25s` | Refused rows | Findable maximum | Paused subscriptions |
@@ -56,7 +57,7 @@ We tried to isolate the first two with `bench stall --rows-per-s 25000 --duratio
 | With unlimited removal | 0 | 1.8 s | 851 MB | 990 / 871 / 743 |
 | a705b7f, with a 17 s stall | 0 | 105 ms | 559 MB | 569 / 860 / 742 |
 
-That VM had the slowest first touch of the three that we used. In a profile of such a recovery, 8 cores were initializing pages: for spills, objects and growing Go heaps. The last
+That VM had the slowest first touch of the four that we used. In a profile of such a recovery, 8 cores were initializing pages: for spills, objects and growing Go heaps. The last
 run, whose profile has almost none of that, had no trouble. So 25,000 rows/s is not safe on every VM of this kind.
 
 ### Wrong guesses about the replay's reads
