@@ -50,7 +50,7 @@ The gain of rescoring in lists (`36e4fc6`) is not recorded. A hit buffer instead
 - On Gaussian data, reading sketch headers is 11% of a lone cosine search. Backing off while the threshold is loose gained 8%, but delayed the first useful sketch enough to fail a test. Not kept.
 - Prefetching every candidate made a lone search of near-duplicates take 719 ns at 768 dimensions, against 384 if consecutive rows are left to the CPU.
 - Summing a cosine's norms in a second loop made duplicates twice as slow as at `058b20a`. One loop with a branch on the metric (`8a9e2af`) fixed that, but the compiler put an SSE move
-  in it, and on the AVX2 VM it took 48% of a query node at 768 dimensions and `top_k` 1,000. Each metric now has its own loop (`9f6c5ba`).
+  in it, and on the AVX2 VM it took 48% of a query node at 768 dimensions and `top_k` 1,000. Each metric now has its own loop (`9f6c5ba`), which takes 4%: 913 searches/s became 1,337 to 1,508.
 
 ## Other data, against `058b20a`
 
@@ -83,3 +83,19 @@ stage alone (target 1.3x). That stage now takes four arbitrary pairs instead of 
 Any center gives exact results, because residuals are as far apart as the directions themselves. The oracle property test draws random centers, both sketch layouts or none, frozen blocks and
 skipped stages. Another test aims queries where the bounds are tight. Each of five deliberate errors failed it: the slack times 0.8, the prefix slack times 0.7, the suffix norm
 times 0.9, the residuals' distance times 0.8, and a regrouped query with another's terms. The random test alone missed two of them.
+
+## The missed targets
+
+[Performance](../docs/performance.md#search) has the figures. Profiles are shares of the query nodes' CPU time on the AVX2 VM.
+
+| Case | Profile | Limit |
+|---|---|---|
+| 768 dimensions, top 1,000 | Codes 33%; candidates 40%, of which cache misses 29%; verifying hits about 10% | The 1,000th hit is an unrelated row, so sketches discard nothing. Twice Faiss is 700 million pairs/s, which takes over three physical cores at the codes' roofline. The bound then leaves an estimated 4,600 rows of 3 KB per search: about 50 GB/s of random reads, less what a batch shares |
+| 64 dimensions, top 1,000 (before `9f6c5ba`) | Codes 31%, verifying hits about 20%, exact sums 14%, the heap 10%. The gateway takes another 2.3 cores | Twice Faiss leaves 2.4 µs of CPU per hit. The gateway takes 0.8 and verification about 0.8, before any scan. Faiss returns only row numbers, in process |
+| 768 dimensions, top 100 | Profiled only without sketches: codes 69%, candidates 16% | A node needs 76 of its about 98 rows in the query's cluster, so the threshold probably becomes tight only late in the scan |
+
+The attempts were the extrapolated threshold, estimates, two hit buffers, and the [fan-out](search-fan-out.md) changes. A second pass with the query's own quantization error,
+which would halve the codes' bound, is untried.
+
+At top 10 the nodes reach a quarter to a third of the compute roofline per vCPU, and two vCPUs probably share a core. In `search`, the sketch kernel is 51% of the profile and the candidates' cache misses 9%.
+One of its three runs had a p99 of 123 ms. The host withheld 150 vCPU-seconds in the 86 s that included it, against 25 and 0.6 for the other two.
