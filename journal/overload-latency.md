@@ -32,6 +32,7 @@ The separate gains of the first three rows are not recorded.
 | With all 32 processors | 12 s | 764 | 412 |
 | With 80 ms in flight | 12 s | 739 | 687 |
 | With query and flush nodes at `nice 5` and a 6 ms slice | 12 s | 715 | 141 |
+| **d19461b, 2.7 million offered, on a fourth VM** | 12 s | 679, 615 | 1,480, 1,179 |
 
 The two targets conflict. A longer queue makes larger batches and more goodput, and slower refusals. We kept 50 ms.
 
@@ -43,7 +44,10 @@ The evidence for the processor limits is mixed. On a slower VM, with 1.65 to 1.9
 ## Why the target is missed
 
 - **The onset.** The limit needs 200 to 400 ms to tell a surge from a failover or a slow sync, and the backlog of that time takes CPU and new memory. Refusal p99 in the first second
-  is 90 to 800 ms, and 1% of a run's refusals is only 150 ms of them. In 3 of about 20 runs the surge rule did not fire, and the limit began after more than a second.
+  is 90 to 800 ms, and 1% of a run's refusals is only 150 ms of them. In 3 of about 20 earlier runs, and in both at d19461b, the surge rule
+  did not fire, and the limit began after more than a second. The generator, near its own limit, then needed 7 s to catch up with its schedule.
+  The rule had been made stricter three times against false alarms (d7397a0, 05a83a9, 3c7468b), which probably caused this regression; we did not isolate it.
+  It needs three consecutive windows, which bursty completions interrupt. Judging the sums since the backlog began to grow is the next thing to try.
 - **Garbage collection on a saturated machine.** A cycle of the generator took 50 to 200 ms under overload and 6 to 18 ms after it, and one traced cycle of the gateway 104 ms. In most runs
   the fourth second, which has one of the generator's, is a spike.
 - **Other seconds** have a refusal p99 of 25 to 100 ms.

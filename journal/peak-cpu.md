@@ -53,6 +53,8 @@ It also accounted for less CPU than the kernel did. `perf` showed the rest: the 
 | The same, with 2.5 / 3 ms frames | 3.43 / 3.29 | 13.4 / 14.0 |
 | The same, with huge pages for the heap | 3.76 | 15.8 |
 | All 32 processors, timer slack | 4.56 | 8.8 |
+| *Third VM* | | |
+| **Timer slack, three processors on log nodes** (d19461b) | 4.63, 4.10, 3.84 | 12.4, 8.9, 8.4 |
 
 - By itself the slack saves 0.9 core, and with it the processor limit saves 0.7.
 - Together they raised p99 by half. We think that a log node's WAL writer and its file preparation each hold one of the two processors until

@@ -19,8 +19,13 @@ The measurements that led to them were lost. These were made afterwards, with 28
 |---|---|---|
 | 058b20a, 4 s | 147,000 | 1,890 / over 10,000 |
 | e49e952, three runs of 6 s | 279,000-280,000 | 10-12 / 132-194 |
+| d19461b, 3 s | 279,000 | 49 / 345 |
+| The same without f793504 | 279,000 | 38 / 134 |
+| The same without 39f86b5 | 278,000 | 14 / 137 |
+| The same without a072aae | 279,000 | 12 / 191 |
 
-At that rate the generator takes 10 cores, the gateway 5 and the log nodes 3.5. Part of the gain over 058b20a is therefore the generator's, not the server's.
+At that rate the generator takes 10 cores, the gateway 5 and the log nodes 3.5. Reverting any one of the first three commits
+costs nothing measurable at this rate (one run each), so much of the gain over 058b20a may be the generator's. We could not isolate that: 058b20a's server fails the new client's writes.
 
 ## 100-row requests: the gateway refused a load that it could carry
 
@@ -33,10 +38,13 @@ Trials at 840,000 and 900,000 rows/s failed with 1 to 2% of their rows refused, 
 | The first 200 ms of a cold cluster counted as a surge | The missing rows were those of the first second | A surge needs a backlog of 80 MiB instead of 32 (3c7468b) |
 | Refusals by the limiter's own probes renewed the limit | 12% refused over a whole trial at a median of 27 ms; simulated: 540 refusals | They no longer count (3c7468b) |
 
+Afterwards, at d19461b, one trial sustained 900,000 rows/s with a findable p99 of 184 ms, and one 981,000 of 1,000,000 with 858 ms. Another at 900,000, the first
+large run on its VM, reached a latency of 1.9 s and had 25% refused.
+
 **Roofline.** At 900,000 rows/s the machine is 22 of 32 vCPUs busy: query nodes 8.8 with their searches, log nodes 4.9, gateway 3.6, generator 2.9, flush nodes 1.7. The disk
 takes about 1.2 GB/s (calculated), which is within its burst limit of 1.1 to 1.6.
 
 ## 768 dimensions
 
-90,000 and 100,000 rows/s were sustained for 12 s. Before the AVX2 sketch kernel, three trials at 112,000 failed alike: the median latency stayed below 60 ms for 4 s and then
+90,000, 100,000 and 112,000 rows/s were sustained for 12 s, in one trial each. Before the AVX2 sketch kernel, three trials at 112,000 failed alike: the median latency stayed below 60 ms for 4 s and then
 rose to 500 ms or more. That rate writes 1.55 GB/s (calculated), the top of the disk's burst range. The write path used 8 to 10 cores.
