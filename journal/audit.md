@@ -144,3 +144,19 @@ The libraries' sources were not read again; see the [code review](code-review.md
 
 The recorder now reads the bucket through `internal/objectstore`, so that it can check flushed rows on S3. Such a read now has a timeout, after which it
 counts as a retryable failure; the final read of every shard must still succeed.
+
+### Final check
+
+A reading of the code changes in `f68a444..d19461b` found no bug. No multi-process fault test changed, except for the recorder's bucket reads above.
+The unit tests of damaged and spilled chunks follow the new spill functions with the same assertions. The timer slack test passed 3,000 runs, 24 at a time.
+
+These runs used commit `d19461b`, once each.
+
+| Run | Faults | Calls | Violations |
+|---|---|---|---|
+| One machine, seed 41, 8 minutes; gRPC, HTTP, Go and Python | 550 | 219,147 | 0 |
+| Six 2-core machines in three zones with 18 nodes, SeaweedFS on another; seed 42, 200 s; gRPC, HTTP, Go and 162 reads of the bucket | 13 | 20,048 | 0 |
+| `veclog bench peak` at 3,000 rows/s beside that recorder, with filters and a 4 MiB growing limit, so that chunks were spilled | The same | 570,000 rows; 507,366 keys read back | 0 |
+
+The 13 faults were power loss on one machine and on all six, twice each; a zone cut off in both directions and in one; all zones separated; one broken link;
+a paused zone and a paused machine; the object store paused for 22 s; and one and all disks slowed. SeaweedFS does not fsync, so it kept its power.
