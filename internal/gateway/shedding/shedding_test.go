@@ -91,6 +91,23 @@ func TestSurgeIsLimitedBeforeTheQueueIsLong(t *testing.T) {
 	}
 }
 
+// A saturated log commits large batches, so windows with few completions alternate with windows that have many.
+func TestSurgeIsLimitedAlthoughCompletionsAreBursty(t *testing.T) {
+	for _, gapWindowCount := range []int{1, 2, 3} {
+		s, elapsed := newSimulation(), time.Duration(0)
+		s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity / 2, capacity})
+		for windowIndex := 0; s.limiter.controller.Load() == nil && elapsed < time.Minute; windowIndex++ {
+			servedCount := 1
+			if windowIndex%(gapWindowCount+1) == gapWindowCount {
+				servedCount = capacity + gapWindowCount*(capacity-1)
+			}
+			s.runPhase(phase{windowDuration, 5 * time.Millisecond, 3 * capacity, servedCount})
+			elapsed += windowDuration
+		}
+		assert.LessOrEqual(t, elapsed, 400*time.Millisecond, "gap of %d windows", gapWindowCount)
+	}
+}
+
 func TestPartialOutageIsNoSurge(t *testing.T) {
 	s := newSimulation()
 	s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity - 1, capacity})
