@@ -46,8 +46,7 @@ The evidence for the processor limits is mixed. On a slower VM, with 1.65 to 1.9
 - **The onset.** The limit needs 200 to 400 ms to tell a surge from a failover or a slow sync, and the backlog of that time takes CPU and new memory. Refusal p99 in the first second
   is 90 to 800 ms, and 1% of a run's refusals is only 150 ms of them. In 3 of about 20 earlier runs, and in both at d19461b, the surge rule
   did not fire, and the limit began after more than a second. The generator, near its own limit, then needed 7 s to catch up with its schedule.
-  The rule had been made stricter three times against false alarms (d7397a0, 05a83a9, 3c7468b), which probably caused this regression; we did not isolate it.
-  It needs three consecutive windows, which bursty completions interrupt. Judging the sums since the backlog began to grow is the next thing to try.
+  [The next section](#a-surge-with-bursty-completions) has the fix; the 300 ms remain.
 - **Garbage collection on a saturated machine.** A cycle of the generator took 50 to 200 ms under overload and 6 to 18 ms after it, and one traced cycle of the gateway 104 ms. In most runs
   the fourth second, which has one of the generator's, is a spike.
 - **Other seconds** have a refusal p99 of 25 to 100 ms.
@@ -58,3 +57,22 @@ The gateway's profile is flat: reading frames 22%, receiving and decoding reques
 so on one machine the goodput cannot be expected to exceed 80 to 90%.
 
 Not tried: a generator on another machine, and refusing from the request's headers. Refusing in the client would meet the target without measuring the server, so we did not build it.
+
+## A surge with bursty completions
+
+We first blamed the three changes that had made the surge rule stricter (d7397a0, 05a83a9, 3c7468b), and did not test them apart. A trace of the limiter's
+windows showed another weakness: at the onset, completions alternate between 0 and over 400 MB/s. The rule needed three consecutive windows, and a window
+with few completions failed its throughput condition, while one with many failed its backlog condition.
+
+16fcd47 drops the throughput condition, because the later comparison of arrivals with the peak throughput already excludes a slowdown at a constant load. A window
+that does not qualify lowers the count by one instead of clearing it. Judging the sums since the backlog began was rejected on paper: one burst of closed-loop
+clients would qualify for as long as it takes to drain.
+
+| Old and new servers alternately; 2.55 million rows/s offered for 12 s | d19461b | 16fcd47 |
+|---|---|---|
+| Goodput, thousand rows/s | 699, 849, 832 | 899, 804, 892 |
+| Refusal p99, ms | 1,742, 54, 144 | 89, 82, 204 |
+| Longest accepted write, ms | 3,355, 751, 509 | 372, 438, 608 |
+| Time to the limit in `TestSurgeIsLimitedAlthoughCompletionsAreBursty` | 1.15 to 1.2 s | 0.3 s |
+
+Only the runs in which the old rule missed the surge gain. A first run of the new rule, beside other tests, gave 640 and 278 ms.

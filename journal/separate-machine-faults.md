@@ -112,6 +112,28 @@ outage that does not end. It is not a full cure: the clients still sent twice th
 
 After the power loss, searches resumed 5 s later than writes. We believe that the restarted query nodes' replay was paced behind the clients' backlog, and did not trace it.
 
+## Fourth run: a zone cut without headroom
+
+We repeated the 7 s zone partition on 15 new machines to complete the read-back, and expected 0.8 s again. Every key was right in all five runs, but the delays were not.
+
+| Build | Rows/s | Log machines | Longest write | Refused rows / failed writes | Slow for | A log machine destroyed later |
+|---|---|---|---|---|---|---|
+| 16fcd47 | 40,000 | | 7.5 s | 1.03 million / 0 | 39 s | During the recovery, so not separable |
+| d19461b | 40,000 | One replaced | 10 s | 0.58 million / 1 | The remaining 27 s | |
+| 16fcd47 | 40,000 | The same | 15.5 s | 1.10 million / 389 | 36 s | 0.96 s at the failover, then 3.2 s |
+| 16fcd47 | 40,000 | Two slow ones exchanged, one replaced | 14.8 s | 0.80 million / 183 | 33 s | 0.78 s, and 1.04 s about 14 s later |
+| 16fcd47 | 20,000 | Including the slowest | 0.74 s | 0 / 0 | 2 s | |
+
+- **Two wrong guesses.** The new [surge rule](overload-latency.md#a-surge-with-bursty-completions) is not the cause (second row), and neither is one particular machine (fourth).
+- **Profile and roofline.** Leaders send five times the row bytes: 103 MB/s from each of six machines, and 154 from each of four. The busiest machine sent 95 to 175 MB/s
+  with commits waiting 1 to 4 s, while the hypervisor withheld 1 to 2 of its cores; its log node used one core. After the partition it also served 23 to 64 MB/s of replay.
+- **Why it lasts.** The returning log nodes lead nothing until they have caught up, and they share the paced capacity with the returning query and flush nodes. The pacer lets every
+  reader gain on the head, so it cannot relieve a full link.
+- In the 3.2 s case, two of the five surviving log nodes led no group, so three links carried everything until leaderships moved back 4 s later.
+
+Not built: catching up followers before subscribers, which would restore the sending capacity first, and cancelling a released node's delay when a peer fails.
+The sizing guide's rule, links under a third full, is about what the last row tests.
+
 ## A flush node without storage
 
 Its lease stayed valid, so it kept its shards until their backlog refused writes.
