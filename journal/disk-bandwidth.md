@@ -48,6 +48,12 @@ Mapping in place has a price: the two replicas and the object share one file. Th
   its 256 streams. With 65,536 it reached 108-137k, which is the figure that we compare with.
 - **4 cores at `peak`**: see [log-message-costs.md](log-message-costs.md).
 
-The figures in docs/performance.md are from b27089b (`peak-768`, `failover`), d404667 (`peak`, `ceiling`, scaled `stall`),
+These figures are from b27089b (`peak-768`, `failover`), d404667 (`peak`, `ceiling`, scaled `stall`),
 773f52a (full `stall`, 768-dimension ceiling) and d5af833 (`overload` with 4 connections). The full `stall` and those `overload` runs
 were stopped before their final read-back of every key.
+
+## `peak-768` measured again
+
+Three 60 s runs at a79891b meet the targets: acknowledgement p99 16.3, 17.6 and 15.1 ms, and findable p99 33, 40 and 30 ms. Query nodes took 3.5 to 4.0 cores and the
+other nodes 4.8 to 5.1. Besides the code, which now has [sketches](search-sketches.md), the method changed: the VM (Zen 3) first wrote and freed 80 GB of memory. We did not measure
+that step's effect by itself. The third run had an acknowledgement maximum of 134 ms and a flush call of 966 ms, against 33-42 and 388-449 ms in the others.

@@ -87,3 +87,12 @@ Waiting alone would add 3 s to every stop of a whole cluster, so probes now tell
 Raft reads a lagging follower's entries inside `Step`. After a restart, every group of a worker would read 512 KiB in the
 same round. Responses of lagging followers therefore go through a queue with a budget of 2 ms per round. This is a
 precaution; its own gain was not measured.
+
+## `veclog bench failover` measured again
+
+Longest delays in milliseconds, over three runs each, on different VMs. No request failed.
+
+| Commit | Log kill / pause: write | Gateway kill / pause: write | Query kill / pause: search | Flush or meta fault: write |
+|---|---|---|---|---|
+| b27089b | 93-105 / 612-658 | 32-45 / 336-376 | 107-112 / 128-146 | 26-115 |
+| fa17d3c | 85-102 / 586-612 | 34-45 / 359-367 | 114-137 / 123-144 | 14-43 |

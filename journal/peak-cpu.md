@@ -89,3 +89,9 @@ preempt them, gave 12.2 ms.
 Each frame then holds one write, and the gateway takes 3.5 to 4.7 cores instead of 0.8: 27% of its profile is the scheduler and 18% system calls.
 Sharing the streams' deadline timers gave 4.25 against 3.45 cores in one run each, and was dropped. The median stays at 5 ms. The p99 of 1.1 to 1.3 s comes from the first
 two seconds, in which the generator opens all connections.
+
+## Full-length runs beside the baseline
+
+Three alternating 60 s runs at a79891b, on a Zen 3 VM, took 3.65, 3.74 and 3.75 cores, and the baseline 13.2 to 13.4. Query nodes took another 1.4 to 1.6, which we did not
+split between applying rows and searching; with them the target of 4 is missed. The docs held 4.7-5.0 cores and an acknowledgement p99 of 8.2-9.1 ms for 30 s runs of d404667
+(per row: gateway 27-30 µs, log nodes 74-78, flush nodes 6-8). Three 10 s samples of an idle cluster gave 0.23 to 0.25 core.

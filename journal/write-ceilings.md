@@ -48,3 +48,23 @@ takes about 1.2 GB/s (calculated), which is within its burst limit of 1.1 to 1.6
 
 90,000, 100,000 and 112,000 rows/s were sustained for 12 s, in one trial each. Before the AVX2 sketch kernel, three trials at 112,000 failed alike: the median latency stayed below 60 ms for 4 s and then
 rose to 500 ms or more. That rate writes 1.55 GB/s (calculated), the top of the disk's burst range. The write path used 8 to 10 cores.
+
+## Beside the peers on one VM
+
+Three rounds at fa17d3c on a Zen 3 VM, after writing and freeing 80 GB of memory. Each round ran the peers, the baseline and then veclog. Rates are thousands of rows/s.
+
+| Round | 1 | 2 | 3 |
+|---|---|---|---|
+| Seconds that the vCPUs waited for the host: peers and baseline / veclog | 7 / 2 | 3 / 13 | 156 / 109 |
+| 64 dimensions: veclog | 899 | 899 | 799; 900 had 23% refused |
+| Baseline, two trials | 378; 494 failed | 476 | 291; 380 failed |
+| pgvector / NATS | 197 / 399 | 177 / 458 | 168 / 394 |
+| 768 dimensions: veclog / pgvector | 112 / 55.3 | 112 / 52.6 | 96 / 50.0; 112 had 7% refused |
+| Single rows: veclog / NATS | 279 / 107 | 280 / 108 | 278 / 104 |
+
+- Within a round, veclog has 2.25, 1.96 and 2.03 times NATS's rate; against NATS's best run it misses 2x in all three. The fixed offer of 900,000 caps that ratio at 1.97.
+  The two sustained trials had a findable p99 of 150 and 162 ms, so their ceiling may be higher.
+- The 4.8x pgvector and 2.2x NATS that the docs held compared our best trial (981k) with peers on other VMs (pgvector 108-186k and 28-55k, NATS 356-416k and 108-137k; baseline 332-489k).
+- Failure is abrupt: the trial that failed at 900,000 accepted about 690,000 rows/s, less than the 799,000 sustained next. We did not separate the limiter's share of that from the host's.
+- CPU per row at the ceiling is **higher** than the docs held for d404667 at 700,000-780,000 rows/s: gateway 4.1-4.3 µs against 2.5-2.7, log nodes 5.7-6.0 against 2.9-3.8, flush nodes 1.9 against 1.0-1.2.
+  All three rose by a similar factor, so we suspect the VM and busier sibling hyperthreads. The two commits were not alternated, so a regression is not excluded.
