@@ -126,7 +126,7 @@ A model that had written none of the code tried the promises that were new or un
 | A gateway and all query and flush nodes cut off from one log node | 109 rounds of insert, strong get and flush were right; the slowest insert and get took 0.63 s. The tunnels closed afterwards. `status` shows that node as down, which is the gateway's view |
 | `recover` with two empty log disks and a lagging survivor; with a quorum; without the flag; with another object store | Exactly the 1,499 rows through the reported positions; the other three changed nothing |
 | Purge bound of 11 s: an idle shard, a delete in the insert's seal, an overwritten row, all flush nodes killed once | The bytes left the store after 8.4, 8.5, 9.0 and 9.6 s |
-| README on a fresh clone; requests with another origin or host; non-loopback addresses without credentials, in a network namespace | As documented, for four of the six address flags. The other two runs ended before they reached the check |
+| README on a fresh clone; requests with another origin or host; non-loopback addresses without credentials, in a network namespace | As documented, for all six address flags. Two of them were repeated later by an author of the code |
 | S3 through a proxy that disturbs 15% of requests, beside the usual node faults (seeds 31 and 32) | After the first fix below, no violation in 24,817 calls, 71 node faults and 8,689 S3 faults |
 
 The libraries' sources were not read again; see the [code review](code-review.md#libraries). The proxy tests what that review read about minio-go's retries.
@@ -143,7 +143,7 @@ The libraries' sources were not read again; see the [code review](code-review.md
 | A purged row's bytes stay in the WAL files of an idle cluster | Outside the promise, but not stated | The manual says so. Not fixed |
 
 The recorder now reads the bucket through `internal/objectstore`, so that it can check flushed rows on S3. Such a read now has a timeout, after which it
-counts as a retryable failure; the final read of every shard must still succeed.
+counts as a retryable failure; the final read of every shard must still succeed. A separate reading of that change found no weaker rule.
 
 ### Final check
 
@@ -160,3 +160,6 @@ These runs used commit `d19461b`, once each.
 
 The 13 faults were power loss on one machine and on all six, twice each; a zone cut off in both directions and in one; all zones separated; one broken link;
 a paused zone and a paused machine; the object store paused for 22 s; and one and all disks slowed. SeaweedFS does not fsync, so it kept its power.
+
+One change followed, to the [surge rule](overload-latency.md#a-surge-with-bursty-completions), so the run on one machine was repeated at `fa17d3c`: seed 61, 8 minutes, 595 faults,
+321,099 calls and no violation. On separate machines that commit ran only under [the benchmark's checker](separate-machine-faults.md#fourth-run-a-zone-cut-without-headroom).

@@ -44,6 +44,7 @@ the largest entries were system calls and scheduling for 20,000 unary calls a se
 - Seeds 31 to 34, with 24 shards and 1,000 rows/s for 170 s, injected 1,354 faults. Two runs were clean and two were aborted by
   the injector, before their final check: a log node exited on an injected disk error, as it must, at the instant at which it
   was killed, and the kill reported that exit status. The injector now accepts status 1 there, and nothing else.
+- Seeds 51 to 54 with those flags, at d19461b and beside the race tests, injected 1,410 faults. All four runs finished without a violation.
 
 ## Billions of rows
 

@@ -48,3 +48,10 @@ Seven tests failed, six of them in `internal/lognode`.
 
 Confined to three cores under the race detector, a run of the log tests had about 550 suspected peers, and two of six runs failed. With four
 clusters at a time, each of six runs had two or three probe timeouts, and all passed. No test's limits, timing or checks changed.
+
+Two later runs of the suite under the race detector shared the machine, and each had one failure.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestRequestsAtAndAboveLimits`, beside four `chaos` clusters at a load average of 90 | A 64 MiB insert timed out after two minutes, while the log nodes paused for up to 4 s at a time | None |
+| `TestMetaNodeWithADamagedDiskRejoinsUnderANewMemberID` | The test found nothing to corrupt. After 100 entries etcd compacts index 1, so a new member starts from a snapshot, and its log held the expected name only by chance | Both damages to the log now hit an original member, whose log is complete. The seven damages and all checks are the same |

@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,6 +56,20 @@ func rewriteFiles(t *testing.T, directory, pattern string, damage func([]byte) [
 
 func TestMetaNodeWithADamagedDiskRejoinsUnderANewMemberID(t *testing.T) {
 	t.Parallel()
+	// A member rejoins from a snapshot, and its log may then have too few entries to damage. Each damage
+	// to the log therefore starts a sequence.
+	for _, damageNames := range [][]string{
+		{"log records", "database pages", "database values", "empty disk", "state file", "truncated database"},
+		{"truncated log"},
+	} {
+		t.Run(damageNames[0], func(t *testing.T) {
+			t.Parallel()
+			checkRejoinAfterDamages(t, damageNames)
+		})
+	}
+}
+
+func checkRejoinAfterDamages(t *testing.T, damageNames []string) {
 	const database, log = "etcd/member/snap/db", "etcd/member/wal/*.wal"
 	replaceValues := func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("flush-0"), []byte("flush-9")) }
 	cluster := startLoadedCluster(t, devcluster.Config{})
@@ -79,7 +92,7 @@ func TestMetaNodeWithADamagedDiskRejoinsUnderANewMemberID(t *testing.T) {
 			})
 		},
 	}
-	for _, name := range slices.Sorted(maps.Keys(damages)) {
+	for _, name := range damageNames {
 		t.Log("damage:", name)
 		before := cluster.listEtcdVoters()
 		cluster.KillNodes("meta-0")
