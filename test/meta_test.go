@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,6 +75,13 @@ func checkRejoinAfterDamages(t *testing.T, damageNames []string) {
 	replaceValues := func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("flush-0"), []byte("flush-9")) }
 	cluster := startLoadedCluster(t, devcluster.Config{})
 	directory := cluster.SelectNodes("meta-0")[0].DataDirectory
+	harness.WaitUntil(t, "meta-0 has recorded more entries than a truncated log keeps", func() bool {
+		var state struct {
+			AppliedIndex int `json:"applied_index"`
+		}
+		content, err := os.ReadFile(filepath.Join(directory, "etcd/member.json"))
+		return err == nil && json.Unmarshal(content, &state) == nil && state.AppliedIndex > 64
+	})
 	damages := map[string]func(){
 		"empty disk":      func() { cluster.DeleteNodeData("meta-0") },
 		"log records":     func() { rewriteFiles(t, directory, log, replaceValues) },

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// absentPeerGracePeriod is how long a starting node waits for every peer to confirm its sync counter.
+	// absentPeerGracePeriod is how long a starting node waits for every peer to confirm its sync counter,
+	// and for a quorum that can replace suspect data.
 	absentPeerGracePeriod = 5 * time.Second
 	// maxUnfinishedStartCount ends a crash loop on damage that VerifyData does not find.
 	maxUnfinishedStartCount = 2

@@ -39,7 +39,7 @@ func (m *Member) joinIfNeeded(ctx context.Context, condition diskCondition, reas
 	case diskIntact:
 		return 0, nil
 	case diskSuspect:
-		if _, err := m.findQuorum(ctx); err != nil {
+		if err := m.waitForQuorum(ctx); err != nil {
 			m.config.Logger.Warn("using suspect etcd data, because no quorum can replace it", "reason", reason)
 			return 0, nil
 		}
@@ -84,6 +84,16 @@ func (m *Member) findQuorum(ctx context.Context) (*quorum, error) {
 			found.Header.ClusterId, m.config.Etcd.Directory, expectedID)
 	}
 	return found, err
+}
+
+// waitForQuorum allows for the election that follows this node's own failure.
+func (m *Member) waitForQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, absentPeerGracePeriod)
+	defer cancel()
+	return pollUntilSuccess(ctx, func() error {
+		_, err := m.findQuorum(ctx)
+		return err
+	})
 }
 
 // addLearner replaces any earlier member of this node by a learner with a new member ID. It needs a
