@@ -95,3 +95,6 @@ two seconds, in which the generator opens all connections.
 Three alternating 60 s runs at a79891b, on a Zen 3 VM, took 3.65, 3.74 and 3.75 cores, and the baseline 13.2 to 13.4. Query nodes took another 1.4 to 1.6, which we did not
 split between applying rows and searching; with them the target of 4 is missed. The docs held 4.7-5.0 cores and an acknowledgement p99 of 8.2-9.1 ms for 30 s runs of d404667
 (per row: gateway 27-30 µs, log nodes 74-78, flush nodes 6-8). Three 10 s samples of an idle cluster gave 0.23 to 0.25 core.
+
+Three 120 s runs at 3653144 had an acknowledgement p99 of 9.3, 9.8 and 45.6 ms, and a findable p99 of 17, 17 and 73 ms; the docs held one run, with 12.4 and 23 ms. During the third and a
+15 s run after it, the vCPUs waited 214 s for the host, against under 1 s in the others. Its median was unchanged, at 5.2 ms. With `--unary-writes` the gateway took 1.6 to 1.8 cores, where the docs held 2.5.

@@ -1,7 +1,7 @@
 # `bench stall` on one disk
 
 Runs are single unless stated, on 32-vCPU VMs whose hosts have other tenants. [docs/performance.md](../docs/performance.md#storage-stall) has the final figures:
-three runs of f25685f at 25,000 rows/s, and the third row below for the full rate. 30,000 rows/s was not run again after the changes.
+three runs of 3653144 at 25,000 rows/s, and the third row below for the full rate. 30,000 rows/s was not run again after the changes.
 
 ## Where it stood
 
@@ -92,3 +92,14 @@ dirty threshold: 620 MB/s on average, and 800 MB/s beside 420 MB/s of reads in t
 
 [docs/guarantees.md](../docs/guarantees.md#fault-scenarios) names a test for each fault scenario. Two things have no test: the default memory limit's use of the cgroup limit, which is one library call, and that
 searches cannot starve log consumption, which was [measured once](query-memory.md#search-overload).
+
+## The scaled rate measured again
+
+Three runs each at 25,000 rows/s, on different VMs. None refused a row.
+
+| Commit | Findable maximum, ms | Memory growth of a log / query / flush node, MiB | Unflushed rows |
+|---|---|---|---|
+| f25685f, which the plot shows | 114-295 | 615-651 / 901-914 / 761-771 | 121,000-123,000 |
+| 3653144, after writing and freeing 80 GB of memory | 115, 133, 613 | 618-698 / 899-926 / 751-798 | 122,000-123,000 |
+
+The last run also had an acknowledgement p99 of 217 ms, against 46 and 58. Its host was not short of CPU. We suspect the disk, but recorded no time series.
