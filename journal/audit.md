@@ -163,3 +163,4 @@ a paused zone and a paused machine; the object store paused for 22 s; and one an
 
 One change followed, to the [surge rule](overload-latency.md#a-surge-with-bursty-completions), so the run on one machine was repeated at `fa17d3c`: seed 61, 8 minutes, 595 faults,
 321,099 calls and no violation. On separate machines that commit ran only under [the benchmark's checker](separate-machine-faults.md#fourth-run-a-zone-cut-without-headroom).
+After the last code change, a meta node's [wait for a quorum](multi-process-tests.md#oversubscribed-test-runs) (`14eddf6`), it was repeated again: seed 62, 5 minutes, 365 faults, 169,217 calls and no violation.
