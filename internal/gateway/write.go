@@ -38,11 +38,11 @@ type preparedWrite struct {
 	writes      []logclient.Write
 }
 
-// writeRows serves a unary insert or delete.
+// writeRows serves an insert or delete, and blocks until it has a result.
 func (s *service) writeRows(ctx context.Context, request writeRequest) (*veclogv1.WriteResponse, error) {
-	target, err := s.resolveWriteTarget(ctx, request)
+	target, err := s.collections.resolveExpectedID(ctx, request.GetCollection(), request.GetExpectedId())
 	if err != nil {
-		return nil, err
+		return nil, refuseAllRows(err, countWrittenRows(request))
 	}
 	prepared, err := s.prepareWrite(target, request, time.Now())
 	if err != nil {
@@ -55,14 +55,6 @@ func (s *service) writeRows(ctx context.Context, request writeRequest) (*veclogv
 		}
 	}
 	return s.finishWrite(&prepared, s.log.Append(ctx, target.schema, prepared.writes))
-}
-
-func (s *service) resolveWriteTarget(ctx context.Context, request writeRequest) (*collection, error) {
-	target, err := s.collections.resolveExpectedID(ctx, request.GetCollection(), request.GetExpectedId())
-	if err != nil {
-		return nil, refuseAllRows(err, countWrittenRows(request))
-	}
-	return target, nil
 }
 
 // prepareWrite does everything that precedes the append, without blocking.

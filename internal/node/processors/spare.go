@@ -1,9 +1,6 @@
 package processors
 
-import (
-	"os"
-	"runtime"
-)
+import "runtime"
 
 // The Go runtime polls the network promptly only on an idle processor, so a computation on all of them delays
 // every message by 10 ms or more (journal/scale-out.md).
@@ -17,7 +14,7 @@ func GetComputeWorkerCount() int { return coreCount - min(2, coreCount/8) }
 // AddSpareProcessor raises GOMAXPROCS above GetComputeWorkerCount on a machine that is too small to leave a core
 // free. It does nothing if the GOMAXPROCS variable is set.
 func AddSpareProcessor() {
-	if os.Getenv("GOMAXPROCS") == "" && GetComputeWorkerCount() == coreCount {
+	if !isSetByUser() && GetComputeWorkerCount() == coreCount {
 		runtime.GOMAXPROCS(coreCount + 1)
 	}
 }
