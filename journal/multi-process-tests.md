@@ -58,3 +58,6 @@ Two later runs of the suite under the race detector shared the machine, and each
 
 A separate reading found that test as strict as before, and a bug that its old order could hide: a meta node with a truncated log asked once for a quorum, and
 used that log if the election after its own failure was still running. It now asks for 5 s. No run had shown this, and no test forces that timing.
+
+On a busy machine, the query node tests also failed their check that a stopped node holds no chunks. A scan released its views in a goroutine that the
+shutdown did not wait for. It now waits (0fb66b1); the check is unchanged.
