@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/placement"
@@ -90,6 +91,9 @@ func (c *coordinator) reconcile(ctx context.Context, snapshot *metastore.Snapsho
 		c.term.liveness.startGracePeriod(time.Now())
 	}
 	if err := c.deleteDrainedNodes(ctx, snapshot); err != nil {
+		return err
+	}
+	if err := c.runtime.Meta.RaiseFeatureVersion(ctx, snapshot, feature.Latest); err != nil {
 		return err
 	}
 	return c.updatePlacements(ctx, snapshot)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/metamember"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
@@ -71,7 +72,7 @@ func (c *Cluster) bootstrapOnce(ctx context.Context) error {
 }
 
 // waitUntilServing waits until the named nodes, except drained ones, are ready and also registered, so that
-// the first collection is placed on all of them.
+// the first collection is placed on all of them. In the directory of an older build it also waits for the new feature version.
 func (c *Cluster) waitUntilServing(ctx context.Context, names []string) error {
 	store, err := metastore.Open(ctx, c.getMetaConfig())
 	if err != nil {
@@ -83,7 +84,8 @@ func (c *Cluster) waitUntilServing(ctx context.Context, names []string) error {
 		return err
 	}
 	snapshot, err := catalog.WaitUntil(ctx, func(snapshot *metastore.Snapshot) bool {
-		return !slices.ContainsFunc(names, func(name string) bool { return !snapshot.LiveNodes[name] && !snapshot.Draining[name] })
+		isUpgradeDue := snapshot.FeatureVersion < feature.Latest && len(snapshot.ListNodesBelowFeatureVersion(feature.Latest)) == 0
+		return !isUpgradeDue && !slices.ContainsFunc(names, func(name string) bool { return !snapshot.LiveNodes[name] && !snapshot.Draining[name] })
 	})
 	if err != nil {
 		return fmt.Errorf("wait for all nodes to register: %w", err)

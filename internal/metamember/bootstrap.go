@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
@@ -24,7 +25,7 @@ func Bootstrap(ctx context.Context, config metastore.Config) (string, error) {
 	if err := pollUntilSuccess(ctx, func() error { return formEtcdCluster(ctx, peers, config.Endpoints) }); err != nil {
 		return "", err
 	}
-	return store.InitializeCluster(ctx)
+	return store.InitializeCluster(ctx, feature.Latest)
 }
 
 // formEtcdCluster succeeds once every peer is a voter.

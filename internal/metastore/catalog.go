@@ -28,8 +28,8 @@ func (s *Store) OpenCatalog(ctx context.Context) (*Catalog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("wait for a bootstrapped cluster: %w", err)
 	}
-	if snapshot.formatVersion != formatVersion {
-		return nil, fmt.Errorf("metadata has format version %d, expected %d", snapshot.formatVersion, formatVersion)
+	if err := checkFeatureVersion(snapshot.FeatureVersion); err != nil {
+		return nil, err
 	}
 	return catalog, nil
 }

@@ -22,8 +22,8 @@ type historyGuard struct {
 }
 
 type history struct {
-	// clusterValue is the value of clusterKey. It is empty until the first listing of a bootstrapped cluster.
-	clusterValue string
+	// clusterID is empty until the first listing of a bootstrapped cluster.
+	clusterID string
 	// revision is the highest revision that this cluster has reported.
 	revision int64
 }
@@ -39,9 +39,9 @@ func (g *historyGuard) getHistory() (history, error) {
 func (g *historyGuard) checkAnswer(before, answer history) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.seen.clusterValue != "" && answer.clusterValue != g.seen.clusterValue {
+	if g.seen.clusterID != "" && answer.clusterID != g.seen.clusterID {
 		// An answer that was sent just before bootstrap is only late.
-		if !g.foreign && before.clusterValue != "" {
+		if !g.foreign && before.clusterID != "" {
 			g.foreign = true
 			g.logger.Error("ignoring metadata with another cluster ID")
 		}
@@ -52,8 +52,8 @@ func (g *historyGuard) checkAnswer(before, answer history) error {
 		g.regression = fmt.Errorf("the metadata revision regressed from %d to %d", before.revision, answer.revision)
 		g.logger.Error("ignoring metadata until this node is restarted", "error", g.regression)
 	}
-	if answer.clusterValue != "" {
-		g.seen = history{answer.clusterValue, max(g.seen.revision, answer.revision)}
+	if answer.clusterID != "" {
+		g.seen = history{answer.clusterID, max(g.seen.revision, answer.revision)}
 	}
 	return g.regression
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/metastore/metatest"
@@ -117,7 +118,7 @@ func TestLateAnswerFromBeforeBootstrapEndsNoWatch(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
 	require.Eventually(t, isFirstCallAnswered.Load, time.Minute, time.Millisecond)
-	_, err = store.InitializeCluster(t.Context())
+	_, err = store.InitializeCluster(t.Context(), feature.Latest)
 	require.NoError(t, err)
 	requireEachCommitDeliveredOnce(t, store, sync.OnceFunc(func() {
 		close(release)

@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
@@ -88,10 +89,21 @@ func (s *Store) putNode(ctx context.Context, node *metapb.Node, lease clientv3.L
 	if err != nil {
 		return err
 	}
-	_, err = s.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{
-		clientv3.OpPut(nodePrefix+node.Name, string(record)),
-		clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease)),
-	}})
+	seen, err := s.history.getHistory()
+	if err != nil {
+		return err
+	}
+	// The coordinator can raise the version between a node's OpenCatalog and its first registration.
+	response, err := s.commitTransaction(ctx, transaction{
+		conditions: requireCluster(seen.clusterID, feature.Latest+1),
+		onSuccess: []clientv3.Op{
+			clientv3.OpPut(nodePrefix+node.Name, string(record)),
+			clientv3.OpPut(livenessPrefix+node.Name, "", clientv3.WithLease(lease)),
+		},
+	})
+	if err == nil && !response.Succeeded {
+		return fmt.Errorf("the cluster is not bootstrapped or has a feature version above %d, the highest that this build supports", feature.Latest)
+	}
 	return err
 }
 

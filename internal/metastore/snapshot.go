@@ -3,6 +3,7 @@ package metastore
 import (
 	"strings"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
@@ -10,6 +11,8 @@ import (
 type Snapshot struct {
 	ClusterID string
 	Revision  int64
+	// FeatureVersion selects the formats that may be written. It never decreases.
+	FeatureVersion feature.Version
 	// Coordinator names the meta node that was elected last. It may be dead.
 	Coordinator string
 	// Nodes holds every registered node, live or not.
@@ -30,8 +33,7 @@ type Snapshot struct {
 	// PendingDrops holds the dropped collections whose name is not yet free.
 	PendingDrops map[uint64]PendingDrop
 
-	formatVersion uint32
-	keyCount      int64
+	keyCount int64
 	// dropRevisions holds the revision of each tombstone.
 	dropRevisions map[uint64]int64
 	changed       chan struct{}
@@ -103,7 +105,7 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 	case clusterKey:
 		cluster := &metapb.Cluster{}
 		err := cluster.UnmarshalVT(value)
-		return func(s *Snapshot) { s.ClusterID, s.formatVersion = cluster.Id, cluster.FormatVersion }, err
+		return func(s *Snapshot) { s.ClusterID, s.FeatureVersion = cluster.Id, feature.Version(cluster.FeatureVersion) }, err
 	case coordinatorKey:
 		return func(s *Snapshot) { s.Coordinator = string(value) }, nil
 	case nodePrefix:

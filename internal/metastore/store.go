@@ -132,8 +132,8 @@ func (s *Store) attemptTransaction(ctx context.Context, client *clientv3.Client,
 	if err != nil {
 		return nil, err
 	}
-	if before.clusterValue != "" {
-		txn.conditions = append(slices.Clip(txn.conditions), clientv3.Compare(clientv3.Value(clusterKey), "=", before.clusterValue))
+	if before.clusterID != "" {
+		txn.conditions = slices.Concat(txn.conditions, requireCluster(before.clusterID, maxFeatureVersion))
 	}
 	getCluster := []clientv3.Op{clientv3.OpGet(clusterKey)}
 	response, err := client.Txn(ctx).If(txn.conditions...).
@@ -141,10 +141,14 @@ func (s *Store) attemptTransaction(ctx context.Context, client *clientv3.Client,
 	if err != nil {
 		return nil, err
 	}
-	if err := s.history.checkAnswer(before, history{string(getFirstValue(response)), response.Header.Revision}); err != nil {
+	clusterID, err := decodeClusterID(getFirstValue(response))
+	if err != nil {
+		return nil, fmt.Errorf("decode %s: %w", clusterKey, err)
+	}
+	if err := s.history.checkAnswer(before, history{clusterID, response.Header.Revision}); err != nil {
 		// etcd's client resumes a watch on whichever server answers at the address. The answer to a request
 		// from before the cluster ID was known may only be late, which is no reason to end other calls.
-		if before.clusterValue != "" {
+		if before.clusterID != "" {
 			s.endpoints.cancelCalls(client)
 		}
 		return nil, err

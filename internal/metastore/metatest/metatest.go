@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/etcdserver"
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
@@ -38,12 +39,18 @@ func StartEtcd(t testing.TB) []string {
 	return []string{member.ClientAddress}
 }
 
-// Start starts a Server.
+// Start starts a Server with the latest feature version.
 func Start(t testing.TB) *Server {
+	t.Helper()
+	return StartAtFeatureVersion(t, feature.Latest)
+}
+
+// StartAtFeatureVersion starts a Server whose cluster has the given feature version.
+func StartAtFeatureVersion(t testing.TB, version feature.Version) *Server {
 	t.Helper()
 	server := &Server{Endpoints: StartEtcd(t)}
 	server.Store = server.OpenStore(t)
-	_, err := server.Store.InitializeCluster(t.Context())
+	_, err := server.Store.InitializeCluster(t.Context(), version)
 	require.NoError(t, err)
 	server.Catalog, err = server.Store.OpenCatalog(t.Context())
 	require.NoError(t, err)

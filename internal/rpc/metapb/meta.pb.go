@@ -73,13 +73,14 @@ func (Metric) EnumDescriptor() ([]byte, []int) {
 	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{0}
 }
 
-// Cluster is written once, by bootstrap.
+// Cluster is created by bootstrap. metastore compares encoded values, so it can have no further field.
 type Cluster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	FormatVersion uint32                 `protobuf:"varint,2,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Only rises. A build that supports only lower versions refuses to start.
+	FeatureVersion uint32 `protobuf:"varint,2,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
@@ -119,9 +120,9 @@ func (x *Cluster) GetId() string {
 	return ""
 }
 
-func (x *Cluster) GetFormatVersion() uint32 {
+func (x *Cluster) GetFeatureVersion() uint32 {
 	if x != nil {
-		return x.FormatVersion
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -141,6 +142,8 @@ type Node struct {
 	Capacity uint32 `protobuf:"varint,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Set by a flush node while its writes to the object store fail.
 	StorageUnreachable bool `protobuf:"varint,7,opt,name=storage_unreachable,json=storageUnreachable,proto3" json:"storage_unreachable,omitempty"`
+	// The highest feature version that the node supports. Zero means 1.
+	FeatureVersion uint32 `protobuf:"varint,8,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The node's --address-generation. A node with a higher one does not use address.
 	AddressGeneration uint32 `protobuf:"varint,15,opt,name=address_generation,json=addressGeneration,proto3" json:"address_generation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -224,6 +227,13 @@ func (x *Node) GetStorageUnreachable() bool {
 		return x.StorageUnreachable
 	}
 	return false
+}
+
+func (x *Node) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
 }
 
 func (x *Node) GetAddressGeneration() uint32 {
@@ -584,10 +594,10 @@ var File_internal_rpc_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/metapb/meta.proto\x12\vveclog.meta\"@\n" +
+	"\x1einternal/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0eformat_version\x18\x02 \x01(\rR\rformatVersion\"\xfd\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xa6\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -595,7 +605,8 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\radmin_address\x18\x04 \x01(\tR\fadminAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bcapacity\x18\x06 \x01(\rR\bcapacity\x12/\n" +
-	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\x12-\n" +
+	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\x12'\n" +
+	"\x0ffeature_version\x18\b \x01(\rR\x0efeatureVersion\x12-\n" +
 	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\"\x9b\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +

@@ -27,7 +27,7 @@ func (m *Cluster) CloneVT() *Cluster {
 	}
 	r := new(Cluster)
 	r.Id = m.Id
-	r.FormatVersion = m.FormatVersion
+	r.FeatureVersion = m.FeatureVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -51,6 +51,7 @@ func (m *Node) CloneVT() *Node {
 	r.Zone = m.Zone
 	r.Capacity = m.Capacity
 	r.StorageUnreachable = m.StorageUnreachable
+	r.FeatureVersion = m.FeatureVersion
 	r.AddressGeneration = m.AddressGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -203,7 +204,7 @@ func (this *Cluster) EqualVT(that *Cluster) bool {
 	if this.Id != that.Id {
 		return false
 	}
-	if this.FormatVersion != that.FormatVersion {
+	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -241,6 +242,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.StorageUnreachable != that.StorageUnreachable {
+		return false
+	}
+	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
 	if this.AddressGeneration != that.AddressGeneration {
@@ -481,8 +485,8 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FormatVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -530,6 +534,11 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressGeneration))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.StorageUnreachable {
 		i--
@@ -918,8 +927,8 @@ func (m *Cluster) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FormatVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -956,6 +965,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.StorageUnreachable {
 		n += 2
+	}
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	if m.AddressGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddressGeneration))
@@ -1162,9 +1174,9 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
 			}
-			m.FormatVersion = 0
+			m.FeatureVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1174,7 +1186,7 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FormatVersion |= uint32(b&0x7F) << shift
+				m.FeatureVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1429,6 +1441,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StorageUnreachable = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
+			}
+			m.FeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddressGeneration", wireType)
@@ -2369,9 +2400,9 @@ func (m *Cluster) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
 			}
-			m.FormatVersion = 0
+			m.FeatureVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2381,7 +2412,7 @@ func (m *Cluster) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FormatVersion |= uint32(b&0x7F) << shift
+				m.FeatureVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2656,6 +2687,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StorageUnreachable = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
+			}
+			m.FeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddressGeneration", wireType)

@@ -1,0 +1,17 @@
+// Package feature defines the cluster feature version, which selects the formats and messages that nodes may write.
+//
+// A node reads every format up to Latest at all times: another node may learn of a raised version first. It writes a
+// format only if metastore.Snapshot.FeatureVersion is at least the version that introduced the format.
+package feature
+
+// Version is a set of formats and messages. Each version includes all lower ones.
+type Version uint32
+
+const (
+	// Version1 is the first release, whose nodes announce no version.
+	Version1 Version = 1
+	// Version2 adds the formats that docs/formats/ marks with "feature version 2".
+	Version2 Version = 2
+	// Latest is the highest version that this build supports, and the version of a new cluster.
+	Latest = Version2
+)
