@@ -37,25 +37,36 @@ var mutations = []mutation{
 	{"flush reported before the commit", ownerDirectory + "sealing.go", "{ return m.manifest.Checkpoint }", "{ return m.sealing.buffer.start }"},
 	{"seal at the checkpoint collected", ownerDirectory + "garbage.go", "id.Start < b.manifest.Checkpoint", "id.Start <= b.manifest.Checkpoint"},
 	{"output of a later epoch collected", ownerDirectory + "garbage.go", "id.Epoch < b.manifest.Epoch", "true"},
-	{"uncommitted output collected", ownerDirectory + "garbage.go", "min(settled, pending-1)", "min(settled, pending)"},
+	{"uncommitted output collected", ownerDirectory + "garbage.go", "min(settled, pending.id.Sequence-1)", "min(settled, pending.id.Sequence)"},
 	{"latest manifest copy collected", ownerDirectory + "garbage.go", "version < o.basis.manifest.Version", "version <= o.basis.manifest.Version"},
 	{"output of an earlier epoch never collected", ownerDirectory + "garbage.go", "id.Epoch < b.manifest.Epoch", "false"},
 	{"timed-out commit taken as confirmed", ownerDirectory + "machine.go", "case err == nil:", "case err == nil || action.Kind == Commit && !errors.Is(err, metastore.ErrFenced):"},
 }
 
-func (m mutation) writeOverlay(t *testing.T) (overlayPath string) {
+func (m mutation) mutateSource(t *testing.T) (sourcePath, mutated string) {
 	sourcePath, err := filepath.Abs(filepath.Join("../../internal", m.file))
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)
 	require.Equal(t, 1, strings.Count(string(source), m.original), "%s must contain %q once; update the mutation", m.file, m.original)
+	return sourcePath, strings.Replace(string(source), m.original, m.replacement, 1)
+}
 
+func (m mutation) writeOverlay(t *testing.T) (overlayPath string) {
+	sourcePath, mutated := m.mutateSource(t)
 	mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+	require.NoError(t, os.WriteFile(mutatedPath, []byte(mutated), 0o600))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return overlayPath
+}
+
+// This needs no compilation, so every test run notices an edit that outdates a mutation.
+func TestMutationsMatchTheSource(t *testing.T) {
+	for _, m := range mutations {
+		m.mutateSource(t)
+	}
 }
 
 func TestMutationsAreDetected(t *testing.T) {

@@ -5,6 +5,7 @@ package simulation
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"runtime"
 	"runtime/debug"
@@ -24,12 +25,13 @@ var (
 // Seeds run in parallel batches, so that the set of seeds does not depend on scheduling.
 const seedBatchSize = 128
 
+// runSeedBatch returns the violation of the lowest seed. It starts no seed after a violation.
 func runSeedBatch(first uint64, total *Result) error {
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(context.Background())
 	var mutex sync.Mutex
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	violations := make([]error, seedBatchSize)
-	for index := range violations {
+	for index := 0; index < seedBatchSize && ctx.Err() == nil; index++ {
 		group.Go(func() error {
 			result, err := Run(first+uint64(index), nil)
 			mutex.Lock()
