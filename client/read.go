@@ -17,7 +17,7 @@ type Query struct {
 	Key string
 	// TopK is the maximum number of hits. Zero selects the default of 10.
 	TopK int
-	// Filter is a CEL expression over attributes, applied before top-k.
+	// Filter is a CEL expression over attributes and key, applied before top-k.
 	Filter string
 	// MaxDistance, if set, is an inclusive upper bound on the distance of a hit.
 	MaxDistance *float32
@@ -63,7 +63,7 @@ func (c *Client) Search(ctx context.Context, collection string, query Query, opt
 		return SearchResult{}, err
 	}
 	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
-		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(hit.Attributes)}
+		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(attributes.FromMessage(hit))}
 	})
 	return SearchResult{Hits: hits, Position: response.Position}, nil
 }

@@ -13,8 +13,9 @@ import (
 type Row struct {
 	Key    string    `json:"key"`
 	Vector []float32 `json:"vector"`
-	// Attributes holds strings, numbers, booleans and string lists. Reads return them as string,
-	// float64, bool and []string.
+	// Attributes holds strings, numbers, booleans, time.Time, slices and maps with string keys; nil means absent.
+	// Reads return string, bool, float64, []string, []any for any other list, and map[string]any. An integer
+	// beyond 2^53 is read as int64, or as uint64 from 2^63 on, and a time as ISO 8601 text.
 	Attributes map[string]any `json:"attributes,omitempty"`
 }
 
@@ -40,7 +41,7 @@ func (e *insertEncoder) encodeRequest(collection string, rows []Row) (*veclogv1.
 			return nil, newInvalidArgumentError("rows[%d].%v", index, err)
 		}
 		message := &e.messages[index]
-		message.Key, message.Attributes = row.Key, object
+		message.Key, message.Attributes, message.ExactIntegers = row.Key, object.Values, object.ExactIntegers
 		if packedVectors == nil {
 			message.Vector = row.Vector
 		}
@@ -74,5 +75,5 @@ func (e *insertEncoder) release() {
 }
 
 func decodeRow(row *veclogv1.Row) Row {
-	return Row{Key: row.Key, Vector: row.Vector, Attributes: attributes.ToMap(row.Attributes)}
+	return Row{Key: row.Key, Vector: row.Vector, Attributes: attributes.ToMap(attributes.FromMessage(row))}
 }

@@ -37,7 +37,7 @@ func TestInvalidRowIsRefusedBeforeLog(t *testing.T) {
 		for _, key := range []string{"", strings.Repeat("é", 257), "\xff"} {
 			requireRefused("key", client.Row{Key: key, Vector: validVector})
 		}
-		for _, value := range []any{nil, map[string]any{"nested": 1}, []any{"a", 1}, math.NaN(), strings.Repeat("a", 16<<10)} {
+		for _, value := range []any{map[string]any{"nested": math.Inf(1)}, []any{"a", "\xff"}, math.NaN(), strings.Repeat("a", 16<<10)} {
 			requireRefused("attributes", client.Row{Key: "b", Vector: validVector, Attributes: map[string]any{"name": value}})
 		}
 		for _, shard := range collection.ListShards() {

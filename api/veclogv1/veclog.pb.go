@@ -532,8 +532,12 @@ type Row struct {
 	// 1 to 512 bytes of UTF-8.
 	Key    string    `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Vector []float32 `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
-	// A flat object of strings, numbers, booleans and string lists; at most 16 KiB.
-	Attributes    *structpb.Struct `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// Strings, numbers, booleans, lists and nested objects; at most 16 KiB. Null means absent.
+	Attributes *structpb.Struct `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// For gRPC only; JSON has bare integers in attributes. A Struct has only doubles, so attributes holds a 64-bit
+	// integer beyond 2^53 as its nearest double, and this field holds it as a decimal string at the same path.
+	// It omits all other values; a list has null for them, and may end early.
+	ExactIntegers *structpb.Struct `protobuf:"bytes,4,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +589,13 @@ func (x *Row) GetVector() []float32 {
 func (x *Row) GetAttributes() *structpb.Struct {
 	if x != nil {
 		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Row) GetExactIntegers() *structpb.Struct {
+	if x != nil {
+		return x.ExactIntegers
 	}
 	return nil
 }
@@ -1191,7 +1202,7 @@ type SearchRequest struct {
 	Key    string    `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// 1 to 16,384; default 10.
 	TopK *uint32 `protobuf:"varint,4,opt,name=top_k,json=topK,proto3,oneof" json:"top_k,omitempty"`
-	// CEL expression over `attributes`, applied before top-k.
+	// CEL expression over `attributes` and `key`, applied before top-k.
 	Filter string `protobuf:"bytes,5,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Inclusive upper bound on the distance of a hit.
 	MaxDistance *float32 `protobuf:"fixed32,6,opt,name=max_distance,json=maxDistance,proto3,oneof" json:"max_distance,omitempty"`
@@ -1290,10 +1301,12 @@ func (x *SearchRequest) GetConsistency() string {
 }
 
 type Hit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Distance      float32                `protobuf:"fixed32,2,opt,name=distance,proto3" json:"distance,omitempty"`
-	Attributes    *structpb.Struct       `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Distance   float32                `protobuf:"fixed32,2,opt,name=distance,proto3" json:"distance,omitempty"`
+	Attributes *structpb.Struct       `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// For gRPC only. See Row.exact_integers.
+	ExactIntegers *structpb.Struct `protobuf:"bytes,4,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1345,6 +1358,13 @@ func (x *Hit) GetDistance() float32 {
 func (x *Hit) GetAttributes() *structpb.Struct {
 	if x != nil {
 		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Hit) GetExactIntegers() *structpb.Struct {
+	if x != nil {
+		return x.ExactIntegers
 	}
 	return nil
 }
@@ -2868,13 +2888,14 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\tR\n" +
 	"expectedId\"\x18\n" +
-	"\x16DropCollectionResponse\"h\n" +
+	"\x16DropCollectionResponse\"\xa8\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x127\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x17.google.protobuf.StructR\n" +
-	"attributes\"\x90\x01\n" +
+	"attributes\x12>\n" +
+	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\"\x90\x01\n" +
 	"\bProducer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x126\n" +
@@ -2938,13 +2959,14 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tpositions\x18\a \x03(\tR\tpositions\x12 \n" +
 	"\vconsistency\x18\b \x01(\tR\vconsistencyB\b\n" +
 	"\x06_top_kB\x0f\n" +
-	"\r_max_distance\"l\n" +
+	"\r_max_distance\"\xac\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x127\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x17.google.protobuf.StructR\n" +
-	"attributes\"P\n" +
+	"attributes\x12>\n" +
+	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\"P\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\x04hits\x18\x01 \x03(\v2\x0e.veclog.v1.HitR\x04hits\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\"\x80\x01\n" +
@@ -3160,65 +3182,67 @@ var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	44, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	2,  // 2: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
 	45, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	9,  // 4: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	10, // 5: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	10, // 6: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	13, // 7: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	16, // 8: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	18, // 9: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	14, // 10: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	43, // 11: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	45, // 12: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	20, // 13: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	9,  // 14: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	9,  // 15: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	31, // 16: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	42, // 17: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	35, // 18: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	38, // 19: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	41, // 20: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	39, // 21: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	40, // 22: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	40, // 23: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	2,  // 24: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	42, // 25: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	3,  // 26: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	4,  // 27: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	6,  // 28: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	7,  // 29: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	11, // 30: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	12, // 31: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	15, // 32: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	19, // 33: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	22, // 34: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	24, // 35: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	26, // 36: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	28, // 37: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	30, // 38: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	33, // 39: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	36, // 40: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	0,  // 41: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	2,  // 42: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	5,  // 43: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	2,  // 44: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	8,  // 45: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	14, // 46: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	14, // 47: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	17, // 48: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	21, // 49: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	23, // 50: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	25, // 51: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	27, // 52: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	29, // 53: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	32, // 54: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	34, // 55: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	37, // 56: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	1,  // 57: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	42, // [42:58] is the sub-list for method output_type
-	26, // [26:42] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	45, // 4: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	9,  // 5: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	10, // 6: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	10, // 7: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	13, // 8: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	16, // 9: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	18, // 10: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	14, // 11: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	43, // 12: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	45, // 13: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	45, // 14: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	20, // 15: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	9,  // 16: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	9,  // 17: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	31, // 18: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	42, // 19: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	35, // 20: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	38, // 21: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	41, // 22: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	39, // 23: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	40, // 24: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	40, // 25: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	2,  // 26: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	42, // 27: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	3,  // 28: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	4,  // 29: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	6,  // 30: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	7,  // 31: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	11, // 32: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	12, // 33: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	15, // 34: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	19, // 35: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	22, // 36: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	24, // 37: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	26, // 38: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	28, // 39: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	30, // 40: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	33, // 41: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	36, // 42: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	0,  // 43: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	2,  // 44: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	5,  // 45: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	2,  // 46: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	8,  // 47: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	14, // 48: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	14, // 49: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	17, // 50: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	21, // 51: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	23, // 52: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	25, // 53: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	27, // 54: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	29, // 55: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	32, // 56: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	34, // 57: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	37, // 58: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	1,  // 59: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	44, // [44:60] is the sub-list for method output_type
+	28, // [28:44] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }

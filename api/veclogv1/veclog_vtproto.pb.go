@@ -210,6 +210,7 @@ func (m *Row) CloneVT() *Row {
 	r := new(Row)
 	r.Key = m.Key
 	r.Attributes = (*structpb.Struct)((*structpb1.Struct)(m.Attributes).CloneVT())
+	r.ExactIntegers = (*structpb.Struct)((*structpb1.Struct)(m.ExactIntegers).CloneVT())
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -491,6 +492,7 @@ func (m *Hit) CloneVT() *Hit {
 	r.Key = m.Key
 	r.Distance = m.Distance
 	r.Attributes = (*structpb.Struct)((*structpb1.Struct)(m.Attributes).CloneVT())
+	r.ExactIntegers = (*structpb.Struct)((*structpb1.Struct)(m.ExactIntegers).CloneVT())
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1286,6 +1288,9 @@ func (this *Row) EqualVT(that *Row) bool {
 	if !(*structpb1.Struct)(this.Attributes).EqualVT((*structpb1.Struct)(that.Attributes)) {
 		return false
 	}
+	if !(*structpb1.Struct)(this.ExactIntegers).EqualVT((*structpb1.Struct)(that.ExactIntegers)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1660,6 +1665,9 @@ func (this *Hit) EqualVT(that *Hit) bool {
 		return false
 	}
 	if !(*structpb1.Struct)(this.Attributes).EqualVT((*structpb1.Struct)(that.Attributes)) {
+		return false
+	}
+	if !(*structpb1.Struct)(this.ExactIntegers).EqualVT((*structpb1.Struct)(that.ExactIntegers)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2945,6 +2953,16 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExactIntegers != nil {
+		size, err := (*structpb1.Struct)(m.ExactIntegers).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Attributes != nil {
 		size, err := (*structpb1.Struct)(m.Attributes).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3626,6 +3644,16 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactIntegers != nil {
+		size, err := (*structpb1.Struct)(m.ExactIntegers).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Attributes != nil {
 		size, err := (*structpb1.Struct)(m.Attributes).MarshalToSizedBufferVT(dAtA[:i])
@@ -5206,6 +5234,10 @@ func (m *Row) SizeVT() (n int) {
 		l = (*structpb1.Struct)(m.Attributes).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExactIntegers != nil {
+		l = (*structpb1.Struct)(m.ExactIntegers).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5479,6 +5511,10 @@ func (m *Hit) SizeVT() (n int) {
 	}
 	if m.Attributes != nil {
 		l = (*structpb1.Struct)(m.Attributes).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExactIntegers != nil {
+		l = (*structpb1.Struct)(m.ExactIntegers).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7220,6 +7256,42 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 				m.Attributes = &structpb.Struct{}
 			}
 			if err := (*structpb1.Struct)(m.Attributes).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactIntegers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExactIntegers == nil {
+				m.ExactIntegers = &structpb.Struct{}
+			}
+			if err := (*structpb1.Struct)(m.ExactIntegers).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8988,6 +9060,42 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 				m.Attributes = &structpb.Struct{}
 			}
 			if err := (*structpb1.Struct)(m.Attributes).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactIntegers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExactIntegers == nil {
+				m.ExactIntegers = &structpb.Struct{}
+			}
+			if err := (*structpb1.Struct)(m.ExactIntegers).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -13716,6 +13824,42 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactIntegers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExactIntegers == nil {
+				m.ExactIntegers = &structpb.Struct{}
+			}
+			if err := (*structpb1.Struct)(m.ExactIntegers).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15525,6 +15669,42 @@ func (m *Hit) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Attributes = &structpb.Struct{}
 			}
 			if err := (*structpb1.Struct)(m.Attributes).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactIntegers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExactIntegers == nil {
+				m.ExactIntegers = &structpb.Struct{}
+			}
+			if err := (*structpb1.Struct)(m.ExactIntegers).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

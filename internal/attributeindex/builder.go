@@ -47,7 +47,7 @@ func buildColumn(name string, rows Rows, firstRow, rowCount int) *column {
 		builder.addPosting(term, int32(row))
 		if term[0] == tagList {
 			for element := range value.Elements() {
-				term = append(append(term[:0], tagElement), element...)
+				term = append(append(term[:0], tagElement), element.Bytes()...)
 				builder.addPosting(term, int32(row))
 			}
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/structpb"
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
@@ -25,7 +24,7 @@ type repeatedRows []byte
 func (r repeatedRows) GetAttributes(int) []byte { return r }
 
 func newRepeatedRows(t *testing.T) repeatedRows {
-	data, err := attributes.Encode(&structpb.Struct{Fields: map[string]*structpb.Value{"a": structpb.NewNumberValue(1)}})
+	data, err := attributes.EncodeMap(map[string]any{"a": 1})
 	require.NoError(t, err)
 	return data
 }

@@ -57,8 +57,8 @@ func appendValueTerm(buffer []byte, value attributes.Value, exists bool) []byte 
 		return append(buffer, tagAbsent)
 	case value.Kind == attributes.KindBool:
 		return appendBoolTerm(buffer, value.Bool())
-	case value.Kind == attributes.KindNumber:
-		return appendNumberTerm(buffer, value.Number())
+	case value.IsNumber():
+		return appendNumberTerm(buffer, value.Number().Rounded)
 	case value.Kind == attributes.KindString:
 		return append(append(buffer, tagString), value.Bytes()...)
 	default:

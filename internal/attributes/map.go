@@ -1,83 +1,177 @@
 package attributes
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
-	"strings"
+	"reflect"
+	"strconv"
+	"time"
 
 	"google.golang.org/protobuf/types/known/structpb"
 )
 
-// maxExactInteger is the magnitude up to which float64 represents every integer.
-const maxExactInteger = 1 << 53
+// EncodeMap is FromMap followed by Encode.
+func EncodeMap(values map[string]any) ([]byte, error) {
+	object, err := FromMap(values)
+	if err != nil {
+		return nil, err
+	}
+	return Encode(object)
+}
 
-// FromMap converts Go values to an attribute object, or to nil if there are none. It rejects an
-// integer that would be rounded, and leaves all other validation to Encode.
-func FromMap(values map[string]any) (*structpb.Struct, error) {
+// DecodeMap is Decode followed by ToMap.
+func DecodeMap(data []byte) (map[string]any, error) {
+	object, err := Decode(data)
+	return ToMap(object), err
+}
+
+// FromMap converts Go values to an attribute object, and leaves the validation of that object to Encode.
+// It accepts nil, strings, booleans, numbers, json.Number, time.Time, time.Duration (as seconds) and []byte (as
+// base64), and pointers to, slices of and string-keyed maps of those. A float32 keeps its shortest decimal digits.
+func FromMap(values map[string]any) (Object, error) {
 	if len(values) == 0 {
-		return nil, nil
+		return Object{}, nil
 	}
-	fields := make(map[string]*structpb.Value, len(values))
+	return convertGoMap(values, 1)
+}
+
+func convertGoMap(values map[string]any, depth int) (Object, error) {
+	object := newObject(len(values))
 	for name, value := range values {
-		converted, err := convertGoValue(value)
+		field, err := convertGoValue(value, depth)
 		if err != nil {
-			return nil, fmt.Errorf("attributes[%.64q]: %w", name, err)
+			return object, prependName(err, name)
 		}
-		fields[name] = converted
+		if field.value != nil {
+			object.setField(name, field)
+		}
 	}
-	return &structpb.Struct{Fields: fields}, nil
+	return object, nil
 }
 
-func convertGoValue(value any) (*structpb.Value, error) {
-	if elements, isList := value.([]string); isList {
-		list := &structpb.ListValue{Values: make([]*structpb.Value, len(elements))}
-		for index, element := range elements {
-			list.Values[index] = structpb.NewStringValue(element)
-		}
-		return structpb.NewListValue(list), nil
+// convertGoValue returns the zero node for null.
+func convertGoValue(value any, depth int) (node, error) {
+	if depth > MaxDepth {
+		return node{}, ErrTooDeep
 	}
-	if isOversizedInteger(value) {
-		return nil, fmt.Errorf("integer %.64s exceeds 2^53 and would be rounded; store it as a string", fmt.Sprint(value))
-	}
-	return structpb.NewValue(value)
-}
-
-func isOversizedInteger(value any) bool {
-	switch value := value.(type) {
-	case int:
-		return isOversizedInteger(int64(value))
-	case int64:
-		return value > maxExactInteger || value < -maxExactInteger
-	case uint:
-		return isOversizedInteger(uint64(value))
-	case uint64:
-		return value > maxExactInteger
+	switch typed := value.(type) {
+	case nil:
+		return node{}, nil
+	case map[string]any:
+		object, err := convertGoMap(typed, depth+1)
+		return object.buildNode(), err
 	case json.Number:
-		// Int64 saturates on overflow.
-		integer, _ := value.Int64()
-		return !strings.ContainsAny(string(value), ".eE") && isOversizedInteger(integer)
+		number, err := ParseNumber(string(typed))
+		if err != nil {
+			return node{}, err
+		}
+		return convertGoValue(number, depth)
+	case time.Time:
+		text, err := FormatTime(typed)
+		return node{value: structpb.NewStringValue(text)}, err
+	case time.Duration:
+		return node{value: structpb.NewNumberValue(typed.Seconds())}, nil
+	case []byte:
+		return node{value: structpb.NewStringValue(base64.StdEncoding.EncodeToString(typed))}, nil
 	default:
-		return false
+		return convertByKind(reflect.ValueOf(value), depth)
 	}
 }
 
-// ToMap converts a valid attribute object to string, float64, bool and []string values, or to nil if it is empty.
-func ToMap(object *structpb.Struct) map[string]any {
-	if len(object.GetFields()) == 0 {
+func convertByKind(value reflect.Value, depth int) (node, error) {
+	switch kind := value.Kind(); {
+	case kind == reflect.String:
+		return node{value: structpb.NewStringValue(value.String())}, nil
+	case kind == reflect.Bool:
+		return node{value: structpb.NewBoolValue(value.Bool())}, nil
+	case value.CanInt():
+		return newInt64Node(value.Int()), nil
+	case value.CanUint():
+		return newUint64Node(value.Uint()), nil
+	case kind == reflect.Float64:
+		return node{value: structpb.NewNumberValue(value.Float())}, nil
+	case kind == reflect.Float32:
+		number, err := strconv.ParseFloat(strconv.FormatFloat(value.Float(), 'g', -1, 32), 64)
+		return node{value: structpb.NewNumberValue(number)}, err
+	case kind == reflect.Pointer && value.IsNil():
+		return node{}, nil
+	case kind == reflect.Pointer:
+		// Counting a pointer as a level ends a cycle of pointers.
+		return convertGoValue(value.Elem().Interface(), depth+1)
+	case kind == reflect.Slice || kind == reflect.Array:
+		return convertGoList(value, depth+1)
+	case kind == reflect.Map && value.Type().Key().Kind() == reflect.String:
+		fields := make(map[string]any, value.Len())
+		for name, field := range value.Seq2() {
+			fields[name.String()] = field.Interface()
+		}
+		return convertGoValue(fields, depth)
+	default:
+		return node{}, fmt.Errorf("value has type %s, expected a string, number, boolean, time.Time, slice or map with string keys", value.Type())
+	}
+}
+
+func convertGoList(list reflect.Value, depth int) (node, error) {
+	builder := listBuilder{values: make([]*structpb.Value, 0, list.Len())}
+	for index := range list.Len() {
+		element, err := convertGoValue(list.Index(index).Interface(), depth)
+		if err != nil {
+			return node{}, prependIndex(err, index)
+		}
+		if element.value != nil {
+			builder.appendElement(element)
+		}
+	}
+	return builder.buildNode(), nil
+}
+
+// ToMap converts a decoded object to Go values, or to nil if it is empty. A value is a string, bool, float64,
+// []string (also for an empty list), []any or map[string]any. An exact integer is an int64, or a uint64 from 2^63 on.
+func ToMap(object Object) map[string]any {
+	if len(object.Values.GetFields()) == 0 {
 		return nil
 	}
-	values := make(map[string]any, len(object.Fields))
-	for name, value := range object.Fields {
-		list := value.GetListValue()
-		if list == nil {
-			values[name] = value.AsInterface()
-			continue
-		}
-		elements := make([]string, len(list.Values))
-		for index, element := range list.Values {
-			elements[index] = element.GetStringValue()
-		}
-		values[name] = elements
+	return buildGoMap(object)
+}
+
+func buildGoMap(object Object) map[string]any {
+	values := make(map[string]any, len(object.Values.GetFields()))
+	for name, value := range object.Values.GetFields() {
+		values[name] = buildGoValue(node{value, object.ExactIntegers.GetFields()[name]})
 	}
 	return values
+}
+
+func buildGoValue(n node) any {
+	switch typed := n.value.GetKind().(type) {
+	case *structpb.Value_StructValue:
+		return buildGoMap(n.getObject())
+	case *structpb.Value_ListValue:
+		if texts, isStringList := collectStrings(typed.ListValue.GetValues()); isStringList {
+			return texts
+		}
+		elements := make([]any, len(typed.ListValue.Values))
+		for index := range elements {
+			elements[index] = buildGoValue(n.getElement(index))
+		}
+		return elements
+	default:
+		if integer := n.getExactInteger(); integer != nil {
+			return integer
+		}
+		return n.value.AsInterface()
+	}
+}
+
+func collectStrings(values []*structpb.Value) (texts []string, isStringList bool) {
+	texts = make([]string, len(values))
+	for index, value := range values {
+		text, isString := value.GetKind().(*structpb.Value_StringValue)
+		if !isString {
+			return nil, false
+		}
+		texts[index] = text.StringValue
+	}
+	return texts, true
 }

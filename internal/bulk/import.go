@@ -149,11 +149,7 @@ func validateRow(row client.Row, space vector.Space) (size int, err error) {
 	if err := space.Validate(row.Vector); err != nil {
 		return 0, fmt.Errorf("vector: %w (key %.64q)", err, row.Key)
 	}
-	var encoded []byte
-	object, err := attributes.FromMap(row.Attributes)
-	if err == nil {
-		encoded, err = attributes.Encode(object)
-	}
+	encoded, err := attributes.EncodeMap(row.Attributes)
 	if err != nil {
 		return 0, fmt.Errorf("%w (key %.64q); --ignore-columns skips a column", err, row.Key)
 	}

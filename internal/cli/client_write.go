@@ -20,7 +20,7 @@ func newInsertCommand() *cobra.Command {
 		Example: `  veclog insert photos photo-1 --vector 0.1,0.7,0.2 --attributes '{"licence": "editorial"}'`,
 	}
 	vectorText := command.Flags().String("vector", "", vectorFlagUsage+" (required)")
-	attributesText := command.Flags().String("attributes", "{}", "JSON `object` of strings, numbers, booleans and string lists")
+	attributesText := command.Flags().String("attributes", "{}", "JSON `object` of strings, numbers, booleans, lists and nested objects")
 	command.MarkFlagsOneRequired("vector")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		vector, err := parseVector(*vectorText)

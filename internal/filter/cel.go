@@ -85,7 +85,7 @@ func evaluateProgram(program cel.Program, encodedAttributes []byte) (bool, error
 	if err != nil {
 		return false, err
 	}
-	result, _, err := program.Eval(map[string]any{variableName: object})
+	result, _, err := program.Eval(map[string]any{variableName: object.Values})
 	if _, isOverLimit := errors.AsType[interpreter.EvalCancelledError](err); isOverLimit {
 		return false, errTooExpensive
 	}

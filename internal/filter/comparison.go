@@ -79,8 +79,8 @@ func compileComparison(operator string, left, right ast.Expr) plan {
 		return buildComparison(attributes.KindString, attributeindex.AllStrings, attributeindex.EncodeString(constant),
 			func(value attributes.Value) bool { return results[1+bytes.Compare(value.Bytes(), text)] })
 	case float64:
-		return buildComparison(attributes.KindNumber, attributeindex.AllNumbers, attributeindex.EncodeNumber(constant),
-			func(value attributes.Value) bool { return results[1+cmp.Compare(value.Number(), constant)] })
+		return buildComparison(attributes.KindDouble, attributeindex.AllNumbers, attributeindex.EncodeNumber(constant),
+			func(value attributes.Value) bool { return results[1+cmp.Compare(value.Number().Rounded, constant)] })
 	case bool:
 		if operator == operators.Equals {
 			return buildComparison(attributes.KindBool, attributeindex.AllBooleans, attributeindex.EncodeBool(constant),
@@ -109,7 +109,7 @@ func compileMembership(element, container ast.Expr) plan {
 
 func containsElement(list attributes.Value, text string) bool {
 	for element := range list.Elements() {
-		if string(element) == text {
+		if string(element.Bytes()) == text {
 			return true
 		}
 	}
@@ -138,8 +138,8 @@ func compileSetTest(name string, elements []ast.Expr) plan {
 			return outcomeError
 		case value.Kind == attributes.KindString:
 			return convertBool(texts[string(value.Bytes())])
-		case value.Kind == attributes.KindNumber:
-			return convertBool(numbers[value.Number()])
+		case value.Kind == attributes.KindDouble:
+			return convertBool(numbers[value.Number().Rounded])
 		default:
 			return convertBool(value.Kind == attributes.KindBool && booleans[value.Bool()])
 		}

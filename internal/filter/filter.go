@@ -63,9 +63,9 @@ func (f *Filter) GetSelector() *attributeindex.Selector { return f.selector }
 // NeedsInterpreter reports whether Match may run cel-go, which is far slower than the direct tests.
 func (f *Filter) NeedsInterpreter() bool { return f.needsInterpreter }
 
-// Match reports whether the expression yields true for a row's encoded attributes. An evaluation error, such
+// Match reports whether the expression yields true for a row's key and encoded attributes. An evaluation error, such
 // as a missing attribute, is not a match. Match fails only if it cannot tell, as when the cost limit is exceeded.
-func (f *Filter) Match(encodedAttributes []byte) (bool, error) {
+func (f *Filter) Match(key, encodedAttributes []byte) (bool, error) {
 	if result := f.direct(encodedAttributes); result != outcomeUndecided {
 		return result == outcomeTrue, nil
 	}

@@ -35,7 +35,7 @@ var (
 func encodeMap(t require.TestingT, fields map[string]any) []byte {
 	object, err := structpb.NewStruct(fields)
 	require.NoError(t, err)
-	data, err := attributes.Encode(object)
+	data, err := attributes.Encode(attributes.Object{Values: object})
 	require.NoError(t, err)
 	return data
 }
@@ -85,7 +85,7 @@ func TestMatchAgreesWithCEL(t *testing.T) {
 		require.NoError(t, err)
 		for _, row := range rows {
 			expected, _, _ := reference.Eval(map[string]any{"attributes": row})
-			actual, err := compiled.Match(encodeMap(t, row))
+			actual, err := compiled.Match(nil, encodeMap(t, row))
 			require.NoError(t, err)
 			require.Equal(t, expected == types.True, actual, "%s on %v", expression, row)
 		}
@@ -98,7 +98,7 @@ func TestDirectFiltersDoNotAllocate(t *testing.T) {
 		compiled, err := Compile(expression)
 		require.NoError(t, err)
 		var isMatch bool
-		require.Zero(t, testing.AllocsPerRun(100, func() { isMatch, _ = compiled.Match(data) }), expression)
+		require.Zero(t, testing.AllocsPerRun(100, func() { isMatch, _ = compiled.Match(nil, data) }), expression)
 		require.True(t, isMatch, expression)
 		cached, _ := Compile(expression)
 		require.Same(t, compiled, cached)
@@ -140,7 +140,7 @@ func TestExpensiveEvaluationIsAnError(t *testing.T) {
 		t.Run(expression, func(t *testing.T) {
 			compiled, err := Compile(expression)
 			require.NoError(t, err)
-			_, err = compiled.Match(data)
+			_, err = compiled.Match(nil, data)
 			require.Equal(t, expected, err)
 		})
 	}
@@ -153,7 +153,7 @@ func BenchmarkMatch(b *testing.B) {
 		require.NoError(b, err)
 		b.Run(name+"/direct", func(b *testing.B) {
 			for b.Loop() {
-				_, _ = compiled.Match(data)
+				_, _ = compiled.Match(nil, data)
 			}
 		})
 		b.Run(name+"/cel", func(b *testing.B) {

@@ -55,7 +55,7 @@ func TestSelectorAgreesWithMatch(t *testing.T) {
 			isIndexed := !strings.Contains(expression, "endsWith") && !strings.Contains(expression, "contains")
 			for row := firstRow; row < endRow; row++ {
 				isSelected := masks[(row-firstRow)/32]>>(row%32)&1 == 1
-				isMatch, err := compiled.Match(rows[row])
+				isMatch, err := compiled.Match(nil, rows[row])
 				require.NoError(t, err)
 				if isMatch != isSelected && (isMatch || isIndexed && compiled.direct(rows[row]) != outcomeUndecided) {
 					t.Fatalf("%s on row %q: selected is %t, expected %t", expression, rows[row], isSelected, isMatch)

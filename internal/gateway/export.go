@@ -106,7 +106,7 @@ func (e exportSource) forwardRows(ctx context.Context, send func(*veclogv1.Expor
 			if err != nil {
 				return err
 			}
-			response.Rows[index] = &veclogv1.Row{Key: row.Key, Vector: row.Vector, Attributes: object}
+			response.Rows[index] = &veclogv1.Row{Key: row.Key, Vector: row.Vector, Attributes: object.Values, ExactIntegers: object.ExactIntegers}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,9 +23,14 @@ func TestEncodeResponseAgreesWithProtojson(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		written := buildWriteResponse(token.FromPositions(1, rapid.SliceOf(rapid.Uint64()).Draw(t, "positions")))
-		for _, response := range []proto.Message{written, &veclogv1.GetResponse{Rows: rapid.SliceOf(row).Draw(t, "rows"), Position: written.Position}} {
+		rows, found := rapid.SliceOf(row).Draw(t, "rows"), &veclogv1.SearchResponse{}
+		for _, row := range rows {
+			found.Hits = append(found.Hits, &veclogv1.Hit{Key: row.Key, Distance: rapid.Float32().Draw(t, "distance"), Attributes: row.Attributes})
+		}
+		for _, response := range []proto.Message{written, found, &veclogv1.GetResponse{Rows: rows, Position: written.Position}} {
 			expected, err := responseOptions.Marshal(response)
 			require.NoError(t, err)
+			expected = regexp.MustCompile(`, *"exact_integers": *null`).ReplaceAll(expected, nil)
 			actual, err := encodeResponse(response)
 			require.NoError(t, err)
 			require.JSONEq(t, string(expected), string(actual))

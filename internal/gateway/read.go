@@ -69,7 +69,7 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*v
 		if err != nil {
 			return nil, err
 		}
-		response.Rows = append(response.Rows, &veclogv1.Row{Key: key, Vector: row.Vector, Attributes: object})
+		response.Rows = append(response.Rows, &veclogv1.Row{Key: key, Vector: row.Vector, Attributes: object.Values, ExactIntegers: object.ExactIntegers})
 	}
 	return response, nil
 }
@@ -187,14 +187,14 @@ func convertHits(best []*querypb.Hit, reservation *responseReservation) ([]*vecl
 			return nil, err
 		}
 		message := &messages[index]
-		message.Key, message.Distance, message.Attributes = hit.Key, hit.Distance, object
+		message.Key, message.Distance, message.Attributes, message.ExactIntegers = hit.Key, hit.Distance, object.Values, object.ExactIntegers
 		hits[index] = message
 	}
 	return hits, nil
 }
 
 // emptyAttributes is shared by all responses, so it must not be modified.
-var emptyAttributes = &structpb.Struct{}
+var emptyAttributes = attributes.Object{Values: &structpb.Struct{}}
 
 // attributeDecoder decodes the attributes of one response, and fails as soon as they exceed the response limit.
 type attributeDecoder struct {
@@ -202,26 +202,22 @@ type attributeDecoder struct {
 	responseSize int
 }
 
-func (d *attributeDecoder) decodeRow(key string, data []byte) (*structpb.Struct, error) {
+func (d *attributeDecoder) decodeRow(key string, data []byte) (attributes.Object, error) {
 	if len(data) == 0 {
 		return emptyAttributes, nil
 	}
 	object, err := decodeAttributes(key, data)
 	if err != nil {
-		return nil, err
+		return object, err
 	}
-	d.responseSize += (*vtstructpb.Struct)(object).SizeVT()
-	valueCount := len(object.Fields)
-	for _, value := range object.Fields {
-		valueCount += len(value.GetListValue().GetValues())
-	}
-	return object, cmp.Or(checkResponseSize(d.responseSize), d.reservation.extend(valueCount*decodedValueBytes))
+	d.responseSize += (*vtstructpb.Struct)(object.Values).SizeVT() + (*vtstructpb.Struct)(object.ExactIntegers).SizeVT()
+	return object, cmp.Or(checkResponseSize(d.responseSize), d.reservation.extend(object.CountValues()*decodedValueBytes))
 }
 
-func decodeAttributes(key string, data []byte) (*structpb.Struct, error) {
+func decodeAttributes(key string, data []byte) (attributes.Object, error) {
 	object, err := attributes.Decode(data)
 	if err != nil {
-		return nil, newError(codes.Internal, "row with key %q: %v", key, err)
+		return object, newError(codes.Internal, "row with key %q: %v", key, err)
 	}
 	return object, nil
 }

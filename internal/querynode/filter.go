@@ -45,7 +45,7 @@ func (f *rowFilter) matchRow(ctx context.Context, reader *replica.AttributeReade
 	if f.err.Load() != nil || ctx.Err() != nil {
 		return false
 	}
-	isMatch, err := f.compiled.Match(reader.GetAttributes(source, row))
+	isMatch, err := f.compiled.Match(nil, reader.GetAttributes(source, row))
 	if err != nil {
 		f.err.Store(new(err))
 	}

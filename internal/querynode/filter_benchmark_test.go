@@ -46,7 +46,7 @@ func drawBenchmarkRow(b *testing.B, random *rand.Rand) record.Row {
 		"safe": random.IntN(10) > 0, "territories": []any{drawTerritory(), drawTerritory(), drawTerritory()}, "width": random.IntN(10_000),
 	})
 	require.NoError(b, err)
-	encoded, err := attributes.Encode(fields)
+	encoded, err := attributes.Encode(attributes.Object{Values: fields})
 	require.NoError(b, err)
 	return record.Row{Key: strconv.AppendUint(nil, random.Uint64(), 36), Attributes: encoded, Vector: vector.AsBytes(drawBenchmarkVector(random, int(benchmarkSchema.Dimension)))}
 }

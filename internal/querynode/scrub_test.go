@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -153,7 +152,7 @@ func TestFilterOmitsNoRowWithDamagedAttributes(t *testing.T) {
 	f.config.ScrubInterval = time.Hour
 	f.startNode()
 	// Only the first row has attributes, so no other hit causes the verification of its block.
-	encoded, err := attributes.Encode(&structpb.Struct{Fields: map[string]*structpb.Value{"licence": structpb.NewStringValue("editorial")}})
+	encoded, err := attributes.EncodeMap(map[string]any{"licence": "editorial"})
 	require.NoError(t, err)
 	f.appendRow(record.Row{Key: []byte(makeKey(0, 0)), Vector: vector.AsBytes(makeVector(0)), Attributes: encoded})
 	for index := 1; index < rowCount; index++ {

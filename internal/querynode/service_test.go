@@ -50,7 +50,7 @@ func TestFilterAppliesBeforeTopK(t *testing.T) {
 	for width := range 20 {
 		fields, err := structpb.NewStruct(map[string]any{"width": width, "tags": slices.Repeat([]any{"tag"}, 1000)})
 		require.NoError(t, err)
-		encoded, err := attributes.Encode(fields)
+		encoded, err := attributes.Encode(attributes.Object{Values: fields})
 		require.NoError(t, err)
 		f.appendRow(record.Row{Key: []byte(makeKey(0, width)), Vector: vector.AsBytes(makeVector(float32(width))), Attributes: encoded})
 		if width == 10 {

@@ -48,11 +48,11 @@ func (l *shardLoader) addRow(ctx context.Context, stored record.Row) error {
 	row := client.Row{Key: string(stored.Key), Vector: make([]float32, len(stored.Vector)/4)}
 	copy(vector.AsBytes(row.Vector), stored.Vector)
 	if len(stored.Attributes) > 0 {
-		decoded, err := attributes.Decode(stored.Attributes)
+		decoded, err := attributes.DecodeMap(stored.Attributes)
 		if err != nil {
 			return fmt.Errorf("key %q: %w", row.Key, err)
 		}
-		row.Attributes = decoded.AsMap()
+		row.Attributes = decoded
 	}
 	l.batch = append(l.batch, row)
 	l.batchSize += len(stored.Key) + len(stored.Vector) + len(stored.Attributes)

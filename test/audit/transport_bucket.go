@@ -120,11 +120,11 @@ func (t bucketTransport) replaySegment(ctx context.Context, objectKey string, ro
 				delete(rows, key)
 				continue
 			}
-			decoded, err := attributes.Decode(batch.Column(4).(*array.Binary).Value(index))
+			decoded, err := attributes.DecodeMap(batch.Column(4).(*array.Binary).Value(index))
 			if err != nil {
 				return err
 			}
-			rows[key] = Row{Key: key, Version: getVersion(decoded.AsMap()), VectorHash: hashVector(vectors[index*dimension:][:dimension])}
+			rows[key] = Row{Key: key, Version: getVersion(decoded), VectorHash: hashVector(vectors[index*dimension:][:dimension])}
 		}
 	}
 	return nil

@@ -22,27 +22,24 @@ const (
 // AppendAttributes validates the attributes of a decoded row and appends their stored encoding to buffer.
 // Callers must not read row.Attributes, which is nil in a large request.
 func AppendAttributes(buffer []byte, row *veclogv1.Row) ([]byte, error) {
-	if row.Attributes != nil {
-		return attributes.Append(buffer, row.Attributes)
-	}
 	field := row.ProtoReflect().GetUnknown()
 	if len(field) == 0 {
-		return buffer, nil
+		return attributes.Append(buffer, attributes.FromMessage(row))
 	}
 	encoded, _ := protowire.ConsumeBytes(field[protowire.SizeTag(compactFieldNumber):])
 	return append(buffer, encoded...), nil
 }
 
 func compactRow(row *veclogv1.Row) error {
-	if row.Attributes == nil {
+	if row.Attributes == nil && row.ExactIntegers == nil {
 		return nil
 	}
-	encoded, err := attributes.Append(make([]byte, 0, 256), row.Attributes)
+	encoded, err := attributes.Append(make([]byte, 0, 256), attributes.FromMessage(row))
 	if err != nil {
 		path, cause, _ := strings.Cut(err.Error(), ": ")
 		return prependPath(errors.New(cause), ".%s", path)
 	}
-	row.Attributes = nil
+	row.Attributes, row.ExactIntegers = nil, nil
 	row.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, compactFieldNumber, protowire.BytesType), encoded))
 	return nil
 }

@@ -25,7 +25,7 @@ func measureLiveHeap() int {
 func TestLargeRequestDoesNotExpandInMemory(t *testing.T) {
 	object, err := structpb.NewStruct(map[string]any{"tags": slices.Repeat([]any{"x"}, 1000)})
 	require.NoError(t, err)
-	expected, err := attributes.Encode(object)
+	expected, err := attributes.Encode(attributes.Object{Values: object})
 	require.NoError(t, err)
 	oversized, err := structpb.NewStruct(map[string]any{"a": strings.Repeat("x", attributes.MaxSize-5)})
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
@@ -46,28 +47,26 @@ func TestDecodersInvertStandardEncoders(t *testing.T) {
 
 func TestJSONErrorsNameRowFieldAndValue(t *testing.T) {
 	for row, expected := range map[string]string{
-		`{"vector":[1,"NaN"]}`:                      `^rows\[1\].vector\[1\]: value is "NaN"`,
-		`{"vector":[1,NaN]}`:                        `^rows\[1\].vector\[1\]: .*NaN`,
-		`{"vector":[1, -Infinity]}`:                 `^rows\[1\].vector\[1\]: .*-Infinity`,
-		`{"vector":[1e39]}`:                         `^rows\[1\].vector\[0\]: value is 1e39`,
-		`{"vector":[1,2,null]}`:                     `^rows\[1\].vector\[2\]: value is null`,
-		`{"vector":["1"]}`:                          `^rows\[1\].vector\[0\]: value is "1"`,
-		`{"vector":[[1]]}`:                          `^rows\[1\].vector\[0\]: value is \[1\]`,
-		`{"vector":3}`:                              `^rows\[1\].vector: value is 3, expected an array`,
-		`{"key":17}`:                                `^rows\[1\].key: value is 17`,
-		"{\"key\":\"a\xff\"}":                       `^rows\[1\].key: .*a\\xff.*UTF-8`,
-		`{"key":"\ud800"}`:                          `^rows\[1\].key: .*surrogate`,
-		`{"key":"a","key":"b"}`:                     `^rows\[1\]: .*duplicate`,
-		`{"vectors":[]}`:                            `^rows\[1\]: unknown field "vectors"`,
-		`null`:                                      `^rows\[1\]: value is null`,
-		`{"attributes":{"a":null}}`:                 `^rows\[1\].attributes\["a"\]: value is null`,
-		`{"attributes":{"a":{"b":1}}}`:              `^rows\[1\].attributes\["a"\]: value is {"b":1}`,
-		`{"attributes":{"a":["x",2]}}`:              `^rows\[1\].attributes\["a"\]\[1\]: value is 2`,
-		`{"attributes":{"a":1e999}}`:                `^rows\[1\].attributes\["a"\]: value is 1e999`,
-		`{"attributes":{"id":9007199254740993}}`:    `^rows\[1\].attributes\["id"\]: integer 9007199254740993 `,
-		`{"attributes":{"id":1152921504606846976}}`: `read back as 1152921504606847000`,
-		`{"attributes":{"id":1152921504606847000}}`: `read back as 1152921504606846976`,
+		`{"vector":[1,"NaN"]}`:                       `^rows\[1\].vector\[1\]: value is "NaN"`,
+		`{"vector":[1,NaN]}`:                         `^rows\[1\].vector\[1\]: .*NaN`,
+		`{"vector":[1, -Infinity]}`:                  `^rows\[1\].vector\[1\]: .*-Infinity`,
+		`{"vector":[1e39]}`:                          `^rows\[1\].vector\[0\]: value is 1e39`,
+		`{"vector":[1,2,null]}`:                      `^rows\[1\].vector\[2\]: value is null`,
+		`{"vector":["1"]}`:                           `^rows\[1\].vector\[0\]: value is "1"`,
+		`{"vector":[[1]]}`:                           `^rows\[1\].vector\[0\]: value is \[1\]`,
+		`{"vector":3}`:                               `^rows\[1\].vector: value is 3, expected an array`,
+		`{"key":17}`:                                 `^rows\[1\].key: value is 17`,
+		"{\"key\":\"a\xff\"}":                        `^rows\[1\].key: .*a\\xff.*UTF-8`,
+		`{"key":"\ud800"}`:                           `^rows\[1\].key: .*surrogate`,
+		`{"key":"a","key":"b"}`:                      `^rows\[1\]: .*duplicate`,
+		`{"vectors":[]}`:                             `^rows\[1\]: unknown field "vectors"`,
+		`null`:                                       `^rows\[1\]: value is null`,
+		`{"attributes":{"a":1e999}}`:                 `^rows\[1\].attributes\["a"\]: value is 1e999`,
+		`{"attributes":{"a":{"b":[1,NaN]}}}`:         `^rows\[1\].attributes\["a"\]\["b"\]\[1\]: .*NaN`,
+		`{"attributes":{"id":18446744073709551617}}`: `^rows\[1\].attributes\["id"\]: integer 18446744073709551617 exceeds 64 bits`,
+		`{"exact_integers":{}}`:                      `^rows\[1\]: unknown field "exact_integers"`,
 
+		`{"attributes":{"a":` + strings.Repeat("[", 100):                  `^rows\[1\].attributes.*: nesting exceeds`,
 		`{"vector":[` + strings.Repeat("0,", limits.MaxDimension) + `0]}`: `^rows\[1\].vector: 4097 elements`,
 		`{"attributes":{"a":[` + strings.Repeat(`"",`, 20_000) + `""]}}`:  `^rows\[1\].attributes.*16384`,
 		strings.Repeat("{},", limits.MaxRowCount-1) + "{}":                `^rows: 10001 elements`,
@@ -99,7 +98,7 @@ func TestWireErrors(t *testing.T) {
 		"rows: 10001 elements":                     bytes.Repeat(emptyRow, limits.MaxRowCount+1),
 		"rows[0].vector: 4097 elements":            encodeField(2, encodeField(2, make([]byte, 4*(limits.MaxDimension+1)))),
 		"rows[0].vector: malformed protobuf":       encodeField(2, encodeField(2, make([]byte, 5))),
-		"rows[0].attributes: 131073 bytes":         encodeField(2, encodeField(3, make([]byte, maxStructWireSize+1))),
+		"rows[0].attributes: 262145 bytes":         encodeField(2, encodeField(3, make([]byte, maxStructWireSize+1))),
 		"malformed protobuf: unexpected EOF":       {0x12, 0x05},
 	} {
 		require.ErrorContains(t, Wire(data, &veclogv1.InsertRequest{}), expected)
@@ -113,6 +112,13 @@ func FuzzJSON(f *testing.F) {
 		body, actual, expected := []byte(`{"rows":[`+row+`]}`), &veclogv1.InsertRequest{}, &veclogv1.InsertRequest{}
 		if JSON(body, actual) == nil && actual.Producer == nil {
 			require.NoError(t, protojson.Unmarshal(body, expected))
+			for index, row := range actual.Rows {
+				// protojson keeps nulls and rounds large integers.
+				expectedData, _ := attributes.Encode(attributes.Object{Values: expected.Rows[index].Attributes})
+				actualData, _ := attributes.Encode(attributes.Object{Values: row.Attributes})
+				require.Equal(t, expectedData, actualData)
+				row.Attributes, row.ExactIntegers = expected.Rows[index].Attributes, nil
+			}
 			require.True(t, proto.Equal(expected, actual))
 		}
 	})

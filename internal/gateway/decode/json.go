@@ -133,7 +133,7 @@ func (d *jsonDecoder) readMessage(message protoreflect.Message) error {
 	fields := message.Descriptor().Fields()
 	err := d.readObject(func(name string) error {
 		field := fields.ByName(protoreflect.Name(name))
-		if field == nil || name == pathFieldName {
+		if field == nil || isAbsentFromBody(field.Name()) {
 			return fmt.Errorf("unknown field %.64q, expected one of %q", name, listFieldNames(fields))
 		}
 		if err := d.readField(message, field); err != nil {
@@ -152,12 +152,19 @@ func listFieldNames(fields protoreflect.FieldDescriptors) []protoreflect.Name {
 	for index := range names {
 		names[index] = fields.Get(index).Name()
 	}
-	return slices.DeleteFunc(names, func(name protoreflect.Name) bool { return name == pathFieldName })
+	return slices.DeleteFunc(names, isAbsentFromBody)
+}
+
+func isAbsentFromBody(name protoreflect.Name) bool {
+	return name == pathFieldName || name == ExactIntegersFieldName
 }
 
 func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect.FieldDescriptor) error {
 	if d.PeekKind() == 'n' {
 		return d.describeSyntaxError(d.SkipValue())
+	}
+	if field.Message() != nil && field.Message().FullName() == structName {
+		return d.readAttributes(message, field)
 	}
 	if !field.IsList() {
 		value, err := d.readSingular(field, message.NewField(field))
@@ -206,11 +213,7 @@ func (d *jsonDecoder) readSingular(field protoreflect.FieldDescriptor, emptyValu
 		number, err := d.readUnsigned(64)
 		return protoreflect.ValueOfUint64(number), err
 	case protoreflect.MessageKind:
-		switch field.Message().FullName() {
-		case structName:
-			object, err := d.readAttributes()
-			return protoreflect.ValueOfMessage(object.ProtoReflect()), err
-		case durationName:
+		if field.Message().FullName() == durationName {
 			duration, err := d.readDuration()
 			return protoreflect.ValueOfMessage(durationpb.New(duration).ProtoReflect()), err
 		}

@@ -1,84 +1,103 @@
 package decode
 
 import (
-	"bytes"
-	"fmt"
-	"math"
-	"strconv"
+	"errors"
 
-	"google.golang.org/protobuf/types/known/structpb"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
 
-// maxExactInteger is the magnitude below which a float64 holds every integer.
-const maxExactInteger = 1 << 53
+// ExactIntegersFieldName is the field that completes the Struct field of its message. JSON has bare integers instead.
+const ExactIntegersFieldName = "exact_integers"
 
-// readAttributes reads a flat attribute object. It stops as soon as the object is certain to exceed attributes.MaxSize.
-func (d *jsonDecoder) readAttributes() (*structpb.Struct, error) {
-	object := &structpb.Struct{Fields: map[string]*structpb.Value{}}
-	minimumSize := 0
-	addText := func(text string) error {
-		if minimumSize += 1 + len(text); minimumSize > attributes.MaxSize {
-			return attributes.ErrTooLarge
-		}
+// readAttributes reads an attribute object into field, and into the exact_integers field of message.
+func (d *jsonDecoder) readAttributes(message protoreflect.Message, field protoreflect.FieldDescriptor) error {
+	reader := attributeReader{jsonDecoder: d}
+	values, err := reader.readFields(1)
+	if err != nil {
+		return err
+	}
+	object, err := attributes.FromMap(values)
+	if err != nil {
+		return err
+	}
+	if object.Values == nil {
+		message.Mutable(field)
 		return nil
 	}
-	return object, d.readObject(func(name string) error {
-		value, err := d.readAttributeValue(addText)
+	message.Set(field, protoreflect.ValueOfMessage(object.Values.ProtoReflect()))
+	if object.ExactIntegers != nil {
+		message.Set(message.Descriptor().Fields().ByName(ExactIntegersFieldName), protoreflect.ValueOfMessage(object.ExactIntegers.ProtoReflect()))
+	}
+	return nil
+}
+
+// attributeReader reads one attribute object. It stops as soon as the object is certain to exceed attributes.MaxSize.
+type attributeReader struct {
+	*jsonDecoder
+	minimumSize int
+}
+
+func (r *attributeReader) addSize(size int) error {
+	if r.minimumSize += size; r.minimumSize > attributes.MaxSize {
+		return attributes.ErrTooLarge
+	}
+	return nil
+}
+
+func (r *attributeReader) readFields(depth int) (map[string]any, error) {
+	fields := map[string]any{}
+	return fields, r.readObject(func(name string) error {
+		value, err := r.readValue(depth)
 		if err != nil {
 			return prependPath(err, "[%.64q]", name)
 		}
-		object.Fields[name] = value
-		return addText(name)
+		if value == nil {
+			return nil
+		}
+		fields[name] = value
+		return r.addSize(1 + len(name))
 	})
 }
 
-func (d *jsonDecoder) readAttributeValue(addText func(string) error) (*structpb.Value, error) {
-	readText := func() (*structpb.Value, error) {
-		text, err := d.readString("a string")
-		if err != nil {
-			return nil, err
+func (r *attributeReader) readElements(depth int) (elements []any, err error) {
+	err = r.readArray(attributes.MaxSize, func() error {
+		element, err := r.readValue(depth)
+		if element != nil {
+			elements = append(elements, element)
 		}
-		return structpb.NewStringValue(text), addText(text)
-	}
-	switch kind := d.PeekKind(); kind {
-	case '"':
-		return readText()
-	case 't', 'f':
-		return structpb.NewBoolValue(kind == 't'), d.describeSyntaxError(d.SkipValue())
-	case '0':
-		number, err := d.readAttributeNumber()
-		return structpb.NewNumberValue(number), err
-	case '[':
-		list := &structpb.ListValue{}
-		return structpb.NewListValue(list), d.readArray(attributes.MaxSize, func() error {
-			element, err := readText()
-			list.Values = append(list.Values, element)
-			return err
-		})
-	default:
-		return nil, d.rejectValue("a string, number, boolean or list of strings")
-	}
+		return err
+	})
+	return elements, err
 }
 
-// readAttributeNumber rejects an integer that a read would return with other digits, such as most 64-bit IDs.
-func (d *jsonDecoder) readAttributeNumber() (float64, error) {
-	value, err := d.ReadValue()
-	if err != nil {
-		return 0, d.describeSyntaxError(err)
+// readValue returns nil for null.
+func (r *attributeReader) readValue(depth int) (any, error) {
+	kind := r.PeekKind()
+	if kind == 'n' {
+		return nil, r.describeSyntaxError(r.SkipValue())
 	}
-	number, err := strconv.ParseFloat(string(value), 64)
-	if err != nil {
-		return 0, newValueError(value, "a finite float64 number")
+	if err := r.addSize(1); err != nil {
+		return nil, err
 	}
-	if math.Abs(number) >= maxExactInteger && !bytes.ContainsAny(value, ".eE") {
-		// gRPC returns the exact digits of the float64, and JSON its shortest digits.
-		for _, precision := range []int{0, -1} {
-			if stored := strconv.FormatFloat(number, 'f', precision, 64); stored != string(value) {
-				return 0, fmt.Errorf("integer %.64s would be read back as %.64s, because numbers are float64; send it as a string", []byte(value), stored)
-			}
+	switch {
+	case kind == '"':
+		text, err := r.readString("a string")
+		return text, errors.Join(err, r.addSize(len(text)))
+	case kind == 't' || kind == 'f':
+		return kind == 't', r.describeSyntaxError(r.SkipValue())
+	case kind != '[' && kind != '{':
+		number, err := r.ReadValue()
+		if err != nil {
+			return nil, r.describeSyntaxError(err)
 		}
+		return attributes.ParseNumber(string(number))
+	case depth == attributes.MaxDepth:
+		return nil, attributes.ErrTooDeep
+	case kind == '[':
+		return r.readElements(depth + 1)
+	default:
+		return r.readFields(depth + 1)
 	}
-	return number, nil
 }

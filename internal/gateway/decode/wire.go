@@ -14,7 +14,7 @@ import (
 
 // maxStructWireSize exceeds the wire size of every valid attribute object. It also bounds the recursion
 // of the generated decoder, which has no depth limit.
-const maxStructWireSize = 8 * attributes.MaxSize
+const maxStructWireSize = 16 * attributes.MaxSize
 
 // Request is a generated request message.
 type Request interface {

@@ -86,14 +86,16 @@ class DropCollectionResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Row(_message.Message):
-    __slots__ = ("key", "vector", "attributes")
+    __slots__ = ("key", "vector", "attributes", "exact_integers")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
     key: str
     vector: _containers.RepeatedScalarFieldContainer[float]
     attributes: _struct_pb2.Struct
-    def __init__(self, key: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+    exact_integers: _struct_pb2.Struct
+    def __init__(self, key: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class Producer(_message.Message):
     __slots__ = ("id", "sequence", "lowest_pending_sequence", "retry_age_ms")
@@ -214,14 +216,16 @@ class SearchRequest(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
 
 class Hit(_message.Message):
-    __slots__ = ("key", "distance", "attributes")
+    __slots__ = ("key", "distance", "attributes", "exact_integers")
     KEY_FIELD_NUMBER: _ClassVar[int]
     DISTANCE_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
     key: str
     distance: float
     attributes: _struct_pb2.Struct
-    def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+    exact_integers: _struct_pb2.Struct
+    def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class SearchResponse(_message.Message):
     __slots__ = ("hits", "position")
