@@ -21,6 +21,10 @@ type Query struct {
 	Filter string
 	// MaxDistance, if set, is an inclusive upper bound on the distance of a hit.
 	MaxDistance *float32
+	// Exact bypasses the collection's index.
+	Exact bool
+	// TargetRecall, above 0 and at most 1, replaces the index's for this search. Zero selects the index's.
+	TargetRecall float64
 }
 
 // Hit is one result of a search.
@@ -34,6 +38,8 @@ type Hit struct {
 type SearchResult struct {
 	Hits     []Hit  `json:"hits"`
 	Position string `json:"position"`
+	// Exact is false if the index was used, so that Hits may omit a neighbor.
+	Exact bool `json:"exact"`
 }
 
 // GetResult holds the rows that exist, in request order, and the position token of the state that was read.
@@ -48,7 +54,7 @@ type CountResult struct {
 	Position string `json:"position"`
 }
 
-// Search returns the exact nearest neighbors of the query.
+// Search returns the nearest neighbors of the query. They are exact unless the collection has an index.
 func (c *Client) Search(ctx context.Context, collection string, query Query, options ...ReadOption) (SearchResult, error) {
 	if err := checkCount("top_k", query.TopK); err != nil {
 		return SearchResult{}, err
@@ -57,6 +63,7 @@ func (c *Client) Search(ctx context.Context, collection string, query Query, opt
 		return &veclogv1.SearchRequest{
 			Collection: collection, Vector: query.Vector, Key: query.Key, TopK: encodeOptionalCount(query.TopK),
 			Filter: query.Filter, MaxDistance: query.MaxDistance, Positions: positions, Consistency: consistency,
+			Exact: query.Exact, TargetRecall: encodeTargetRecall(query.TargetRecall),
 		}
 	})
 	if err != nil {
@@ -65,7 +72,7 @@ func (c *Client) Search(ctx context.Context, collection string, query Query, opt
 	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
 		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(attributes.FromMessage(hit))}
 	})
-	return SearchResult{Hits: hits, Position: response.Position}, nil
+	return SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact}, nil
 }
 
 // Get returns the rows that exist among keys, with their vectors as written.

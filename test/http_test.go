@@ -94,7 +94,7 @@ func checkHTTPCollections(t *testing.T, api httpAPI) {
 	const schema = `{"name": "Photos_2-b", "dimension": 2, "metric": "cosine"}`
 	created := api.post("", schema, http.StatusOK).fields
 	require.Subset(t, created, map[string]any{"name": "Photos_2-b", "dimension": 2.0, "metric": "cosine", "shard_count": 256.0, "seal_interval": "10s"})
-	api.requireResult("/Photos_2-b/search", `{"vector": [1, 0]}`, `{"hits": []}`)
+	api.requireResult("/Photos_2-b/search", `{"vector": [1, 0]}`, `{"hits": [], "exact": true}`)
 	require.Equal(t, created, api.post("", schema, http.StatusOK).fields)
 	require.Equal(t, created, api.send(http.MethodGet, "/Photos_2-b", "", http.StatusOK).fields)
 	require.Contains(t, api.send(http.MethodGet, "", "", http.StatusOK).fields["collections"], created)
@@ -135,7 +135,7 @@ func checkHTTPRows(t *testing.T, api httpAPI) {
 	position := api.requireResult("/rows/insert", `{"rows": [`+row+`]}`, fmt.Sprintf(`{"shard_positions": [{"shard": %d, "position": "1"}]}`, shardIndex))
 
 	api.requireResult("/rows/get", fmt.Sprintf(`{"keys": ["missing", %q], "positions": [%q]}`, key, position), `{"rows": [`+row+`]}`)
-	api.requireResult("/rows/search", fmt.Sprintf(`{"key": %q}`, key), fmt.Sprintf(`{"hits": [{"key": %q, "distance": 0, "attributes": %s}]}`, key, attributes))
+	api.requireResult("/rows/search", fmt.Sprintf(`{"key": %q}`, key), fmt.Sprintf(`{"hits": [{"key": %q, "distance": 0, "attributes": %s}], "exact": true}`, key, attributes))
 	api.requireResult("/rows/count", `{"consistency": "bounded"}`, `{"row_count": "1"}`)
 	api.requireRejection("/rows/search", `{"key": "missing"}`, http.StatusNotFound, "missing")
 
@@ -164,7 +164,7 @@ func checkHTTPDistances(_ *testing.T, api httpAPI) {
 		for _, hit := range hits {
 			objects = append(objects, fmt.Sprintf(`{"key": %q, "distance": %g, "attributes": {}}`, hit.Key, hit.Distance))
 		}
-		return `{"hits": [` + strings.Join(objects, ",") + `]}`
+		return `{"hits": [` + strings.Join(objects, ",") + `], "exact": true}`
 	}
 	for metric, distances := range map[string][]float32{"l2": {4, 8, 8, 9}, "cosine": {0, 1, 1, 2}, "dot": {-8, 0, 0, 2}} {
 		api.post("", fmt.Sprintf(`{"name": %q, "metric": %[1]q, "dimension": 2, "shard_count": 4}`, metric), http.StatusOK)

@@ -15,6 +15,9 @@ http:
     - {selector: veclog.v1.Veclog.Get, post: "/v1/collections/{collection}/get", body: "*"}
     - {selector: veclog.v1.Veclog.Count, post: "/v1/collections/{collection}/count", body: "*"}
     - {selector: veclog.v1.Veclog.Flush, post: "/v1/collections/{collection}/flush", body: "*"}
+    - {selector: veclog.v1.Veclog.CreateIndex, post: "/v1/collections/{collection}/index", body: "*"}
+    - {selector: veclog.v1.Veclog.DescribeIndex, get: "/v1/collections/{collection}/index"}
+    - {selector: veclog.v1.Veclog.DropIndex, delete: "/v1/collections/{collection}/index"}
     - {selector: veclog.v1.Veclog.DrainNode, post: "/v1/nodes/{node}/drain", body: "*"}
     - {selector: veclog.v1.Veclog.ListShards, get: "/v1/collections/{collection}/shards"}
     - {selector: veclog.v1.Veclog.Explain, post: "/v1/collections/{collection}/explain", body: "*"}

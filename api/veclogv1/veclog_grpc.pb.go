@@ -31,6 +31,9 @@ const (
 	Veclog_Count_FullMethodName              = "/veclog.v1.Veclog/Count"
 	Veclog_ExportShard_FullMethodName        = "/veclog.v1.Veclog/ExportShard"
 	Veclog_Flush_FullMethodName              = "/veclog.v1.Veclog/Flush"
+	Veclog_CreateIndex_FullMethodName        = "/veclog.v1.Veclog/CreateIndex"
+	Veclog_DescribeIndex_FullMethodName      = "/veclog.v1.Veclog/DescribeIndex"
+	Veclog_DropIndex_FullMethodName          = "/veclog.v1.Veclog/DropIndex"
 	Veclog_ListShards_FullMethodName         = "/veclog.v1.Veclog/ListShards"
 	Veclog_Explain_FullMethodName            = "/veclog.v1.Veclog/Explain"
 	Veclog_GetStatus_FullMethodName          = "/veclog.v1.Veclog/GetStatus"
@@ -58,7 +61,7 @@ type VeclogClient interface {
 	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
-	// Returns the exact nearest neighbors of a vector or of a stored row.
+	// Returns the nearest neighbors of a vector or of a stored row. They are exact unless the collection has an index.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	// Returns the rows that exist among the given keys.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
@@ -68,6 +71,12 @@ type VeclogClient interface {
 	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
 	// Returns once every write acknowledged before the call is in object storage.
 	Flush(ctx context.Context, in *FlushRequest, opts ...grpc.CallOption) (*FlushResponse, error)
+	// Adds an approximate index to a collection and returns at once. Repeating it changes only the target recall.
+	CreateIndex(ctx context.Context, in *CreateIndexRequest, opts ...grpc.CallOption) (*Index, error)
+	// Returns the state of a collection's index, or NOT_FOUND if it has none.
+	DescribeIndex(ctx context.Context, in *DescribeIndexRequest, opts ...grpc.CallOption) (*Index, error)
+	// Removes a collection's index, which makes its searches exact. Dropping a missing index succeeds.
+	DropIndex(ctx context.Context, in *DropIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error)
 	// Returns the placement and progress of every shard.
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 	// Returns a key's shard, and what each query replica holds for the key.
@@ -218,6 +227,36 @@ func (c *veclogClient) Flush(ctx context.Context, in *FlushRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *veclogClient) CreateIndex(ctx context.Context, in *CreateIndexRequest, opts ...grpc.CallOption) (*Index, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Index)
+	err := c.cc.Invoke(ctx, Veclog_CreateIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) DescribeIndex(ctx context.Context, in *DescribeIndexRequest, opts ...grpc.CallOption) (*Index, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Index)
+	err := c.cc.Invoke(ctx, Veclog_DescribeIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) DropIndex(ctx context.Context, in *DropIndexRequest, opts ...grpc.CallOption) (*DropIndexResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DropIndexResponse)
+	err := c.cc.Invoke(ctx, Veclog_DropIndex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *veclogClient) ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListShardsResponse)
@@ -279,7 +318,7 @@ type VeclogServer interface {
 	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
-	// Returns the exact nearest neighbors of a vector or of a stored row.
+	// Returns the nearest neighbors of a vector or of a stored row. They are exact unless the collection has an index.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	// Returns the rows that exist among the given keys.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
@@ -289,6 +328,12 @@ type VeclogServer interface {
 	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
 	// Returns once every write acknowledged before the call is in object storage.
 	Flush(context.Context, *FlushRequest) (*FlushResponse, error)
+	// Adds an approximate index to a collection and returns at once. Repeating it changes only the target recall.
+	CreateIndex(context.Context, *CreateIndexRequest) (*Index, error)
+	// Returns the state of a collection's index, or NOT_FOUND if it has none.
+	DescribeIndex(context.Context, *DescribeIndexRequest) (*Index, error)
+	// Removes a collection's index, which makes its searches exact. Dropping a missing index succeeds.
+	DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error)
 	// Returns the placement and progress of every shard.
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	// Returns a key's shard, and what each query replica holds for the key.
@@ -342,6 +387,15 @@ func (UnimplementedVeclogServer) ExportShard(*ExportShardRequest, grpc.ServerStr
 }
 func (UnimplementedVeclogServer) Flush(context.Context, *FlushRequest) (*FlushResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Flush not implemented")
+}
+func (UnimplementedVeclogServer) CreateIndex(context.Context, *CreateIndexRequest) (*Index, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateIndex not implemented")
+}
+func (UnimplementedVeclogServer) DescribeIndex(context.Context, *DescribeIndexRequest) (*Index, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeIndex not implemented")
+}
+func (UnimplementedVeclogServer) DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DropIndex not implemented")
 }
 func (UnimplementedVeclogServer) ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListShards not implemented")
@@ -574,6 +628,60 @@ func _Veclog_Flush_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_CreateIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).CreateIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_CreateIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).CreateIndex(ctx, req.(*CreateIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_DescribeIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).DescribeIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_DescribeIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).DescribeIndex(ctx, req.(*DescribeIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_DropIndex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DropIndexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).DropIndex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_DropIndex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).DropIndex(ctx, req.(*DropIndexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Veclog_ListShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListShardsRequest)
 	if err := dec(in); err != nil {
@@ -692,6 +800,18 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Flush",
 			Handler:    _Veclog_Flush_Handler,
+		},
+		{
+			MethodName: "CreateIndex",
+			Handler:    _Veclog_CreateIndex_Handler,
+		},
+		{
+			MethodName: "DescribeIndex",
+			Handler:    _Veclog_DescribeIndex_Handler,
+		},
+		{
+			MethodName: "DropIndex",
+			Handler:    _Veclog_DropIndex_Handler,
 		},
 		{
 			MethodName: "ListShards",

@@ -58,6 +58,8 @@ func newSearchCommand() *cobra.Command {
 	flags.IntVar(&query.TopK, "top-k", 10, "maximum number of hits")
 	flags.StringVar(&query.Filter, "filter", "", "CEL `expression` over attributes that a hit must satisfy")
 	maxDistance := flags.Float32("max-distance", 0, "inclusive upper bound on the distance of a hit (default: none)")
+	flags.BoolVar(&query.Exact, "exact", false, "bypass the collection's index")
+	flags.Var((*recallFlag)(&query.TargetRecall), "target-recall", "target recall of this search, above 0 and at most 1 (default: the index's)")
 	read := registerReadFlags(flags)
 	command.MarkFlagsOneRequired("vector", "key")
 	command.MarkFlagsMutuallyExclusive("vector", "key")

@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		newRecoverCommand(),
 		newRestoreCommand(),
 		newCollectionCommand(),
+		newIndexCommand(),
 		newInsertCommand(),
 		newSearchCommand(),
 		newGetCommand(),

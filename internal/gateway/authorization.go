@@ -31,6 +31,7 @@ var requiredPermissions = indexPermissions([]callPermission{
 	{security.Read, veclogv1.Veclog_ExportShard_FullMethodName, ""},
 	{security.Read, veclogv1.Veclog_Explain_FullMethodName, "POST /v1/collections/{collection=*}/explain"},
 	{security.Read, veclogv1.Veclog_GetStatus_FullMethodName, "GET /v1/status"},
+	{security.Read, veclogv1.Veclog_DescribeIndex_FullMethodName, "GET /v1/collections/{collection=*}/index"},
 	{security.Write, veclogv1.Veclog_Insert_FullMethodName, "POST /v1/collections/{collection=*}/insert"},
 	{security.Write, veclogv1.Veclog_Delete_FullMethodName, "POST /v1/collections/{collection=*}/delete"},
 	{security.Write, veclogv1.Veclog_WriteStream_FullMethodName, ""},
@@ -38,6 +39,8 @@ var requiredPermissions = indexPermissions([]callPermission{
 	{security.Admin, veclogv1.Veclog_CreateCollection_FullMethodName, "POST /v1/collections"},
 	{security.Admin, veclogv1.Veclog_DropCollection_FullMethodName, "DELETE /v1/collections/{name=*}"},
 	{security.Admin, veclogv1.Veclog_DropCollection_FullMethodName, "POST /v1/collections/{name=*}/drop"},
+	{security.Admin, veclogv1.Veclog_CreateIndex_FullMethodName, "POST /v1/collections/{collection=*}/index"},
+	{security.Admin, veclogv1.Veclog_DropIndex_FullMethodName, "DELETE /v1/collections/{collection=*}/index"},
 	{security.Admin, veclogv1.Veclog_DrainNode_FullMethodName, "POST /v1/nodes/{node=*}/drain"},
 })
 

@@ -74,7 +74,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	maxInFlightBytes := cmp.Or(config.MaxInFlightBytes, min(runtime.MemoryLimit/inFlightMemoryDivisor, defaultMaxInFlightBytes))
 	var searchStreams searchstream.Pool
 	api := newService(dependencies{
-		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, log: log, logger: runtime.Logger,
+		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, indexes: runtime.Catalog, log: log, logger: runtime.Logger,
 		connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
 			return searchStreams.WrapConnection(connection), err

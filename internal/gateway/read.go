@@ -119,16 +119,18 @@ func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchReques
 		return nil, err
 	}
 	defer reservation.release()
-	best, position, err := s.findBestHits(ctx, plan, reservation,
-		&querypb.SearchRequest{Vector: queryVector, TopK: topK, Filter: request.Filter, MaxDistance: request.MaxDistance})
+	best, err := s.findBestHits(ctx, plan, reservation, &querypb.SearchRequest{
+		Vector: queryVector, TopK: topK, Filter: request.Filter, MaxDistance: request.MaxDistance,
+		Exact: request.Exact, TargetRecall: request.GetTargetRecall(),
+	})
 	if err != nil {
 		return nil, err
 	}
-	hits, err := convertHits(best, reservation)
+	hits, err := convertHits(best.hits, reservation)
 	if err != nil {
 		return nil, err
 	}
-	return &veclogv1.SearchResponse{Hits: hits, Position: position}, nil
+	return &veclogv1.SearchResponse{Hits: hits, Position: best.position, Exact: !best.isApproximate}, nil
 }
 
 func validateSearchOptions(request *veclogv1.SearchRequest) error {
@@ -147,7 +149,7 @@ func validateSearchOptions(request *veclogv1.SearchRequest) error {
 			return newInvalidError("filter: %v", err)
 		}
 	}
-	return nil
+	return validateTargetRecall(request.TargetRecall)
 }
 
 // resolveQueryVector returns the validated vector of request, or the stored vector of its key.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -14,32 +15,41 @@ type partialHits struct {
 	isTruncated bool
 }
 
+// searchResult is the merged answer of the query nodes.
+type searchResult struct {
+	hits          []*querypb.Hit
+	position      string
+	isApproximate bool
+}
+
 // findBestHits returns the ordered hits of query, which has no selection, over all shards.
 //
 // Keys are hashed, so a node's shards hold a random share of the hits, and the first attempt asks each node only
 // for the most that its share plausibly holds. If that proves too few, the second asks for all.
 func (s *service) findBestHits(
 	ctx context.Context, plan *readPlan, reservation *responseReservation, query *querypb.SearchRequest,
-) (hits []*querypb.Hit, position string, err error) {
+) (result searchResult, err error) {
 	for _, minShare := range [...]float64{0, 1} {
 		var responses []partialHits
-		responses, position, err = readReservedShards(ctx, s, plan, plan.allShards, reservation,
+		responses, result.position, err = readReservedShards(ctx, s, plan, plan.allShards, reservation,
 			func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (partialHits, error) {
 				topK := vector.ComputeSampleCapacity(int(query.TopK), max(minShare, float64(len(selection.Shards))/float64(len(plan.allShards))))
 				response, err := client.Search(ctx, &querypb.SearchRequest{
 					Selection: selection, Vector: query.Vector, TopK: uint32(topK), Filter: query.Filter, MaxDistance: query.MaxDistance,
+					Exact: query.Exact, TargetRecall: query.TargetRecall,
 				})
 				return partialHits{response, len(response.GetHits()) >= topK}, err
 			})
 		if err != nil {
-			return nil, "", err
+			return searchResult{}, err
 		}
+		result.isApproximate = slices.ContainsFunc(responses, partialHits.GetIsApproximate)
 		var isComplete bool
-		if hits, isComplete = mergeHits(responses, int(query.TopK)); isComplete {
+		if result.hits, isComplete = mergeHits(responses, int(query.TopK)); isComplete {
 			break
 		}
 	}
-	return hits, position, err
+	return result, nil
 }
 
 // mergeHits returns the topK best hits, unless it needs one after the end of a truncated response. The responses

@@ -55,6 +55,7 @@ type dependencies struct {
 	catalog catalog
 	store   metadataStore
 	drainer nodeDrainer
+	indexes indexStore
 	log     logClient
 	connect func(nodeName string) (grpc.ClientConnInterface, error)
 	logger  *slog.Logger
@@ -105,6 +106,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 	addMethods(limiters.delete, defaultTimeout, maxWriteTimeout, "Delete")
 	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count", "ExportShard")
 	addMethods(limiters.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "DrainNode", "Explain", "GetStatus")
+	addMethods(limiters.control, defaultTimeout, maxTimeout, "CreateIndex", "DescribeIndex", "DropIndex")
 	addMethods(limiters.control, longTimeout, maxTimeout, "CreateCollection", "Flush")
 	return s
 }

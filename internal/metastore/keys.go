@@ -18,6 +18,7 @@ const (
 	drainPrefix      = catalogPrefix + "draining/"
 	collectionPrefix = catalogPrefix + "collections/"
 	placementPrefix  = catalogPrefix + "placements/"
+	indexPrefix      = catalogPrefix + "indexes/"
 	freezePrefix     = catalogPrefix + "frozen/"
 	tombstonePrefix  = catalogPrefix + "dropped/"
 

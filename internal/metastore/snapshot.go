@@ -26,6 +26,8 @@ type Snapshot struct {
 	CollectionsByName map[string]*metapb.Collection
 	// Placements lacks a new collection until the coordinator has placed it.
 	Placements map[uint64]*metapb.Placement
+	// Indexes holds the approximate index of each collection that has one.
+	Indexes map[uint64]*metapb.Index
 	// Frozen holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
 	Frozen map[uint64]bool
 	// Dropped holds the collections with a tombstone, which alone permits deleting their data.
@@ -76,6 +78,7 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 		Collections:       map[uint64]*metapb.Collection{},
 		CollectionsByName: map[string]*metapb.Collection{},
 		Placements:        map[uint64]*metapb.Placement{},
+		Indexes:           map[uint64]*metapb.Index{},
 		Frozen:            map[uint64]bool{},
 		Dropped:           map[uint64]bool{},
 		PendingDrops:      map[uint64]PendingDrop{},
@@ -125,6 +128,13 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 		}
 		placement, err := decodePlacement(value)
 		return func(s *Snapshot) { s.Placements[id] = placement }, err
+	case indexPrefix:
+		id, err := parseCollectionID(name)
+		if err != nil {
+			return nil, err
+		}
+		index := &metapb.Index{}
+		return func(s *Snapshot) { s.Indexes[id] = index }, index.UnmarshalVT(value)
 	case freezePrefix:
 		id, err := parseCollectionID(name)
 		return func(s *Snapshot) { s.Frozen[id] = true }, err

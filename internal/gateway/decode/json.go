@@ -206,6 +206,12 @@ func (d *jsonDecoder) readSingular(field protoreflect.FieldDescriptor, emptyValu
 	case protoreflect.FloatKind:
 		number, err := d.readFloat32()
 		return protoreflect.ValueOfFloat32(number), err
+	case protoreflect.DoubleKind:
+		number, err := d.readFloat(64)
+		return protoreflect.ValueOfFloat64(number), err
+	case protoreflect.BoolKind:
+		isTrue, err := d.readBool()
+		return protoreflect.ValueOfBool(isTrue), err
 	case protoreflect.Uint32Kind:
 		number, err := d.readUnsigned(32)
 		return protoreflect.ValueOfUint32(uint32(number)), err
@@ -223,17 +229,29 @@ func (d *jsonDecoder) readSingular(field protoreflect.FieldDescriptor, emptyValu
 	}
 }
 
+func (d *jsonDecoder) readBool() (bool, error) {
+	if kind := d.PeekKind(); kind == 't' || kind == 'f' {
+		return kind == 't', d.describeSyntaxError(d.SkipValue())
+	}
+	return false, d.rejectValue("true or false")
+}
+
 func (d *jsonDecoder) readFloat32() (float32, error) {
+	number, err := d.readFloat(32)
+	return float32(number), err
+}
+
+func (d *jsonDecoder) readFloat(bitSize int) (float64, error) {
 	value, err := d.ReadValue()
 	if err != nil {
 		return 0, d.describeSyntaxError(err)
 	}
 	// No JSON value other than a number parses: a string such as "NaN" keeps its quotes.
-	number, err := strconv.ParseFloat(string(value), 32)
+	number, err := strconv.ParseFloat(string(value), bitSize)
 	if err != nil {
-		return 0, newValueError(value, "a finite float32 number")
+		return 0, newValueError(value, fmt.Sprintf("a finite float%d number", bitSize))
 	}
-	return float32(number), nil
+	return number, nil
 }
 
 // readUnsigned accepts a JSON number or a decimal string.

@@ -156,12 +156,16 @@ func (x *Coverage) GetAppliedPositions() []uint64 {
 }
 
 type SearchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
-	Vector        []float32              `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
-	TopK          uint32                 `protobuf:"varint,3,opt,name=top_k,json=topK,proto3" json:"top_k,omitempty"`
-	Filter        string                 `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
-	MaxDistance   *float32               `protobuf:"fixed32,5,opt,name=max_distance,json=maxDistance,proto3,oneof" json:"max_distance,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Selection   *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Vector      []float32              `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	TopK        uint32                 `protobuf:"varint,3,opt,name=top_k,json=topK,proto3" json:"top_k,omitempty"`
+	Filter      string                 `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
+	MaxDistance *float32               `protobuf:"fixed32,5,opt,name=max_distance,json=maxDistance,proto3,oneof" json:"max_distance,omitempty"`
+	// Bypasses the collection's index.
+	Exact bool `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Zero selects the index's target recall.
+	TargetRecall  float64 `protobuf:"fixed64,7,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +235,20 @@ func (x *SearchRequest) GetMaxDistance() float32 {
 	return 0
 }
 
+func (x *SearchRequest) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *SearchRequest) GetTargetRecall() float64 {
+	if x != nil {
+		return x.TargetRecall
+	}
+	return 0
+}
+
 type Hit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -295,7 +313,9 @@ type SearchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// The top_k of the covered shards together, ordered by distance, then by key.
-	Hits          []*Hit `protobuf:"bytes,2,rep,name=hits,proto3" json:"hits,omitempty"`
+	Hits []*Hit `protobuf:"bytes,2,rep,name=hits,proto3" json:"hits,omitempty"`
+	// The index was used, so hits may omit a neighbor.
+	IsApproximate bool `protobuf:"varint,3,opt,name=is_approximate,json=isApproximate,proto3" json:"is_approximate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +362,13 @@ func (x *SearchResponse) GetHits() []*Hit {
 		return x.Hits
 	}
 	return nil
+}
+
+func (x *SearchResponse) GetIsApproximate() bool {
+	if x != nil {
+		return x.IsApproximate
+	}
+	return false
 }
 
 type SearchCall struct {
@@ -1004,7 +1031,8 @@ type GetStatusResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The distance kernel in use.
-	KernelName    string `protobuf:"bytes,2,opt,name=kernel_name,json=kernelName,proto3" json:"kernel_name,omitempty"`
+	KernelName    string         `protobuf:"bytes,2,opt,name=kernel_name,json=kernelName,proto3" json:"kernel_name,omitempty"`
+	Indexes       []*IndexStatus `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1081,84 @@ func (x *GetStatusResponse) GetKernelName() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetIndexes() []*IndexStatus {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type IndexStatus struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// The codebook that answers searches, or zero if they are exact.
+	CodebookId uint64 `protobuf:"fixed64,2,opt,name=codebook_id,json=codebookId,proto3" json:"codebook_id,omitempty"`
+	// The share of the node's shards whose lists are built for Index.codebook.
+	Progress float64 `protobuf:"fixed64,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Why the latest attempt to build the lists failed. Empty if it succeeded.
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexStatus) Reset() {
+	*x = IndexStatus{}
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexStatus) ProtoMessage() {}
+
+func (x *IndexStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
+func (*IndexStatus) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *IndexStatus) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *IndexStatus) GetCodebookId() uint64 {
+	if x != nil {
+		return x.CodebookId
+	}
+	return 0
+}
+
+func (x *IndexStatus) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *IndexStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 type LocateKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -1063,7 +1169,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1181,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1194,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -1121,7 +1227,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1239,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1252,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -1186,7 +1292,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1304,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1317,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -1232,7 +1338,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1350,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_rpc_querypb_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1363,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
+	return file_internal_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -1287,23 +1393,26 @@ const file_internal_rpc_querypb_query_proto_rawDesc = "" +
 	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\"O\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
-	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\"\xc4\x01\n" +
+	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\"\xff\x01\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
 	"\x05top_k\x18\x03 \x01(\rR\x04topK\x12\x16\n" +
 	"\x06filter\x18\x04 \x01(\tR\x06filter\x12&\n" +
-	"\fmax_distance\x18\x05 \x01(\x02H\x00R\vmaxDistance\x88\x01\x01B\x0f\n" +
+	"\fmax_distance\x18\x05 \x01(\x02H\x00R\vmaxDistance\x88\x01\x01\x12\x14\n" +
+	"\x05exact\x18\x06 \x01(\bR\x05exact\x12#\n" +
+	"\rtarget_recall\x18\a \x01(\x01R\ftargetRecallB\x0f\n" +
 	"\r_max_distance\"S\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fR\n" +
-	"attributes\"k\n" +
+	"attributes\"\x92\x01\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
-	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\"r\n" +
+	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
+	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\"r\n" +
 	"\n" +
 	"SearchCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
@@ -1354,11 +1463,18 @@ const file_internal_rpc_querypb_query_proto_rawDesc = "" +
 	"\rspilled_bytes\x18\n" +
 	" \x01(\x04R\fspilledBytes\x12\x1d\n" +
 	"\n" +
-	"load_error\x18\v \x01(\tR\tloadError\"g\n" +
+	"load_error\x18\v \x01(\tR\tloadError\"\x9c\x01\n" +
 	"\x11GetStatusResponse\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
 	"\vkernel_name\x18\x02 \x01(\tR\n" +
-	"kernelName\"I\n" +
+	"kernelName\x123\n" +
+	"\aindexes\x18\x03 \x03(\v2\x19.veclog.query.IndexStatusR\aindexes\"\x85\x01\n" +
+	"\vIndexStatus\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x1f\n" +
+	"\vcodebook_id\x18\x02 \x01(\x06R\n" +
+	"codebookId\x12\x1a\n" +
+	"\bprogress\x18\x03 \x01(\x01R\bprogress\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"I\n" +
 	"\x10LocateKeyRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xa2\x01\n" +
@@ -1395,7 +1511,7 @@ func file_internal_rpc_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_querypb_query_proto_rawDescData
 }
 
-var file_internal_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_rpc_querypb_query_proto_goTypes = []any{
 	(*Selection)(nil),           // 0: veclog.query.Selection
 	(*Coverage)(nil),            // 1: veclog.query.Coverage
@@ -1414,10 +1530,11 @@ var file_internal_rpc_querypb_query_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),    // 14: veclog.query.GetStatusRequest
 	(*ShardStatus)(nil),         // 15: veclog.query.ShardStatus
 	(*GetStatusResponse)(nil),   // 16: veclog.query.GetStatusResponse
-	(*LocateKeyRequest)(nil),    // 17: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),   // 18: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),  // 19: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil), // 20: veclog.query.ExportShardResponse
+	(*IndexStatus)(nil),         // 17: veclog.query.IndexStatus
+	(*LocateKeyRequest)(nil),    // 18: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),   // 19: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),  // 20: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil), // 21: veclog.query.ExportShardResponse
 }
 var file_internal_rpc_querypb_query_proto_depIdxs = []int32{
 	0,  // 0: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
@@ -1433,28 +1550,29 @@ var file_internal_rpc_querypb_query_proto_depIdxs = []int32{
 	0,  // 10: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
 	1,  // 11: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
 	15, // 12: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	15, // 13: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	0,  // 14: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	10, // 15: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	2,  // 16: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	6,  // 17: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	9,  // 18: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	12, // 19: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	19, // 20: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	14, // 21: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	17, // 22: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	4,  // 23: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	8,  // 24: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	11, // 25: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	13, // 26: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	20, // 27: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	16, // 28: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	18, // 29: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 13: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	15, // 14: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	0,  // 15: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	10, // 16: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	2,  // 17: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	6,  // 18: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	9,  // 19: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	12, // 20: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	20, // 21: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	14, // 22: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	18, // 23: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	4,  // 24: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	8,  // 25: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	11, // 26: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	13, // 27: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	21, // 28: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	16, // 29: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	19, // 30: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_querypb_query_proto_init() }
@@ -1469,7 +1587,7 @@ func file_internal_rpc_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_querypb_query_proto_rawDesc), len(file_internal_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
