@@ -116,5 +116,5 @@ for path in sys.argv[1:]:
 `
 	output, err := exec.CommandContext(t.Context(), python, append([]string{"-c", script}, paths...)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.Equal(t, "a 1 False [1.0, -2.0, 0.5] b''\nb 2 True [0.0, 0.0, 0.0] b''\n", string(output))
+	require.Equal(t, "a 1 False [1.0, -2.0, 0.5] b''\nb 2 True [] b''\n", string(output))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
@@ -16,6 +17,8 @@ type Shard struct {
 	Store     objectstore.Store
 	ID        shard.ID
 	Dimension int
+	// FeatureVersion selects the format of new segments. Zero selects the first.
+	FeatureVersion feature.Version
 }
 
 // ListObjects returns the shard's segments and manifest copies.
@@ -27,7 +30,7 @@ func (s Shard) ListObjects(ctx context.Context) (manifest.Listing, error) {
 // CreateSegment stores the rows that appendRows writes, with the semantics of objectstore.Store.Create.
 func (s Shard) CreateSegment(ctx context.Context, id manifest.SegmentID, appendRows func(*segment.Writer) error) (entry manifest.Segment, err error) {
 	err = s.Store.Create(ctx, id.GetObjectKey(s.ID), func(output io.Writer) (err error) {
-		writer := segment.NewWriter(output, segment.Header{Shard: s.ID, Dimension: s.Dimension, Start: id.Start, End: id.End})
+		writer := segment.NewWriter(output, segment.Header{Shard: s.ID, Dimension: s.Dimension, Start: id.Start, End: id.End}, s.FeatureVersion)
 		if err := appendRows(writer); err != nil {
 			return err
 		}

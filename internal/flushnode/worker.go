@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
@@ -83,7 +84,8 @@ func (w *shardWorker) buildMachineConfig() shardowner.Config {
 	return shardowner.Config{
 		Shard: w.id, ShardCount: schema.ShardCount, Dimension: int(schema.Dimension),
 		SealInterval: time.Duration(schema.SealIntervalNs), SealSize: int64(config.SealSize), Compaction: w.node.compactionConfig,
-		Garbage: shardowner.GarbageConfig{GracePeriod: config.GarbageGracePeriod, IdleInterval: config.getIdleCollectionInterval()},
+		GetFeatureVersion: func() feature.Version { return w.node.runtime.Catalog.Snapshot().FeatureVersion },
+		Garbage:           shardowner.GarbageConfig{GracePeriod: config.GarbageGracePeriod, IdleInterval: config.getIdleCollectionInterval()},
 	}
 }
 

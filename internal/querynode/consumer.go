@@ -36,9 +36,9 @@ func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) boo
 	return err == nil
 }
 
-// estimateChunkBytes adds 6 bytes per dimension to a row, for its codes and for the zero vector of a delete.
+// estimateChunkBytes adds half the size of the vectors, for their codes.
 func estimateChunkBytes(committed record.Record) int64 {
-	return int64(len(committed.Bytes()) + 6*committed.Dimension()*committed.RowCount())
+	return int64(len(committed.Bytes()) + committed.GetVectorSize()/2)
 }
 
 func (c *logConsumer) Fail(err error) { c.fail(err) }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/clock"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore/metatest"
@@ -77,7 +78,7 @@ func newFixture(t *testing.T) *fixture {
 	f.log = &fakeLog{shards: make([]fakeShardLog, testShardCount)}
 	for index := range f.log.shards {
 		id := shard.ID{Collection: f.schema.Id, Index: uint32(index)}
-		f.log.shards[index].ShardID, f.log.shards[index].Dimension = id, testDimension
+		f.log.shards[index].ShardID, f.log.shards[index].Dimension, f.log.shards[index].FeatureVersion = id, testDimension, feature.Latest
 		f.manifests[index], err = f.meta.Store.FenceShard(t.Context(), id, "flush-0")
 		require.NoError(t, err)
 	}
@@ -101,6 +102,8 @@ func (f *fixture) startNode() *fixture {
 		manifests:  f.meta.Store,
 		cache:      diskcache.New(f.cacheDirectory, f.objects, &f.faults, memory.segmentLimit),
 		memory:     memory,
+
+		getFeatureVersion: func() feature.Version { return feature.Latest },
 	})
 	ctx, cancel := context.WithCancel(f.t.Context())
 	done := make(chan struct{})

@@ -296,7 +296,7 @@ func (l *shardLoader) reencodeSeal(ctx context.Context, entry manifest.Segment) 
 	if !view.CanWriteSeal(entry) {
 		return nil
 	}
-	loaded, err := l.cache.ReencodeSeal(ctx, l.shard.id, l.shard.space, entry, *view)
+	loaded, err := l.cache.ReencodeSeal(ctx, l.shard.id, l.shard.space, entry, *view, l.getFeatureVersion())
 	if err != nil && ctx.Err() == nil {
 		l.logger.Info("cannot re-encode a seal; downloading it", "segment", entry.GetName(), "error", err)
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/clock"
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
@@ -59,6 +60,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		manifests:  runtime.Meta,
 		cache:      cache,
 		memory:     memory,
+
+		getFeatureVersion: func() feature.Version { return runtime.Catalog.Snapshot().FeatureVersion },
 	})
 	n.registerService(runtime.Server)
 	if err := runtime.ServeUnready(); err != nil {
@@ -93,7 +96,10 @@ type dependencies struct {
 	manifests  *metastore.Store
 	cache      *diskcache.Cache
 	memory     *memoryBudget
-	metrics    *metrics
+
+	getFeatureVersion func() feature.Version
+
+	metrics *metrics
 	// rebuildSlots bounds the key indexes that are being built, which the memory budget does not yet count.
 	rebuildSlots   *semaphore.Weighted
 	reencodesSeals bool

@@ -124,6 +124,9 @@ func (r Record) WriteCount() int { return int(binary.LittleEndian.Uint32(r.data[
 // RowCount returns the number of rows of all writes, which is the number of positions that the record occupies.
 func (r Record) RowCount() int { return int(binary.LittleEndian.Uint32(r.data[8:])) }
 
+// GetVectorSize returns the bytes of the vectors of all inserts.
+func (r Record) GetVectorSize() int { return len(r.data) - r.vectorStart }
+
 func (r Record) rowHeadersStart() int { return headerSize + r.WriteCount()*writeHeaderSize }
 
 func (r Record) getWriteRowCount(index int) int {

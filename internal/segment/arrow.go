@@ -6,12 +6,16 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/memory"
 )
 
-func buildArrowSchema(dimension int) *arrow.Schema {
+func buildArrowSchema(f format, dimension int) *arrow.Schema {
+	var vectorType arrow.DataType = arrow.ListOfNonNullable(arrow.PrimitiveTypes.Float32)
+	if f == formatFixedList {
+		vectorType = arrow.FixedSizeListOfNonNullable(int32(dimension), arrow.PrimitiveTypes.Float32)
+	}
 	return arrow.NewSchema([]arrow.Field{
 		{Name: "key", Type: arrow.BinaryTypes.String},
 		{Name: "position", Type: arrow.PrimitiveTypes.Uint64},
 		{Name: "deleted", Type: arrow.FixedWidthTypes.Boolean},
-		{Name: "vector", Type: arrow.FixedSizeListOfNonNullable(int32(dimension), arrow.PrimitiveTypes.Float32)},
+		{Name: "vector", Type: vectorType},
 		{Name: "attributes", Type: arrow.BinaryTypes.Binary},
 	}, nil)
 }
@@ -27,7 +31,11 @@ func buildArrowBatch(schema *arrow.Schema, batch *Batch) arrow.RecordBatch {
 	addColumn(nil, arrow.GetBytes(batch.keys.offsets), batch.keys.data)
 	addColumn(nil, arrow.GetBytes(batch.Positions))
 	addColumn(nil, batch.deleted)
-	addColumn([]arrow.ArrayData{components})
+	if batch.format == formatFixedList {
+		addColumn([]arrow.ArrayData{components})
+	} else {
+		addColumn([]arrow.ArrayData{components}, arrow.GetBytes(batch.vectorOffsets))
+	}
 	addColumn(nil, arrow.GetBytes(batch.attributes.offsets), batch.attributes.data)
 	return array.NewRecordBatch(schema, columns, int64(batch.RowCount()))
 }

@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/bitutil"
@@ -21,9 +23,12 @@ type KeyColumns struct {
 // Batch is one Arrow record batch of at least one row. It aliases the bytes that it was decoded from.
 type Batch struct {
 	KeyColumns
-	// Vectors is row-major. A tombstone has a vector of zeros.
-	Vectors    []float32
-	attributes binaryColumn
+	format format
+	// Vectors holds, in order, the vectors of the rows for which HasVector is true.
+	Vectors []float32
+	// vectorOffsets has one more element than the batch has rows. It is empty in formatFixedList.
+	vectorOffsets []int32
+	attributes    binaryColumn
 }
 
 // RowCount returns the number of rows, tombstones included.
@@ -38,24 +43,71 @@ func (c *KeyColumns) IsDeleted(row int) bool { return bitutil.BitIsSet(c.deleted
 // GetAttributes returns the encoded attributes of a row, or nil if their offsets are invalid.
 func (b *Batch) GetAttributes(row int) []byte { return b.attributes.getValue(row) }
 
+// HasVector reports whether Vectors includes a row. Only in format version 1 does it include tombstones, as zeros.
+func (b *Batch) HasVector(row int) bool { return b.format.storesVector(b.IsDeleted(row)) }
+
 // GetRow returns a row as it was in the log.
 func (b *Batch) GetRow(row int) record.Row {
 	if b.IsDeleted(row) {
 		return record.Row{Key: b.GetKey(row), Deleted: true}
 	}
-	dimension := len(b.Vectors) / b.RowCount()
-	vector := arrow.GetBytes(b.Vectors[row*dimension : (row+1)*dimension])
-	return record.Row{Key: b.GetKey(row), Attributes: b.GetAttributes(row), Vector: vector}
+	return record.Row{Key: b.GetKey(row), Attributes: b.GetAttributes(row), Vector: arrow.GetBytes(b.getVector(row))}
 }
 
-func (b *Batch) reset() {
-	b.Positions, b.deleted, b.Vectors = b.Positions[:0], b.deleted[:0], b.Vectors[:0]
+func (b *Batch) getVector(row int) []float32 {
+	if b.format == formatVariableList {
+		return b.Vectors[b.vectorOffsets[row]:b.vectorOffsets[row+1]]
+	}
+	dimension := len(b.Vectors) / b.RowCount()
+	return b.Vectors[row*dimension : (row+1)*dimension]
+}
+
+func (b *Batch) reset(f format) {
+	b.format, b.Positions, b.deleted, b.Vectors, b.vectorOffsets = f, b.Positions[:0], b.deleted[:0], b.Vectors[:0], b.vectorOffsets[:0]
+	if f == formatVariableList {
+		b.vectorOffsets = append(b.vectorOffsets, 0)
+	}
 	b.keys.reset()
 	b.attributes.reset()
 }
 
+func (b *Batch) appendRow(position uint64, row record.Row, dimension int) {
+	if b.RowCount()%8 == 0 {
+		b.deleted = append(b.deleted, 0)
+	}
+	bitutil.SetBitTo(b.deleted, b.RowCount(), row.Deleted)
+	if start := len(b.Vectors); b.format.storesVector(row.Deleted) {
+		b.Vectors = slices.Grow(b.Vectors, dimension)[:start+dimension]
+		if row.Deleted {
+			clear(b.Vectors[start:])
+		} else {
+			copy(arrow.GetBytes(b.Vectors[start:]), row.Vector)
+		}
+	}
+	if b.format == formatVariableList {
+		b.vectorOffsets = append(b.vectorOffsets, int32(len(b.Vectors)))
+	}
+	b.Positions = append(b.Positions, position)
+	b.keys.appendValue(row.Key)
+	b.attributes.appendValue(row.Attributes)
+}
+
 func (b *Batch) getLayout() batchLayout {
-	return batchLayout{rowCount: int64(b.RowCount()), keyBytes: int64(len(b.keys.data)), attributeBytes: int64(len(b.attributes.data))}
+	return batchLayout{b.format, int64(b.RowCount()), int64(len(b.keys.data)), int64(len(b.Vectors)), int64(len(b.attributes.data))}
+}
+
+// validateVectorOffsets requires one vector for each insert, and none for a tombstone.
+func (b *Batch) validateVectorOffsets(dimension int) error {
+	expected := 0
+	for row, offset := range b.vectorOffsets {
+		if int(offset) != expected || row == b.RowCount() && expected != len(b.Vectors) {
+			return fmt.Errorf("%w: vector offset of row %d is %d, expected %d of %d components", ErrCorrupt, row, offset, expected, len(b.Vectors))
+		}
+		if row < b.RowCount() && !b.IsDeleted(row) {
+			expected += dimension
+		}
+	}
+	return nil
 }
 
 // binaryColumn is an Arrow variable-size binary array.
@@ -130,9 +182,11 @@ func decodeBatch(body []byte, layout batchLayout, dimension int, start, end uint
 	}
 	cursor := bufferCursor(body[layout.getKeySectionSize():])
 	batch := Batch{
-		KeyColumns: columns,
-		Vectors:    arrow.GetData[float32](cursor.takeBuffer(4 * int64(dimension) * layout.rowCount)),
-		attributes: cursor.takeBinaryColumn(layout.rowCount, layout.attributeBytes),
+		KeyColumns:    columns,
+		format:        layout.format,
+		vectorOffsets: arrow.GetData[int32](cursor.takeBuffer(layout.getVectorOffsetsSize())),
+		Vectors:       arrow.GetData[float32](cursor.takeBuffer(4 * layout.componentCount)),
+		attributes:    cursor.takeBinaryColumn(layout.rowCount, layout.attributeBytes),
 	}
-	return batch, batch.attributes.validate("attributes")
+	return batch, errors.Join(batch.validateVectorOffsets(dimension), batch.attributes.validate("attributes"))
 }

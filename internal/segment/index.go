@@ -14,8 +14,7 @@ import (
 // look. It holds the checksums that Arrow lacks, and locates every buffer, so that decoding never
 // parses FlatBuffers, whose Go runtime does not validate its input.
 const (
-	formatVersion = 1
-	arrowMagic    = "ARROW1"
+	arrowMagic = "ARROW1"
 	// arrowSuffixSize covers the footer length and the closing magic.
 	arrowSuffixSize = 4 + len(arrowMagic)
 	// maxFooterSize is far above the 24 bytes per batch that an Arrow footer needs.
@@ -34,25 +33,24 @@ var trailerMagic = [8]byte{'V', 'E', 'C', 'L', 'O', 'G', 'S', 'G'}
 type indexEntry struct {
 	BodyOffset                         uint64
 	RowCount, KeyBytes, AttributeBytes uint32
-	_                                  uint32
+	// OmittedVectorCount is the number of rows without a vector.
+	OmittedVectorCount uint32
 	// KeyChecksum covers the key section of the body, and ValueChecksum the remainder.
 	KeyChecksum, ValueChecksum uint64
 }
 
 // trailer follows the entries. It is followed by the index checksum and the file checksum.
 type trailer struct {
-	Collection, Start, End                           uint64
-	ShardIndex, Dimension, BatchCount, FormatVersion uint32
-	Magic                                            [8]byte
+	Collection, Start, End            uint64
+	ShardIndex, Dimension, BatchCount uint32
+	Format                            format
+	Magic                             [8]byte
 }
 
 // batchLayout determines the offset of every buffer in a batch body.
 type batchLayout struct {
-	rowCount, keyBytes, attributeBytes int64
-}
-
-func (e indexEntry) getLayout() batchLayout {
-	return batchLayout{int64(e.RowCount), int64(e.KeyBytes), int64(e.AttributeBytes)}
+	format                                             format
+	rowCount, keyBytes, componentCount, attributeBytes int64
 }
 
 func padSize(size int64) int64 { return (size + alignment - 1) &^ (alignment - 1) }
@@ -62,23 +60,30 @@ func (l batchLayout) getKeySectionSize() int64 {
 	return padSize(4*(l.rowCount+1)) + padSize(l.keyBytes) + 8*l.rowCount + padSize(bitutil.BytesForBits(l.rowCount))
 }
 
-func (l batchLayout) getAttributeColumnOffset(dimension int) int64 {
-	return l.getKeySectionSize() + padSize(4*int64(dimension)*l.rowCount)
+func (l batchLayout) getVectorOffsetsSize() int64 {
+	if l.format == formatFixedList {
+		return 0
+	}
+	return 4 * (l.rowCount + 1)
 }
 
-func (l batchLayout) getBodySize(dimension int) int64 {
-	return l.getAttributeColumnOffset(dimension) + padSize(4*(l.rowCount+1)) + padSize(l.attributeBytes)
+func (l batchLayout) getAttributeColumnOffset() int64 {
+	return l.getKeySectionSize() + padSize(l.getVectorOffsetsSize()) + padSize(4*l.componentCount)
+}
+
+func (l batchLayout) getBodySize() int64 {
+	return l.getAttributeColumnOffset() + padSize(4*(l.rowCount+1)) + padSize(l.attributeBytes)
 }
 
 // encodeIndex returns the index up to, but excluding, the file checksum.
-func encodeIndex(header Header, entries []indexEntry) ([]byte, error) {
+func encodeIndex(header Header, f format, entries []indexEntry) ([]byte, error) {
 	data, err := binary.Append(nil, binary.LittleEndian, entries)
 	if err != nil {
 		return nil, err
 	}
 	data, err = binary.Append(data, binary.LittleEndian, trailer{
 		Collection: header.Shard.Collection, ShardIndex: header.Shard.Index, Start: header.Start, End: header.End,
-		Dimension: uint32(header.Dimension), BatchCount: uint32(len(entries)), FormatVersion: formatVersion, Magic: trailerMagic,
+		Dimension: uint32(header.Dimension), BatchCount: uint32(len(entries)), Format: f, Magic: trailerMagic,
 	})
 	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), err
 }
@@ -86,8 +91,14 @@ func encodeIndex(header Header, entries []indexEntry) ([]byte, error) {
 // index is a validated index: its batches are disjoint, aligned and inside the file.
 type index struct {
 	Metadata
+	format         format
 	entries        []indexEntry
 	checksumOffset int64
+}
+
+func (x *index) getLayout(e indexEntry) batchLayout {
+	componentCount := int64(e.RowCount-e.OmittedVectorCount) * int64(x.Dimension)
+	return batchLayout{x.format, int64(e.RowCount), int64(e.KeyBytes), componentCount, int64(e.AttributeBytes)}
 }
 
 // sliceFunc returns size bytes of a file, from offset. The range is inside the file.
@@ -114,7 +125,7 @@ func readIndex(slice sliceFunc, fileSize int64) (index, error) {
 	if err := compareChecksum("index", xxhash.Sum64(data), binary.LittleEndian.Uint64(checksums)); err != nil {
 		return index{}, err
 	}
-	result := index{entries: make([]indexEntry, stored.BatchCount), checksumOffset: footerOffset - checksumSize}
+	result := index{format: stored.Format, entries: make([]indexEntry, stored.BatchCount), checksumOffset: footerOffset - checksumSize}
 	result.Header = Header{shard.ID{Collection: stored.Collection, Index: stored.ShardIndex}, int(stored.Dimension), stored.Start, stored.End}
 	result.Size, result.Checksum = fileSize, binary.LittleEndian.Uint64(checksums[checksumSize:])
 	if err := result.validate(); err != nil {
@@ -123,7 +134,7 @@ func readIndex(slice sliceFunc, fileSize int64) (index, error) {
 	if _, err := binary.Decode(data, binary.LittleEndian, result.entries); err != nil {
 		return index{}, err
 	}
-	result.RowCount, err = validateEntries(result.entries, result.Dimension, uint64(indexOffset))
+	result.RowCount, err = result.validateEntries(uint64(indexOffset))
 	return result, err
 }
 
@@ -158,16 +169,19 @@ func readTrailer(slice sliceFunc, offset int64) (stored trailer, err error) {
 	if stored.Magic != trailerMagic {
 		return trailer{}, fmt.Errorf("%w: index magic is %q, expected %q", ErrCorrupt, stored.Magic, trailerMagic)
 	}
-	if stored.FormatVersion != formatVersion {
-		return trailer{}, fmt.Errorf("%w: unsupported format version %d", ErrCorrupt, stored.FormatVersion)
+	if stored.Format != formatFixedList && stored.Format != formatVariableList {
+		return trailer{}, fmt.Errorf("%w: unsupported format version %d", ErrCorrupt, stored.Format)
 	}
 	return stored, nil
 }
 
-func validateEntries(entries []indexEntry, dimension int, limit uint64) (rowCount int64, err error) {
+func (x *index) validateEntries(limit uint64) (rowCount int64, err error) {
 	var end uint64
-	for batchIndex, entry := range entries {
-		offset, size := entry.BodyOffset, uint64(entry.getLayout().getBodySize(dimension))
+	for batchIndex, entry := range x.entries {
+		if entry.OmittedVectorCount > entry.RowCount || entry.OmittedVectorCount > 0 && x.format == formatFixedList {
+			return 0, fmt.Errorf("%w: batch %d omits the vectors of %d of %d rows in format version %d", ErrCorrupt, batchIndex, entry.OmittedVectorCount, entry.RowCount, x.format)
+		}
+		offset, size := entry.BodyOffset, uint64(x.getLayout(entry).getBodySize())
 		if entry.RowCount == 0 || size > maxBodySize || offset%alignment != 0 || offset < end || offset > limit || size > limit-offset {
 			return 0, fmt.Errorf("%w: batch %d has %d rows in %d bytes at offset %d", ErrCorrupt, batchIndex, entry.RowCount, size, offset)
 		}

@@ -31,13 +31,11 @@ func (r *StreamReader) VisitKeys(visit func(*KeyColumns) error) error {
 // VisitRowSizes is VisitKeys with the number of bytes that each row occupies. The sizes are only
 // estimates, because they depend on attribute offsets that it reads without their section's checksum.
 func (r *StreamReader) VisitRowSizes(visit func(columns *KeyColumns, sizes []int32) error) error {
-	// A row also has a position and two offsets.
-	fixedSize := int32(4*r.Dimension + 16)
 	var sizes []int32
 	return r.scanKeys(true, func(columns *KeyColumns, attributeOffsets []int32) error {
 		sizes = sizes[:0]
 		for row := range columns.RowCount() {
-			sizes = append(sizes, fixedSize+int32(len(columns.GetKey(row))))
+			sizes = append(sizes, int32(r.format.getFixedRowSize(r.Dimension, columns.IsDeleted(row))+len(columns.GetKey(row))))
 			if attributeOffsets != nil {
 				sizes[row] += min(max(attributeOffsets[row+1]-attributeOffsets[row], 0), record.MaxFieldSize)
 			}
@@ -54,7 +52,7 @@ func (r *StreamReader) scanKeys(withAttributeOffsets bool, visit func(columns *K
 			return err
 		}
 		for _, section := range sections {
-			columns, err := decodeKeyColumns(section.data, section.entry.getLayout(), lastPosition, r.End)
+			columns, err := decodeKeyColumns(section.data, r.getLayout(section.entry), lastPosition, r.End)
 			if err != nil {
 				return fmt.Errorf("batch at offset %d: %w", section.entry.BodyOffset, err)
 			}
@@ -73,11 +71,11 @@ func (r *StreamReader) allocateKeySections(entries []indexEntry, withAttributeOf
 	var count int
 	var size int64
 	for ; count < min(len(entries), maxConcurrentKeyReads) && size < TargetBatchSize; count++ {
-		size += entries[count].getLayout().getKeySectionSize()
+		size += r.getLayout(entries[count]).getKeySectionSize()
 	}
 	sections, cursor := make([]keySection, count), bufferCursor(r.reserveBuffer(size))
 	for index, entry := range entries[:count] {
-		sections[index] = keySection{entry: entry, data: cursor.takeBuffer(entry.getLayout().getKeySectionSize())}
+		sections[index] = keySection{entry: entry, data: cursor.takeBuffer(r.getLayout(entry).getKeySectionSize())}
 		if withAttributeOffsets && entry.AttributeBytes > 0 {
 			sections[index].attributeOffsets = make([]int32, entry.RowCount+1)
 		}
@@ -103,7 +101,7 @@ func (r *StreamReader) readKeySection(section keySection) error {
 		return err
 	}
 	if section.attributeOffsets != nil {
-		offset := bodyOffset + section.entry.getLayout().getAttributeColumnOffset(r.Dimension)
+		offset := bodyOffset + r.getLayout(section.entry).getAttributeColumnOffset()
 		if err := r.read(arrow.GetBytes(section.attributeOffsets), offset); err != nil {
 			return err
 		}

@@ -85,7 +85,7 @@ func Decode(data []byte) (*File, error) {
 	file := &File{Metadata: index.Metadata, Batches: make([]Batch, len(index.entries))}
 	lastPosition := index.Start
 	for batchIndex, entry := range index.entries {
-		batch, err := decodeBatch(data[entry.BodyOffset:], entry.getLayout(), index.Dimension, lastPosition, index.End)
+		batch, err := decodeBatch(data[entry.BodyOffset:], index.getLayout(entry), index.Dimension, lastPosition, index.End)
 		if err != nil {
 			return nil, fmt.Errorf("batch %d: %w", batchIndex, err)
 		}

@@ -15,10 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
+
+var featureVersions = []feature.Version{feature.Version1, feature.Version2}
 
 // testRow is a comparable copy of a row.
 type testRow struct {
@@ -27,9 +30,9 @@ type testRow struct {
 	key, attributes, vector string
 }
 
-func encodeRows(t require.TestingT, header Header, bodySize int64, rows []testRow) ([]byte, manifest.Segment) {
+func encodeRows(t require.TestingT, header Header, version feature.Version, bodySize int64, rows []testRow) ([]byte, manifest.Segment) {
 	var buffer bytes.Buffer
-	writer := NewWriter(&buffer, header)
+	writer := NewWriter(&buffer, header, version)
 	writer.targetBodySize = bodySize
 	for _, row := range rows {
 		require.NoError(t, writer.Append(row.position,
@@ -102,7 +105,7 @@ func readRowsWithArrow(data []byte) (rows []testRow, err error) {
 		if err != nil {
 			return nil, err
 		}
-		vectors := batch.Column(3).(*array.FixedSizeList)
+		vectors := batch.Column(3).(array.ListLike)
 		for index := range int(batch.NumRows()) {
 			row := testRow{
 				key:        batch.Column(0).(*array.String).Value(index),
@@ -133,7 +136,7 @@ func TestAllReadersReturnTheWrittenRows(t *testing.T) {
 			expected = append(expected, row)
 			header.End += rapid.Uint64Range(1, 3).Draw(t, "gap")
 		}
-		data, entry := encodeRows(t, header, rapid.Int64Range(1, 1<<14).Draw(t, "body_size"), expected)
+		data, entry := encodeRows(t, header, rapid.SampledFrom(featureVersions).Draw(t, "feature_version"), rapid.Int64Range(1, 1<<14).Draw(t, "body_size"), expected)
 		misaligned := append([]byte{0}, data...)[1:]
 		for _, read := range []func([]byte) ([]testRow, error){decodeRows, streamRows, readRowsWithArrow} {
 			actual, err := read(misaligned)
@@ -149,7 +152,7 @@ func TestAllReadersReturnTheWrittenRows(t *testing.T) {
 	})
 }
 
-func encodeSample(t require.TestingT, dimension, rowCount int, bodySize int64) []byte {
+func encodeSample(t require.TestingT, version feature.Version, dimension, rowCount int, bodySize int64) []byte {
 	rows := make([]testRow, rowCount)
 	for index := range rows {
 		rows[index] = testRow{position: uint64(index + 1), key: fmt.Sprint("key-", index), deleted: index%3 == 2}
@@ -157,12 +160,17 @@ func encodeSample(t require.TestingT, dimension, rowCount int, bodySize int64) [
 			rows[index].attributes, rows[index].vector = "abc", string(bytes.Repeat([]byte{byte(index)}, 4*dimension))
 		}
 	}
-	data, _ := encodeRows(t, Header{shard.ID{Collection: 1}, dimension, 0, uint64(rowCount + 1)}, bodySize, rows)
+	data, _ := encodeRows(t, Header{shard.ID{Collection: 1}, dimension, 0, uint64(rowCount + 1)}, version, bodySize, rows)
 	return data
 }
 
 func TestDecodeDetectsEveryBitFlipAndTruncation(t *testing.T) {
-	data := encodeSample(t, 2, 5, 100)
+	for _, version := range featureVersions {
+		checkBitFlipsAndTruncations(t, encodeSample(t, version, 2, 5, 100))
+	}
+}
+
+func checkBitFlipsAndTruncations(t *testing.T, data []byte) {
 	expected, err := decodeRows(data)
 	require.NoError(t, err)
 	expectedKeys, err := scanKeyRows(data)
@@ -189,8 +197,13 @@ func TestDecodeDetectsEveryBitFlipAndTruncation(t *testing.T) {
 	}
 }
 
+// Nodes of the first release read the segments that are written at feature version 1.
+func TestFeatureVersion1KeepsItsBytes(t *testing.T) {
+	require.EqualValues(t, uint64(0xd7fb7545a3bcc452), xxhash.Sum64(encodeSample(t, feature.Version1, 3, 50, 300)))
+}
+
 func TestDecodeAliasesBoundedBatches(t *testing.T) {
-	data := encodeSample(t, 768, 4000, TargetBatchSize)
+	data := encodeSample(t, feature.Latest, 768, 6000, TargetBatchSize)
 	file, err := Decode(data)
 	require.NoError(t, err)
 	require.Len(t, file.Batches, 3)
@@ -200,7 +213,7 @@ func TestDecodeAliasesBoundedBatches(t *testing.T) {
 }
 
 func TestKeyWithDamagedOffsetIsNil(t *testing.T) {
-	file, err := Decode(encodeSample(t, 2, 5, TargetBatchSize))
+	file, err := Decode(encodeSample(t, feature.Latest, 2, 5, TargetBatchSize))
 	require.NoError(t, err)
 	batch := &file.Batches[0]
 	for _, offset := range []int32{-1, 1 << 20} {
@@ -211,7 +224,7 @@ func TestKeyWithDamagedOffsetIsNil(t *testing.T) {
 }
 
 func TestKeyScanSkipsVectors(t *testing.T) {
-	data := encodeSample(t, 768, 4000, 300_000)
+	data := encodeSample(t, feature.Latest, 768, 4000, 300_000)
 	var readBytes atomic.Int64
 	var rowCount int
 	reader, err := openStream(data, &readBytes)
@@ -219,13 +232,13 @@ func TestKeyScanSkipsVectors(t *testing.T) {
 	require.NoError(t, reader.VisitRowSizes(func(columns *KeyColumns, sizes []int32) error {
 		for index := range columns.RowCount() {
 			require.Equal(t, fmt.Sprint("key-", rowCount), string(columns.GetKey(index)))
-			require.EqualValues(t, 4*768+16+len(columns.GetKey(index))+[]int{3, 3, 0}[rowCount%3], sizes[index])
+			require.EqualValues(t, 20+len(columns.GetKey(index))+[]int{4*768 + 3, 4*768 + 3, 0}[rowCount%3], sizes[index])
 			rowCount++
 		}
 		return nil
 	}))
 	require.Equal(t, 4000, rowCount)
-	require.Less(t, int(readBytes.Load()), len(data)/100)
+	require.Less(t, int(readBytes.Load()), len(data)/50)
 }
 
 func TestWriterRejectsInvalidRows(t *testing.T) {
@@ -238,7 +251,7 @@ func TestWriterRejectsInvalidRows(t *testing.T) {
 		"3 vector bytes, expected 4":    {6, record.Row{Vector: make([]byte, 3)}},
 		"65536 key bytes":               {6, record.Row{Key: make([]byte, 1<<16), Deleted: true}},
 	} {
-		writer := NewWriter(io.Discard, Header{Dimension: 1, Start: 5, End: 9})
+		writer := NewWriter(io.Discard, Header{Dimension: 1, Start: 5, End: 9}, feature.Latest)
 		require.ErrorContains(t, writer.Append(test.position, test.row), message)
 		_, err := writer.Close()
 		require.ErrorContains(t, err, message)
@@ -273,16 +286,20 @@ func checkHostileSegment(t *testing.T, data []byte) {
 }
 
 func TestReadersValidateStructureBehindValidChecksums(t *testing.T) {
-	data := encodeSample(t, 2, 5, 100)
-	for bit := range 8 * len(data) {
-		data[bit/8] ^= 1 << (bit % 8)
-		checkHostileSegment(t, data)
-		data[bit/8] ^= 1 << (bit % 8)
+	for _, version := range featureVersions {
+		data := encodeSample(t, version, 2, 5, 100)
+		for bit := range 8 * len(data) {
+			data[bit/8] ^= 1 << (bit % 8)
+			checkHostileSegment(t, data)
+			data[bit/8] ^= 1 << (bit % 8)
+		}
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(encodeSample(f, 1, 0, 100))
-	f.Add(encodeSample(f, 2, 5, 100))
+	for _, version := range featureVersions {
+		f.Add(encodeSample(f, version, 1, 0, 100))
+		f.Add(encodeSample(f, version, 2, 5, 100))
+	}
 	f.Fuzz(checkHostileSegment)
 }

@@ -73,8 +73,8 @@ func (r *StreamReader) VisitBatches(visit func(*Batch) error) error {
 }
 
 func (r *StreamReader) readBatch(entry indexEntry, lastPosition uint64) (Batch, error) {
-	layout := entry.getLayout()
-	body, err := r.readRange(int64(entry.BodyOffset), layout.getBodySize(r.Dimension))
+	layout := r.getLayout(entry)
+	body, err := r.readRange(int64(entry.BodyOffset), layout.getBodySize())
 	if err != nil {
 		return Batch{}, err
 	}

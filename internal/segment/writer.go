@@ -9,10 +9,10 @@ import (
 	"sync"
 
 	"github.com/apache/arrow-go/v18/arrow"
-	"github.com/apache/arrow-go/v18/arrow/bitutil"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 )
@@ -26,9 +26,10 @@ const (
 
 var batchPool = sync.Pool{New: func() any { return new(Batch) }}
 
-// Writer streams rows into a segment. Equal headers and rows give equal bytes.
+// Writer streams rows into a segment. Equal headers, feature versions and rows give equal bytes.
 type Writer struct {
 	header         Header
+	format         format
 	targetBodySize int64
 	output         hashingWriter
 	schema         *arrow.Schema
@@ -41,19 +42,20 @@ type Writer struct {
 	err error
 }
 
-// NewWriter returns a writer of one segment. It makes several small writes per batch, so output should be buffered.
-func NewWriter(output io.Writer, header Header) *Writer {
-	w := &Writer{header: header, targetBodySize: TargetBatchSize, lastPosition: header.Start}
+// NewWriter returns a writer of one segment, in the latest format that version allows.
+// It makes several small writes per batch, so output should be buffered.
+func NewWriter(output io.Writer, header Header, version feature.Version) *Writer {
+	w := &Writer{header: header, format: selectFormat(version), targetBodySize: TargetBatchSize, lastPosition: header.Start}
 	if w.err = header.validate(); w.err != nil {
 		return w
 	}
 	w.output = hashingWriter{destination: output, digest: xxhash.New()}
 	w.batch = batchPool.Get().(*Batch)
-	w.batch.reset()
+	w.batch.reset(w.format)
 	// Growing a new batch row by row would allocate about five times its final size.
 	batchRowCount := min(header.End-header.Start, uint64(TargetBatchSize/(4*header.Dimension)+1))
 	w.batch.Vectors = slices.Grow(w.batch.Vectors, int(batchRowCount)*header.Dimension)
-	w.schema = buildArrowSchema(header.Dimension)
+	w.schema = buildArrowSchema(w.format, header.Dimension)
 	w.arrowWriter, w.err = ipc.NewFileWriter(&w.output, ipc.WithSchema(w.schema))
 	return w
 }
@@ -66,23 +68,10 @@ func (w *Writer) Append(position uint64, row record.Row) error {
 	if w.err != nil {
 		return w.err
 	}
-	batch, rowIndex := w.batch, w.batch.RowCount()
-	if rowIndex%8 == 0 {
-		batch.deleted = append(batch.deleted, 0)
-	}
-	batch.Vectors = slices.Grow(batch.Vectors, w.header.Dimension)[:(rowIndex+1)*w.header.Dimension]
-	if vector := batch.Vectors[rowIndex*w.header.Dimension:]; row.Deleted {
-		bitutil.SetBit(batch.deleted, rowIndex)
-		clear(vector)
-	} else {
-		copy(arrow.GetBytes(vector), row.Vector)
-	}
-	batch.Positions = append(batch.Positions, position)
-	batch.keys.appendValue(row.Key)
-	batch.attributes.appendValue(row.Attributes)
+	w.batch.appendRow(position, row, w.header.Dimension)
 	w.lastPosition = position
 	w.rowCount++
-	if batch.getLayout().getBodySize(w.header.Dimension) >= w.targetBodySize {
+	if w.batch.getLayout().getBodySize() >= w.targetBodySize {
 		w.err = w.writeBatch()
 	}
 	return w.err
@@ -109,12 +98,13 @@ func (w *Writer) writeBatch() error {
 		return err
 	}
 	w.entries = append(w.entries, indexEntry{
-		BodyOffset: uint64(w.output.size - layout.getBodySize(w.header.Dimension)),
+		BodyOffset: uint64(w.output.size - layout.getBodySize()),
 		RowCount:   uint32(layout.rowCount), KeyBytes: uint32(layout.keyBytes), AttributeBytes: uint32(layout.attributeBytes),
-		KeyChecksum:   hashBuffers(arrow.GetBytes(batch.keys.offsets), batch.keys.data, arrow.GetBytes(batch.Positions), batch.deleted),
-		ValueChecksum: hashBuffers(arrow.GetBytes(batch.Vectors), arrow.GetBytes(batch.attributes.offsets), batch.attributes.data),
+		OmittedVectorCount: uint32(batch.RowCount() - len(batch.Vectors)/w.header.Dimension),
+		KeyChecksum:        hashBuffers(arrow.GetBytes(batch.keys.offsets), batch.keys.data, arrow.GetBytes(batch.Positions), batch.deleted),
+		ValueChecksum:      hashBuffers(arrow.GetBytes(batch.vectorOffsets), arrow.GetBytes(batch.Vectors), arrow.GetBytes(batch.attributes.offsets), batch.attributes.data),
 	})
-	batch.reset()
+	batch.reset(w.format)
 	return nil
 }
 
@@ -156,7 +146,7 @@ func (w *Writer) encodeTail() (tail []byte, checksum uint64, err error) {
 	if err := w.arrowWriter.Close(); err != nil {
 		return nil, 0, err
 	}
-	encodedIndex, err := encodeIndex(w.header, w.entries)
+	encodedIndex, err := encodeIndex(w.header, w.format, w.entries)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -113,7 +113,8 @@ func (t bucketTransport) replaySegment(ctx context.Context, objectKey string, ro
 			return err
 		}
 		keys, deleted := batch.Column(0).(*array.String), batch.Column(2).(*array.Boolean)
-		vectors := batch.Column(3).(*array.FixedSizeList).ListValues().(*array.Float32).Float32Values()
+		vectors := batch.Column(3).(array.ListLike)
+		components := vectors.ListValues().(*array.Float32).Float32Values()
 		for index := range keys.Len() {
 			key := strings.Clone(keys.Value(index))
 			if deleted.Value(index) {
@@ -124,7 +125,8 @@ func (t bucketTransport) replaySegment(ctx context.Context, objectKey string, ro
 			if err != nil {
 				return err
 			}
-			rows[key] = Row{Key: key, Version: getVersion(decoded), VectorHash: hashVector(vectors[index*dimension:][:dimension])}
+			start, end := vectors.ValueOffsets(index)
+			rows[key] = Row{Key: key, Version: getVersion(decoded), VectorHash: hashVector(components[start:end])}
 		}
 	}
 	return nil

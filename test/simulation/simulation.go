@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
@@ -112,10 +113,18 @@ func Run(seed uint64, trace func(line string)) (result Result, err error) {
 func drawChoice[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 func (c *cluster) drawParameters() parameters {
+	// A third of the runs raise the feature version while faults are injected, so that shards mix formats.
+	upgradeTime := drawChoice(c.random, 0, 0, faultPhaseDuration/2)
 	return parameters{
 		owner: shardowner.Config{
 			Shard: shardID, ShardCount: 1, Dimension: space.Dimension, SealInterval: sealInterval,
 			SealSize: drawChoice[int64](c.random, 1, 1<<20, 1<<20),
+			GetFeatureVersion: func() feature.Version {
+				if c.now < upgradeTime {
+					return feature.Version1
+				}
+				return feature.Latest
+			},
 			Compaction: shardowner.CompactionConfig{
 				TargetSegmentCount: drawChoice(c.random, 2, 4, 8),
 				PurgeDelay:         drawChoice(c.random, 20*time.Second, 2*time.Minute),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -92,11 +93,12 @@ type Action struct {
 	// Size approximates the bytes that an upload transfers.
 	Size int64
 
-	shard     shard.ID
-	dimension int
-	operation operation
-	running   bool
-	retryTime time.Time
+	shard          shard.ID
+	dimension      int
+	featureVersion feature.Version
+	operation      operation
+	running        bool
+	retryTime      time.Time
 	// permits, if not nil, has granted one permit that Complete releases.
 	permits *semaphore.Weighted
 }
@@ -110,5 +112,5 @@ type operation interface {
 
 // Execute performs the action on the calling goroutine. It may run concurrently with the machine's methods.
 func (a *Action) Execute(ctx context.Context, environment *Environment) error {
-	return a.operation.execute(ctx, environment, bucket.Shard{Store: environment.Store, ID: a.shard, Dimension: a.dimension})
+	return a.operation.execute(ctx, environment, bucket.Shard{Store: environment.Store, ID: a.shard, Dimension: a.dimension, FeatureVersion: a.featureVersion})
 }

@@ -3,6 +3,7 @@ package shardowner
 import (
 	"encoding/binary"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 )
@@ -17,13 +18,17 @@ type writeBuffer struct {
 	start, end uint64
 	chunks     [][]byte
 	// size is the total capacity of chunks.
-	size       int64
-	hasDeletes bool
+	size int64
+	// segmentSize is the size of the rows in a segment, where a row with a short key is larger than in a record.
+	segmentSize int64
+	hasDeletes  bool
 }
 
 func (b *writeBuffer) isEmpty() bool { return b.start == b.end }
 
-func (b *writeBuffer) appendRecord(r record.Record) {
+func (b *writeBuffer) getSealSize() int64 { return max(b.size, b.segmentSize) }
+
+func (b *writeBuffer) appendRecord(r record.Record, version feature.Version) {
 	requiredSize := recordLengthSize + len(r.Bytes())
 	last := len(b.chunks) - 1
 	if last < 0 || cap(b.chunks[last])-len(b.chunks[last]) < requiredSize {
@@ -34,16 +39,10 @@ func (b *writeBuffer) appendRecord(r record.Record) {
 	}
 	b.chunks[last] = append(binary.LittleEndian.AppendUint32(b.chunks[last], uint32(len(r.Bytes()))), r.Bytes()...)
 	b.end += uint64(r.RowCount())
-	b.hasDeletes = b.hasDeletes || containsDelete(r)
-}
-
-func containsDelete(r record.Record) bool {
 	for _, row := range r.Rows() {
-		if row.Deleted {
-			return true
-		}
+		b.segmentSize += int64(segment.GetRowSize(version, r.Dimension(), row))
+		b.hasDeletes = b.hasDeletes || row.Deleted
 	}
-	return false
 }
 
 func (b *writeBuffer) writeRows(writer *segment.Writer) error {

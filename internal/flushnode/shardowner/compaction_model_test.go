@@ -84,7 +84,7 @@ func (r modelResult) String() string {
 
 func newNodeModel(shardCount int, rowSize int64, jobBytesPerSecond float64) *nodeModel {
 	n := &nodeModel{rowSize: rowSize, jobBytesPerSecond: jobBytesPerSecond, random: rand.New(rand.NewPCG(1, 2))}
-	config := Config{ShardCount: uint32(shardCount), SealInterval: modelSealSeconds * time.Second, Compaction: CompactionConfig{
+	config := Config{ShardCount: uint32(shardCount), GetFeatureVersion: getLatestFeatureVersion, SealInterval: modelSealSeconds * time.Second, Compaction: CompactionConfig{
 		TargetSegmentCount: DefaultTargetSegmentCount, PurgeDelay: 24 * time.Hour, UrgentJobPermits: semaphore.NewWeighted(1),
 		SmallJobPermits: semaphore.NewWeighted(DefaultJobPermitCount), LargeJobPermits: semaphore.NewWeighted(DefaultJobPermitCount),
 	}}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
@@ -35,9 +36,12 @@ type fixture struct {
 	rows []record.Row
 }
 
+func getLatestFeatureVersion() feature.Version { return feature.Latest }
+
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, now: time.Unix(1000, 0), records: map[uint64]record.Record{}}
 	f.config = Config{Shard: shard.ID{Collection: 1, Index: 1}, ShardCount: 5, Dimension: 2, SealInterval: 10 * time.Second, SealSize: 1 << 20}
+	f.config.GetFeatureVersion = getLatestFeatureVersion
 	f.environment.Store, f.environment.Committer = objectstore.NewMemory(), f
 	return f
 }

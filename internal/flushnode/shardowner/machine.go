@@ -17,6 +17,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -28,7 +29,9 @@ type Config struct {
 	ShardCount   uint32
 	Dimension    int
 	SealInterval time.Duration
-	// SealSize is the buffer size in bytes at which the shard seals without waiting for SealInterval.
+	// GetFeatureVersion returns the cluster's feature version, which may rise during the epoch.
+	GetFeatureVersion func() feature.Version
+	// SealSize is the size in bytes, of the buffer or of its segment, at which the shard seals without waiting for SealInterval.
 	SealSize   int64
 	Compaction CompactionConfig
 	Garbage    GarbageConfig
@@ -130,7 +133,7 @@ func (m *Machine) lowerDeadline(deadline time.Time) {
 }
 
 func (m *Machine) startAction(kind Kind, operation operation) *Action {
-	m.slots[kind.getSlot()] = &Action{Kind: kind, shard: m.config.Shard, dimension: m.config.Dimension, operation: operation}
+	m.slots[kind.getSlot()] = &Action{Kind: kind, shard: m.config.Shard, dimension: m.config.Dimension, featureVersion: m.config.GetFeatureVersion(), operation: operation}
 	return m.slots[kind.getSlot()]
 }
 

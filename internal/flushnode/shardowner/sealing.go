@@ -53,7 +53,7 @@ func (m *Machine) GetMemoryUsage() (total, unsealed int64) {
 }
 
 // IsFull reports whether the driver must withhold records until Poll has started the next upload.
-func (m *Machine) IsFull() bool { return m.sealing.buffer.size >= m.config.SealSize }
+func (m *Machine) IsFull() bool { return m.sealing.buffer.getSealSize() >= m.config.SealSize }
 
 // Append copies the next record of the log, and reports whether Poll needs to be called.
 // It panics unless the record follows GetReadPosition.
@@ -67,7 +67,7 @@ func (m *Machine) Append(now time.Time, firstPosition uint64, r record.Record) (
 	if wasEmpty && !now.Before(s.sealTime) {
 		s.sealTime = now.Add(m.config.SealInterval - now.Sub(s.sealTime)%m.config.SealInterval)
 	}
-	s.buffer.appendRecord(r)
+	s.buffer.appendRecord(r, m.config.GetFeatureVersion())
 	return m.canSeal() && (wasEmpty || m.IsFull() || s.isRequestBuffered())
 }
 
@@ -102,7 +102,7 @@ func (m *Machine) planSeal(now time.Time) {
 	s := &m.sealing
 	if m.canSeal() && (m.IsFull() || s.isRequestBuffered() || m.isDue(now, s.sealTime)) {
 		action := m.startAction(Upload, &upload{id: manifest.SegmentID{Start: s.buffer.start, End: s.buffer.end}, buffer: s.buffer})
-		action.Size, s.uploadingSize = s.buffer.size, s.buffer.size
+		action.Size, s.uploadingSize = s.buffer.getSealSize(), s.buffer.size
 		s.startBuffer(s.buffer.end)
 	}
 }

@@ -45,7 +45,7 @@ func (u *upload) applyResult(m *Machine, _ time.Time) {
 		// remove an intact replacement that its successor has committed.
 		id := m.allocateSegmentID(u.id.Start, u.id.End)
 		m.sealing.pendingSequence = id.Sequence
-		m.startAction(Upload, &upload{id: id, buffer: u.buffer}).Size = u.buffer.size
+		m.startAction(Upload, &upload{id: id, buffer: u.buffer}).Size = u.buffer.getSealSize()
 		return
 	}
 	m.sealing.uncommitted, m.sealing.uploadingSize = &uploadedSeal{u.result, u.buffer.hasDeletes}, 0

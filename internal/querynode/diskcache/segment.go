@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
@@ -53,14 +54,14 @@ func (c *Cache) LoadSegment(ctx context.Context, shardID shard.ID, space vector.
 
 // ReencodeSeal is LoadSegment with the growing rows of view as the source, and without any fallback.
 // It requires view.CanWriteSeal(entry), and fails unless the result has the checksum of entry.
-func (c *Cache) ReencodeSeal(ctx context.Context, shardID shard.ID, space vector.Space, entry manifest.Segment, view replica.View) (*replica.Segment, error) {
+func (c *Cache) ReencodeSeal(ctx context.Context, shardID shard.ID, space vector.Space, entry manifest.Segment, view replica.View, version feature.Version) (*replica.Segment, error) {
 	if err := c.loadSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer c.loadSlots.Release(1)
 	return c.newSegmentLoad(shardID, space, entry).createAndMapFile(ctx, func(output io.Writer) error {
 		buffered := bufio.NewWriter(output)
-		return errors.Join(view.WriteSeal(buffered, shardID, entry), buffered.Flush())
+		return errors.Join(view.WriteSeal(buffered, shardID, entry, version), buffered.Flush())
 	})
 }
 
@@ -79,6 +80,11 @@ type segmentLoad struct {
 
 func (c *Cache) newSegmentLoad(shardID shard.ID, space vector.Space, entry manifest.Segment) *segmentLoad {
 	return &segmentLoad{c, shardID, space, entry, filepath.Join(c.getShardDirectory(shardID), entry.GetName())}
+}
+
+// getMaxVectorCount is far below the row count in a segment of tombstones.
+func (l *segmentLoad) getMaxVectorCount() int64 {
+	return min(l.entry.RowCount, l.entry.Size/int64(4*l.space.Dimension))
 }
 
 func (l *segmentLoad) mapOrDownloadFile(ctx context.Context) (*replica.Segment, error) {
@@ -114,9 +120,9 @@ func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 		return nil, err
 	}
 	defer cached.Close()
-	// The code size depends on the batches, which are not yet known, so the mapping allows for one per row.
+	// The code size depends on the batches, which are not yet known, so the mapping allows for one per vector.
 	codeOffset := (l.entry.Size + codeAlignment - 1) &^ (codeAlignment - 1)
-	data, unmap, err := l.mapFile(cached, codeOffset+l.entry.RowCount*int64(replica.GetBatchCodeSize(l.space, 1)), l.getSegmentMappingLimit(l.entry.Size))
+	data, unmap, err := l.mapFile(cached, codeOffset+l.getMaxVectorCount()*int64(replica.GetBatchCodeSize(l.space, 1)), l.getSegmentMappingLimit(l.entry.Size))
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +173,7 @@ func (l *segmentLoad) createFile(ctx context.Context, write func(io.Writer) erro
 
 func (l *segmentLoad) downloadIntoMemory(ctx context.Context) (loaded *replica.Segment, err error) {
 	// Each further batch adds a little padding to the codes, which is not counted.
-	size := l.entry.Size + int64(replica.GetBatchCodeSize(l.space, int(l.entry.RowCount)))
+	size := l.entry.Size + int64(replica.GetBatchCodeSize(l.space, int(l.getMaxVectorCount())))
 	free := func() { l.memoryBytes.Add(-size) }
 	defer func() {
 		if err != nil {

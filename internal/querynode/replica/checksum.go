@@ -138,3 +138,15 @@ func (p *part) reportMismatch(row int, actual, expected uint32, reportDamage fun
 	reportDamage(err)
 	return err
 }
+
+// verifyCheckpointRows verifies the two growing rows whose positions determined which of their chunk's rows are sealed.
+// Damage to one in a spill file would otherwise repeat or hide intact rows.
+func (l *layout) verifyCheckpointRows(reportDamage func(error)) {
+	if len(l.chunks) == 0 {
+		return
+	}
+	p := &l.parts[len(l.parts)-len(l.chunks)]
+	for row := max(p.startRow-1, 0); row < min(p.startRow+1, p.endRow); row++ {
+		_ = new(RowVerifier).verifyPartRow(p, row, reportDamage) // The report is the only handling.
+	}
+}

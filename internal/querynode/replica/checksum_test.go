@@ -126,3 +126,24 @@ func BenchmarkVerifyRow(b *testing.B) {
 		view.Release()
 	}
 }
+
+func TestHandoffInsideASpilledChunkKeepsItsRowsOrReportsDamage(t *testing.T) {
+	const rowCount = 40
+	m := newModel(2, 0, 0)
+	for index := range rowCount {
+		m.log.Append(m.newInsert(index, index, 0))
+	}
+	m.sealRecords(t, rowCount/3)
+	for offset := range 12 * rowCount {
+		var damage error
+		r, data := newSpilledReplica(t, m, rowCount, func(err error) { damage = err })
+		data[offset] ^= 0x10
+		require.NoError(t, r.Install(m.getLatestManifest(), m.loadSegments(t, m.getLatestManifest())))
+		data[offset] ^= 0x10
+		view := r.AcquireView()
+		if m.log.CheckView(view) != nil {
+			require.ErrorIs(t, damage, replica.ErrDamaged, "offset %d", offset)
+		}
+		view.Release()
+	}
+}

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 	"sort"
+	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/record"
@@ -11,18 +14,20 @@ import (
 )
 
 const (
-	// slotSize covers the offset of a row's key, the key length and the attribute length.
-	slotSize = 8
-	// tombstoneFlag is set in the offset of a delete.
-	tombstoneFlag   = 1 << 31
+	// slotSize covers the offset of a row's key, the key length, the attribute length and the offset of its position.
+	slotSize = 12
+	// keyLengthSize is what a tombstone occupies besides its key.
+	keyLengthSize   = 2
 	vectorAlignment = 64
 )
 
-// Chunk is an append-only run of growing rows with consecutive positions, in one slotted buffer:
+// Chunk is an append-only run of growing writes with consecutive positions, in one slotted buffer:
 //
 //	| slots -> | quantized codes -> | vectors ->        <- keys and attributes |
 //
-// The buffer holds no pointers, so a byte-for-byte copy of it, such as a spill file, is the same chunk.
+// Only inserts are rows. A delete has no slot or vector: it is its key and the key's length, between the fields
+// of the adjacent inserts. The buffer holds no pointers, so a byte-for-byte copy of it, such as a spill file, is
+// the same chunk.
 type Chunk struct {
 	referenceCount
 	space          vector.Space
@@ -38,9 +43,12 @@ type Chunk struct {
 	// checksums is nil unless the chunk is spilled.
 	checksums *rowChecksums
 
-	// Only the writer uses these fields. A view derives its row count from its applied position.
-	rowCount    int
-	fieldsStart int
+	// rowCount may include rows past the applied position of a view.
+	rowCount atomic.Int64
+
+	// Only the writer uses these fields.
+	positionCount int
+	fieldsStart   int
 }
 
 func getChunkOffsets(space vector.Space, capacity int) (codesStart, vectorsStart, vectorsEnd int) {
@@ -79,47 +87,92 @@ func newChunk(space vector.Space, firstPosition uint64, capacity int, data []byt
 // GetSize returns the size of the chunk's buffer in bytes.
 func (c *Chunk) GetSize() int { return len(c.data) }
 
-func (c *Chunk) getLastPosition() uint64 { return c.firstPosition + uint64(c.rowCount) - 1 }
+func (c *Chunk) getLastPosition() uint64 { return c.firstPosition + uint64(c.positionCount) - 1 }
+
+func (c *Chunk) getRowCount() int { return int(c.rowCount.Load()) }
 
 func (c *Chunk) getUsedSize() int {
-	return getChunkSize(c.space, c.rowCount) + len(c.data) - c.fieldsStart
+	return getChunkSize(c.space, c.getRowCount()) + len(c.data) - c.fieldsStart
 }
 
-func (c *Chunk) hasCapacity(row *record.Row) bool {
-	vectorBytes := (c.rowCount + 1) * c.vectorSize
-	return vectorBytes <= 4*len(c.vectors) && c.vectorsStart+vectorBytes+len(row.Key)+len(row.Attributes) <= c.fieldsStart
-}
-
-// appendRow requires hasCapacity. A tombstone gets a zero vector, as in a sealed segment.
-func (c *Chunk) appendRow(row *record.Row) {
-	c.fieldsStart -= len(row.Key) + len(row.Attributes)
-	copy(c.data[c.fieldsStart:], row.Key)
-	copy(c.data[c.fieldsStart+len(row.Key):], row.Attributes)
-
-	slot := c.data[c.rowCount*slotSize:][:slotSize]
-	offset := uint32(c.fieldsStart)
-	if row.Deleted {
-		offset |= tombstoneFlag
+// getFieldSize returns the bytes that a write occupies at the end of a chunk's buffer.
+func getFieldSize(write *record.Row) int {
+	if write.Deleted {
+		return len(write.Key) + keyLengthSize
 	}
-	binary.LittleEndian.PutUint32(slot, offset)
-	binary.LittleEndian.PutUint16(slot[4:], uint16(len(row.Key)))
-	binary.LittleEndian.PutUint16(slot[6:], uint16(len(row.Attributes)))
+	return len(write.Key) + len(write.Attributes)
+}
 
-	destination := c.data[c.vectorsStart+c.rowCount*c.vectorSize:][:c.vectorSize]
-	clear(destination[copy(destination, row.Vector):])
-	c.rowCount++
+func (c *Chunk) hasCapacity(write *record.Row) bool {
+	vectorBytes := c.getRowCount() * c.vectorSize
+	if !write.Deleted {
+		vectorBytes += c.vectorSize
+	}
+	return vectorBytes <= 4*len(c.vectors) && c.vectorsStart+vectorBytes+getFieldSize(write) <= c.fieldsStart
+}
+
+// appendWrite requires hasCapacity.
+func (c *Chunk) appendWrite(write *record.Row) {
+	c.fieldsStart -= getFieldSize(write)
+	keyEnd := c.fieldsStart + copy(c.data[c.fieldsStart:], write.Key)
+	if write.Deleted {
+		binary.LittleEndian.PutUint16(c.data[keyEnd:], uint16(len(write.Key)))
+	} else {
+		row := c.getRowCount()
+		copy(c.data[keyEnd:], write.Attributes)
+		copy(c.getVectorBytes(row), write.Vector)
+		slot := c.data[row*slotSize:][:slotSize]
+		binary.LittleEndian.PutUint32(slot, uint32(c.fieldsStart))
+		binary.LittleEndian.PutUint16(slot[4:], uint16(len(write.Key)))
+		binary.LittleEndian.PutUint16(slot[6:], uint16(len(write.Attributes)))
+		binary.LittleEndian.PutUint32(slot[8:], uint32(c.positionCount))
+		c.rowCount.Add(1)
+	}
+	c.positionCount++
+}
+
+func (c *Chunk) getVectorBytes(row int) []byte {
+	return c.data[c.vectorsStart+row*c.vectorSize:][:c.vectorSize]
+}
+
+// iterateWrites yields the inserts and deletes through lastPosition, which the chunk must hold. It ends early or
+// yields wrong keys if a spill file is damaged.
+func (c *Chunk) iterateWrites(lastPosition uint64) iter.Seq2[uint64, record.Row] {
+	return func(yield func(uint64, record.Row) bool) {
+		row, rowCount, fieldsEnd := 0, c.getRowCount(), len(c.data)
+		for position := c.firstPosition; position <= lastPosition; position++ {
+			write := record.Row{Deleted: true}
+			if row < rowCount && c.getPosition(row) == position {
+				write = record.Row{Key: c.GetKey(row), Attributes: c.GetAttributes(row), Vector: c.getVectorBytes(row)}
+				row++
+			} else if keyEnd := fieldsEnd - keyLengthSize; keyEnd >= 0 {
+				write.Key = c.data[max(0, keyEnd-int(binary.LittleEndian.Uint16(c.data[keyEnd:]))):keyEnd]
+			}
+			if fieldsEnd -= getFieldSize(&write); fieldsEnd < 0 || !yield(position, write) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Chunk) getPosition(row int) uint64 {
+	return c.firstPosition + uint64(binary.LittleEndian.Uint32(c.data[row*slotSize+8:]))
+}
+
+// findRow implements rowFields. It takes constant time unless a delete precedes position.
+func (c *Chunk) findRow(position uint64) (row int, isStored bool) {
+	rowCount := c.getRowCount()
+	if row = int(position - c.firstPosition); row < rowCount && c.getPosition(row) == position {
+		return row, true
+	}
+	return sort.Find(min(row, rowCount), func(row int) int { return cmp.Compare(position, c.getPosition(row)) })
 }
 
 func (c *Chunk) getFieldOffsets(row int) (keyStart, keyEnd, attributesEnd int) {
 	slot := c.data[row*slotSize:][:slotSize]
-	keyStart = int(binary.LittleEndian.Uint32(slot) &^ tombstoneFlag)
+	keyStart = int(binary.LittleEndian.Uint32(slot))
 	keyEnd = keyStart + int(binary.LittleEndian.Uint16(slot[4:]))
 	return keyStart, keyEnd, keyEnd + int(binary.LittleEndian.Uint16(slot[6:]))
-}
-
-// IsDeleted reports whether the row at index row is a tombstone.
-func (c *Chunk) IsDeleted(row int) bool {
-	return binary.LittleEndian.Uint32(c.data[row*slotSize:])&tombstoneFlag != 0
 }
 
 // GetKey returns the key of the row at index row, or nil if a damaged slot points outside the buffer, which the result aliases.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
-	"slices"
 	"sort"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
@@ -12,11 +11,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
-// rowFields is implemented by sealed batches and growing chunks.
+// rowFields is implemented by sealed batches and growing chunks. Its rows are the writes that have a vector,
+// so a row's index is also that of its vector.
 type rowFields interface {
 	GetKey(row int) []byte
 	GetAttributes(row int) []byte
-	IsDeleted(row int) bool
+	getPosition(row int) uint64
+	// findRow returns the index of the first row at or after position, which must not precede the batch or chunk.
+	findRow(position uint64) (row int, isStored bool)
 	// PrefetchRow loads bytes that ChecksumRows will read. The result has no meaning, but keeps the loads.
 	PrefetchRow(row int) byte
 	ChecksumRows(table *crc32.Table, start, end int) uint32
@@ -24,45 +26,33 @@ type rowFields interface {
 
 // part is the rows [startRow, endRow) of one sealed batch or growing chunk.
 type part struct {
-	// firstPosition is the position of startRow.
+	// firstPosition is that of startRow, or of a tombstone that precedes it.
 	firstPosition uint64
 	// startRow is nonzero only in the chunk that contains the checkpoint.
 	startRow int
-	// endRow is openEndRow in the last chunk, which may still grow.
-	endRow int
-	// sparsePositions holds the position of every row. It is nil if positions are consecutive.
-	sparsePositions []uint64
-	fields          rowFields
-	vectors         []float32
-	block           *vector.Block
-	attributeIndex  *attributeindex.Index
+	// endRow is openEndRow in the last chunk if it is in memory, where it may still grow.
+	endRow         int
+	fields         rowFields
+	vectors        []float32
+	block          *vector.Block
+	attributeIndex *attributeindex.Index
 	// checksums is nil for a chunk in memory.
 	checksums *rowChecksums
 }
 
 const openEndRow = -1
 
-func (p *part) getPosition(row int) uint64 {
-	if p.sparsePositions != nil {
-		return p.sparsePositions[row]
-	}
-	return p.firstPosition + uint64(row-p.startRow)
-}
+func (p *part) getPosition(row int) uint64 { return p.fields.getPosition(row) }
 
 // getEndRow resolves openEndRow for a view at applied.
 func (p *part) getEndRow(applied uint64) int {
-	if p.endRow == openEndRow {
-		return p.findRow(applied) + 1
+	if p.endRow != openEndRow {
+		return p.endRow
 	}
-	return p.endRow
-}
-
-// findRow returns the index of the first row at or after position.
-func (p *part) findRow(position uint64) int {
-	if p.sparsePositions == nil {
-		return p.startRow + int(position-p.firstPosition)
+	row, isStored := p.fields.findRow(applied)
+	if isStored {
+		row++
 	}
-	row, _ := slices.BinarySearch(p.sparsePositions, position)
 	return row
 }
 
@@ -74,7 +64,7 @@ type layout struct {
 	segments []*Segment
 	// chunks cover (manifest.Checkpoint, applied]. The first may start at or before the checkpoint.
 	chunks []*Chunk
-	// parts ascend by position and hold each stored position exactly once.
+	// parts ascend by position and hold each stored insert exactly once.
 	parts []part
 }
 
@@ -87,10 +77,11 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layou
 	for _, c := range chunks {
 		c.Retain()
 		firstPosition := max(c.firstPosition, m.Checkpoint+1)
+		startRow, _ := c.findRow(firstPosition)
 		l.parts = append(l.parts, part{
 			firstPosition:  firstPosition,
-			startRow:       int(firstPosition - c.firstPosition),
-			endRow:         c.rowCount,
+			startRow:       startRow,
+			endRow:         c.getRowCount(),
 			fields:         c,
 			vectors:        c.vectors,
 			block:          c.block,
@@ -98,7 +89,7 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layou
 			checksums:      c.checksums,
 		})
 	}
-	if len(chunks) > 0 {
+	if len(chunks) > 0 && !chunks[len(chunks)-1].isSpilled {
 		l.parts[len(l.parts)-1].endRow = openEndRow
 	}
 	l.initialize(func() {
@@ -117,7 +108,7 @@ func (l *layout) findPart(position uint64) *part {
 	return &l.parts[next-1]
 }
 
-// storesSealedPosition reports whether a segment holds position, which must be at most the checkpoint.
+// storesSealedPosition reports whether a segment holds the insert at position, which must be at most the checkpoint.
 func (l *layout) storesSealedPosition(position uint64) bool {
 	_, _, isStored := l.locateRow(position)
 	return isStored
@@ -128,8 +119,8 @@ func (l *layout) locateRow(position uint64) (p *part, row int, isStored bool) {
 	if p = l.findPart(position); p == nil {
 		return nil, 0, false
 	}
-	row = p.findRow(position)
-	return p, row, (row < p.endRow || p.endRow == openEndRow) && p.getPosition(row) == position
+	row, isStored = p.fields.findRow(position)
+	return p, row, isStored
 }
 
 // findRow returns the location of position, which the layout must store.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
@@ -38,7 +39,7 @@ func newModel(dimension, keyCount int, hashMask uint64) *model {
 	m := &model{
 		space:            vector.Space{Dimension: dimension, Metric: vector.L2},
 		keyCount:         keyCount,
-		log:              replicatest.Log{Dimension: dimension},
+		log:              replicatest.Log{Dimension: dimension, FeatureVersion: feature.Latest},
 		manifests:        []manifest.Manifest{{}},
 		objects:          make(map[manifest.SegmentID][]byte),
 		droppedPositions: make(map[uint64]bool),
@@ -65,9 +66,11 @@ func (m *model) getLatestManifest() manifest.Manifest { return m.manifests[len(m
 
 func (m *model) appendRecord(t *rapid.T) {
 	rows := make([]record.Row, rapid.IntRange(1, 40).Draw(t, "rowCount"))
+	// A size of -1 selects a delete.
+	attributeSizes := rapid.SampledFrom([][]int{{0, 0, 9, 700, -1}, {0, 0, 9, 700, -1}, {-1}}).Draw(t, "attributeSizes")
 	for index := range rows {
 		keyIndex := rapid.IntRange(0, m.keyCount-1).Draw(t, "keyIndex")
-		if attributeSize := rapid.SampledFrom([]int{0, 0, 9, 700, -1}).Draw(t, "attributeSize"); attributeSize < 0 {
+		if attributeSize := rapid.SampledFrom(attributeSizes).Draw(t, "attributeSize"); attributeSize < 0 {
 			rows[index] = record.Row{Key: formatKey(keyIndex), Deleted: true}
 		} else {
 			rows[index] = m.newInsert(keyIndex, int(m.log.Head())+index, attributeSize)
@@ -164,7 +167,7 @@ func (m *model) checkReplica(t require.TestingT) {
 	for _, entry := range m.getLatestManifest().Segments {
 		if view.CanWriteSeal(entry) {
 			var encoded bytes.Buffer
-			require.NoError(t, view.WriteSeal(&encoded, m.log.ShardID, entry))
+			require.NoError(t, view.WriteSeal(&encoded, m.log.ShardID, entry, m.log.FeatureVersion))
 			require.Equal(t, m.objects[entry.SegmentID], encoded.Bytes())
 		}
 	}
@@ -200,6 +203,7 @@ func TestViewsEqualReplayedLog(t *testing.T) {
 		// The masks leave all, three and none of the hash bits. Set bits make probe sequences wrap around.
 		hashMask := rapid.SampledFrom([]uint64{0, ^uint64(7 << 29), ^uint64(0)}).Draw(t, "hashMask")
 		m := newModel(rapid.SampledFrom([]int{1, 3, 200}).Draw(t, "dimension"), rapid.IntRange(1, 100).Draw(t, "keyCount"), hashMask)
+		m.log.FeatureVersion = rapid.SampledFrom([]feature.Version{feature.Latest, feature.Version1}).Draw(t, "featureVersion")
 		for range 3 {
 			t.Repeat(m.getActions())
 		}

@@ -88,13 +88,13 @@ func (r *Replica) Apply(firstPosition uint64, committed record.Record) error {
 	}
 	for _, row := range committed.Rows() {
 		if r.activeChunk == nil || !r.activeChunk.hasCapacity(&row) {
-			r.startChunk(len(row.Key) + len(row.Attributes))
+			r.startChunk(getFieldSize(&row))
 		}
-		r.activeChunk.appendRow(&row)
+		r.activeChunk.appendWrite(&row)
 		r.applied++
 		r.indexRow(row.Key, r.applied, row.Deleted)
 	}
-	r.activeChunk.block.Extend(r.activeChunk.rowCount)
+	r.activeChunk.block.Extend(r.activeChunk.getRowCount())
 	return nil
 }
 
@@ -119,7 +119,7 @@ func (r *Replica) hasKey(position uint64, key []byte) bool {
 // startChunk starts a chunk with room for at least one row, whose key and attributes have fieldSize bytes.
 func (r *Replica) startChunk(fieldSize int) {
 	if full := r.activeChunk; full != nil {
-		full.block.Freeze(full.rowCount)
+		full.block.Freeze(full.getRowCount())
 		r.setNextChunkSize(2 * len(full.data))
 	}
 	allocator, space := r.config.Allocator, r.config.Space
@@ -139,6 +139,7 @@ func roundUpToPowerOfTwo(size int) int { return 1 << bits.Len(uint(size-1)) }
 func (r *Replica) replaceLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) {
 	previous := r.layout
 	r.layout = newLayout(m, segments, chunks)
+	r.layout.verifyCheckpointRows(r.config.ReportDamage)
 	previous.Release()
 }
 

@@ -37,6 +37,28 @@ func TestChunksHoldLargestRows(t *testing.T) {
 	}
 }
 
+func TestDeletesCostAboutTheirKeys(t *testing.T) {
+	const deleteCount, keySize = 50_000, len("key-100000")
+	m := newModel(4096, 0, 0)
+	rows := make([]record.Row, deleteCount)
+	for index := range rows {
+		if rows[index] = (record.Row{Key: formatKey(100_000 + index), Deleted: true}); index%(deleteCount/2) == 1 {
+			rows[index] = m.newInsert(index, index, 0)
+		}
+	}
+	m.log.Append(rows...)
+	m.applyRecords(t, 1)
+	require.Less(t, int(m.replica.GetStatistics().ResidentBytes), 4*keySize*deleteCount)
+	m.replica.FreezeActiveChunk()
+	m.allocator.SpillChunks(m.replica, m.replica.RetainFrozenChunks(1<<30))
+	require.Less(t, int(m.replica.GetStatistics().SpilledBytes), 2*keySize*deleteCount)
+	m.sealRecords(t, 1)
+	m.checkReplica(t)
+	require.Less(t, int(m.getLatestManifest().Segments[0].Size), (keySize+22)*deleteCount)
+	require.NoError(t, m.installManifest(t, m.getLatestManifest()))
+	m.checkReplica(t)
+}
+
 func TestHandoffFreesChunksAfterLastView(t *testing.T) {
 	m := newModel(2, 1, 0)
 	m.log.Append(m.newInsert(0, 1, 0))

@@ -13,12 +13,12 @@ import (
 type Segment struct {
 	referenceCount
 	description manifest.Segment
-	// parts[i] describes batches[i]. No batch is empty.
+	// No batch is empty. Each batch with a vector has a part.
 	batches []*segment.Batch
 	parts   []part
 }
 
-// GetBatchCodeSize returns the number of bytes that WriteSegmentCodes writes for a batch of rowCount rows.
+// GetBatchCodeSize returns the number of bytes that WriteSegmentCodes writes for a batch of rowCount vectors.
 func GetBatchCodeSize(space vector.Space, rowCount int) int {
 	return space.GetCodeSize(rowCount) + getVectorChecksumsSize(rowCount)
 }
@@ -26,7 +26,7 @@ func GetBatchCodeSize(space vector.Space, rowCount int) int {
 // GetSegmentCodeSize returns the number of bytes that WriteSegmentCodes writes.
 func GetSegmentCodeSize(space vector.Space, file *segment.File) (size int) {
 	for index := range file.Batches {
-		size += GetBatchCodeSize(space, file.Batches[index].RowCount())
+		size += GetBatchCodeSize(space, len(file.Batches[index].Vectors)/space.Dimension)
 	}
 	return size
 }
@@ -50,10 +50,12 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 	s := &Segment{description: description}
 	for index := range file.Batches {
 		batch := &file.Batches[index]
-		codeSize := GetBatchCodeSize(space, batch.RowCount())
 		s.batches = append(s.batches, batch)
-		s.parts = append(s.parts, newSealedPart(space, batch, codes[:codeSize]))
-		codes = codes[codeSize:]
+		if len(batch.Vectors) > 0 {
+			codeSize := GetBatchCodeSize(space, len(batch.Vectors)/space.Dimension)
+			s.parts = append(s.parts, newSealedPart(space, batch, codes[:codeSize]))
+			codes = codes[codeSize:]
+		}
 	}
 	s.initialize(func() {
 		for index := range s.parts {
@@ -65,20 +67,17 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 }
 
 func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part {
-	checksumsStart := space.GetCodeSize(batch.RowCount())
-	p := part{
-		fields:         batch,
+	rowCount := len(batch.Vectors) / space.Dimension
+	rows, checksumsStart := newSealedRows(batch, rowCount), space.GetCodeSize(rowCount)
+	return part{
+		fields:         rows,
 		vectors:        batch.Vectors,
 		block:          vector.OpenBlock(space, batch.Vectors, codes[:checksumsStart]),
-		attributeIndex: attributeindex.New(batch.RowCount()),
-		checksums:      computeRowChecksums(batch, batch.RowCount(), codes[checksumsStart:]),
+		attributeIndex: attributeindex.New(rowCount),
+		checksums:      computeRowChecksums(rows, rowCount, codes[checksumsStart:]),
 		firstPosition:  batch.Positions[0],
-		endRow:         batch.RowCount(),
+		endRow:         rowCount,
 	}
-	if batch.Positions[p.endRow-1]-p.firstPosition != uint64(p.endRow-1) {
-		p.sparsePositions = batch.Positions
-	}
-	return p
 }
 
 // ID returns the segment's identity within its shard.

@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
@@ -43,27 +42,25 @@ func SpillChunks(chunks []*Chunk, scratch *[]byte, storeData func([]byte) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	spilled := newChunk(merged.space, merged.firstPosition, merged.rowCount, data, freeData)
-	spilled.isSpilled, spilled.rowCount, spilled.fieldsStart = true, merged.rowCount, merged.fieldsStart
+	spilled := newChunk(merged.space, merged.firstPosition, merged.getRowCount(), data, freeData)
+	spilled.isSpilled, spilled.positionCount, spilled.fieldsStart = true, merged.positionCount, merged.fieldsStart
+	spilled.rowCount.Store(merged.rowCount.Load())
 	spilled.block = vector.OpenBlock(merged.space, spilled.vectors, spilled.codes)
-	spilled.checksums = computeRowChecksums(merged, merged.rowCount, encodeVectorChecksums(merged.vectors, merged.space.Dimension))
+	spilled.checksums = computeRowChecksums(merged, merged.getRowCount(), encodeVectorChecksums(merged.vectors, merged.space.Dimension))
 	return spilled, nil
 }
 
 func mergeChunks(chunks []*Chunk, buffer *[]byte) *Chunk {
 	rowCount, fieldBytes := 0, 0
 	for _, c := range chunks {
-		rowCount, fieldBytes = rowCount+c.rowCount, fieldBytes+len(c.data)-c.fieldsStart
+		rowCount, fieldBytes = rowCount+c.getRowCount(), fieldBytes+len(c.data)-c.fieldsStart
 	}
 	size := getChunkSize(chunks[0].space, rowCount) + fieldBytes
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
 	merged := newChunk(chunks[0].space, chunks[0].firstPosition, rowCount, *buffer, func() {})
 	for _, c := range chunks {
-		for row := range c.rowCount {
-			merged.appendRow(&record.Row{
-				Key: c.GetKey(row), Attributes: c.GetAttributes(row), Deleted: c.IsDeleted(row),
-				Vector: c.data[c.vectorsStart+row*c.vectorSize:][:c.vectorSize],
-			})
+		for _, write := range c.iterateWrites(c.getLastPosition()) {
+			merged.appendWrite(&write)
 		}
 	}
 	merged.block.Extend(rowCount)

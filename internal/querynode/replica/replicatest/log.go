@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -16,6 +17,8 @@ import (
 type Log struct {
 	ShardID   shard.ID
 	Dimension int
+	// FeatureVersion selects the format of EncodeSegment.
+	FeatureVersion feature.Version
 	// rows[i] has position i+1.
 	rows []record.Row
 	// records[i] holds the positions after recordStarts[i].

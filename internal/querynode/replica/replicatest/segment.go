@@ -14,7 +14,7 @@ import (
 // A nil isStored selects every row.
 func (l *Log) EncodeSegment(id manifest.SegmentID, isStored func(position uint64) bool) (manifest.Segment, []byte, error) {
 	var buffer bytes.Buffer
-	writer := segment.NewWriter(&buffer, segment.Header{Shard: l.ShardID, Dimension: l.Dimension, Start: id.Start, End: id.End})
+	writer := segment.NewWriter(&buffer, segment.Header{Shard: l.ShardID, Dimension: l.Dimension, Start: id.Start, End: id.End}, l.FeatureVersion)
 	for position := id.Start + 1; position <= id.End; position++ {
 		if isStored == nil || isStored(position) {
 			if err := writer.Append(position, l.GetRow(position)); err != nil {
