@@ -61,6 +61,8 @@ type Client struct {
 	readClocks   func() clock.Instant
 	// collectionIDs maps the name of each collection that the Client writes to its last known ID.
 	collectionIDs sync.Map
+	// producerTargets maps the ID of each collection that producer has written to its name.
+	producerTargets sync.Map
 }
 
 // New returns a Client. It connects on the first call.
@@ -107,7 +109,9 @@ func (c *Client) Ping(ctx context.Context) error {
 	return &Error{Code: codes.Unavailable, Message: errors.Join(errs...).Error(), Retryable: true}
 }
 
-// Close closes the connections. Calls in progress fail.
+// Close frees the Client's entries in the cluster's retry tables, for which it waits at most one second, and
+// closes the connections. Calls in progress fail.
 func (c *Client) Close() error {
+	c.closeProducer()
 	return c.balancer.close()
 }

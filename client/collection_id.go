@@ -22,6 +22,7 @@ func (c *Client) runWithCollectionID(ctx context.Context, name string, options *
 			return writeFailure
 		}
 		c.collectionIDs.CompareAndDelete(name, collectionID)
+		c.producerTargets.Delete(collectionID)
 		if outcome.mayHaveWritten() {
 			return writeFailure
 		}

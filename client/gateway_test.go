@@ -44,6 +44,9 @@ func serveGatewayWithHealth(t *testing.T, listener net.Listener, healthServer *h
 		if describe, isDescribe := request.(*veclogv1.DescribeCollectionRequest); isDescribe && describe.AllowStale {
 			return &veclogv1.Collection{Id: cachedCollectionID}, nil
 		}
+		if _, isClose := request.(*veclogv1.CloseProducerRequest); isClose {
+			return &veclogv1.CloseProducerResponse{}, nil
+		}
 		return handle(ctx, request)
 	}))
 	veclogv1.RegisterVeclogServer(server, veclogv1.UnimplementedVeclogServer{})

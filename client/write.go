@@ -108,7 +108,9 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 		},
 	}
 	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
-		collectionID = resolvedID
+		if collectionID = resolvedID; producer != nil {
+			c.addProducerTarget(collection, collectionID)
+		}
 		return c.runCall(ctx, attempts)
 	})
 	if failure != nil {

@@ -11,6 +11,7 @@ http:
       additional_bindings: [{post: "/v1/collections/{name}/drop", body: "*"}]
     - {selector: veclog.v1.Veclog.Insert, post: "/v1/collections/{collection}/insert", body: "*"}
     - {selector: veclog.v1.Veclog.Delete, post: "/v1/collections/{collection}/delete", body: "*"}
+    - {selector: veclog.v1.Veclog.CloseProducer, post: "/v1/collections/{collection}/close-producer", body: "*"}
     - {selector: veclog.v1.Veclog.Search, post: "/v1/collections/{collection}/search", body: "*"}
     - {selector: veclog.v1.Veclog.Get, post: "/v1/collections/{collection}/get", body: "*"}
     - {selector: veclog.v1.Veclog.Count, post: "/v1/collections/{collection}/count", body: "*"}

@@ -958,6 +958,104 @@ func (x *Producer) GetRetryAgeMs() uint32 {
 	return 0
 }
 
+type CloseProducerRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// Producer.id of the earlier writes.
+	ProducerId []byte `protobuf:"bytes,2,opt,name=producer_id,json=producerId,proto3" json:"producer_id,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID.
+	ExpectedId    string `protobuf:"bytes,3,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseProducerRequest) Reset() {
+	*x = CloseProducerRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseProducerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseProducerRequest) ProtoMessage() {}
+
+func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
+func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CloseProducerRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *CloseProducerRequest) GetProducerId() []byte {
+	if x != nil {
+		return x.ProducerId
+	}
+	return nil
+}
+
+func (x *CloseProducerRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+type CloseProducerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseProducerResponse) Reset() {
+	*x = CloseProducerResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseProducerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseProducerResponse) ProtoMessage() {}
+
+func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
+func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+}
+
 type InsertRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -976,7 +1074,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1086,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1099,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -1062,7 +1160,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1172,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1185,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -1135,7 +1233,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1245,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1258,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -1189,7 +1287,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1299,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1312,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -1241,7 +1339,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1351,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1364,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -1291,7 +1389,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1401,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1414,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -1359,7 +1457,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1469,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1482,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -1416,7 +1514,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1526,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1539,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -1505,7 +1603,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1615,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1628,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -1616,7 +1714,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1726,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1739,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Hit) GetKey() string {
@@ -1685,7 +1783,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1795,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1808,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -1746,7 +1844,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1856,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1869,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -1813,7 +1911,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1923,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1936,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -1866,7 +1964,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1976,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1989,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -1925,7 +2023,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2035,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2048,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -1979,7 +2077,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2089,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2102,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -2046,7 +2144,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2156,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2169,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -2097,7 +2195,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2207,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2220,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -2141,7 +2239,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2251,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2264,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -2185,7 +2283,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2295,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2308,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -2237,7 +2335,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2347,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2360,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -2323,7 +2421,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2433,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2446,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -2368,7 +2466,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2478,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2491,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -2420,7 +2518,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2530,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2543,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -2483,7 +2581,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2593,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2606,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -2568,7 +2666,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2678,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2691,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 type GetStatusResponse struct {
@@ -2609,7 +2707,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2719,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2732,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2689,7 +2787,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2799,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2812,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2807,7 +2905,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2917,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2930,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -2874,7 +2972,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +2984,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +2997,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -2926,7 +3024,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3036,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3049,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -2988,7 +3086,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3098,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3111,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3096,7 +3194,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3206,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3219,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -3240,7 +3338,16 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x126\n" +
 	"\x17lowest_pending_sequence\x18\x03 \x01(\x04R\x15lowestPendingSequence\x12 \n" +
 	"\fretry_age_ms\x18\x04 \x01(\rR\n" +
-	"retryAgeMs\"\xeb\x01\n" +
+	"retryAgeMs\"x\n" +
+	"\x14CloseProducerRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x1f\n" +
+	"\vproducer_id\x18\x02 \x01(\fR\n" +
+	"producerId\x12\x1f\n" +
+	"\vexpected_id\x18\x03 \x01(\tR\n" +
+	"expectedId\"\x17\n" +
+	"\x15CloseProducerResponse\"\xeb\x01\n" +
 	"\rInsertRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -3440,8 +3547,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\xcf\n" +
-	"\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\xa3\v\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
@@ -3449,7 +3555,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0eDropCollection\x12 .veclog.v1.DropCollectionRequest\x1a!.veclog.v1.DropCollectionResponse\x12<\n" +
 	"\x06Insert\x12\x18.veclog.v1.InsertRequest\x1a\x18.veclog.v1.WriteResponse\x12<\n" +
 	"\x06Delete\x12\x18.veclog.v1.DeleteRequest\x1a\x18.veclog.v1.WriteResponse\x12P\n" +
-	"\vWriteStream\x12\x1d.veclog.v1.WriteStreamRequest\x1a\x1e.veclog.v1.WriteStreamResponse(\x010\x01\x12=\n" +
+	"\vWriteStream\x12\x1d.veclog.v1.WriteStreamRequest\x1a\x1e.veclog.v1.WriteStreamResponse(\x010\x01\x12R\n" +
+	"\rCloseProducer\x12\x1f.veclog.v1.CloseProducerRequest\x1a .veclog.v1.CloseProducerResponse\x12=\n" +
 	"\x06Search\x12\x18.veclog.v1.SearchRequest\x1a\x19.veclog.v1.SearchResponse\x124\n" +
 	"\x03Get\x12\x15.veclog.v1.GetRequest\x1a\x16.veclog.v1.GetResponse\x12:\n" +
 	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12N\n" +
@@ -3476,7 +3583,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DrainNodeRequest)(nil),          // 0: veclog.v1.DrainNodeRequest
 	(*DrainNodeResponse)(nil),         // 1: veclog.v1.DrainNodeResponse
@@ -3494,111 +3601,115 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DropIndexResponse)(nil),         // 13: veclog.v1.DropIndexResponse
 	(*Row)(nil),                       // 14: veclog.v1.Row
 	(*Producer)(nil),                  // 15: veclog.v1.Producer
-	(*InsertRequest)(nil),             // 16: veclog.v1.InsertRequest
-	(*DeleteRequest)(nil),             // 17: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),             // 18: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),             // 19: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),        // 20: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),             // 21: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),       // 22: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),            // 23: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),             // 24: veclog.v1.SearchRequest
-	(*Hit)(nil),                       // 25: veclog.v1.Hit
-	(*SearchResponse)(nil),            // 26: veclog.v1.SearchResponse
-	(*GetRequest)(nil),                // 27: veclog.v1.GetRequest
-	(*GetResponse)(nil),               // 28: veclog.v1.GetResponse
-	(*CountRequest)(nil),              // 29: veclog.v1.CountRequest
-	(*CountResponse)(nil),             // 30: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),        // 31: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),       // 32: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),              // 33: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),             // 34: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),         // 35: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                     // 36: veclog.v1.Shard
-	(*ListShardsResponse)(nil),        // 37: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),            // 38: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 39: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                // 40: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),          // 41: veclog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 42: veclog.v1.GetStatusResponse
-	(*NodeStatus)(nil),                // 43: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),           // 44: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),             // 45: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),          // 46: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),               // 47: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),               // 48: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 49: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 50: google.protobuf.Struct
+	(*CloseProducerRequest)(nil),      // 16: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),     // 17: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),             // 18: veclog.v1.InsertRequest
+	(*DeleteRequest)(nil),             // 19: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),             // 20: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),             // 21: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),        // 22: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),             // 23: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),       // 24: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),            // 25: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),             // 26: veclog.v1.SearchRequest
+	(*Hit)(nil),                       // 27: veclog.v1.Hit
+	(*SearchResponse)(nil),            // 28: veclog.v1.SearchResponse
+	(*GetRequest)(nil),                // 29: veclog.v1.GetRequest
+	(*GetResponse)(nil),               // 30: veclog.v1.GetResponse
+	(*CountRequest)(nil),              // 31: veclog.v1.CountRequest
+	(*CountResponse)(nil),             // 32: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),        // 33: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),       // 34: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),              // 35: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),             // 36: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),         // 37: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                     // 38: veclog.v1.Shard
+	(*ListShardsResponse)(nil),        // 39: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),            // 40: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 41: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                // 42: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),          // 43: veclog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 44: veclog.v1.GetStatusResponse
+	(*NodeStatus)(nil),                // 45: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 46: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 47: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 48: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 49: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 50: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 51: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 52: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	49, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	49, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	51, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	51, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	2,  // 2: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	50, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	50, // 4: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	52, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	52, // 4: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
 	14, // 5: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	15, // 6: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
 	15, // 7: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	18, // 8: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	21, // 9: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	23, // 10: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	19, // 11: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	48, // 12: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	50, // 13: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	50, // 14: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	25, // 15: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	20, // 8: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	23, // 9: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	25, // 10: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	21, // 11: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	50, // 12: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	52, // 13: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	52, // 14: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	27, // 15: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
 	14, // 16: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
 	14, // 17: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	36, // 18: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	47, // 19: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	40, // 20: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	43, // 21: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	46, // 22: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	44, // 23: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	45, // 24: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	45, // 25: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	38, // 18: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	49, // 19: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	42, // 20: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	45, // 21: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	48, // 22: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	46, // 23: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	47, // 24: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	47, // 25: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
 	2,  // 26: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	47, // 27: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	49, // 27: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
 	3,  // 28: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
 	4,  // 29: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
 	6,  // 30: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
 	7,  // 31: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	16, // 32: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	17, // 33: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	20, // 34: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	24, // 35: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	27, // 36: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	29, // 37: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	31, // 38: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	33, // 39: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	10, // 40: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	11, // 41: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	12, // 42: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	35, // 43: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	38, // 44: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	41, // 45: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	0,  // 46: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	2,  // 47: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	5,  // 48: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	2,  // 49: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	8,  // 50: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	19, // 51: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	19, // 52: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	22, // 53: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	26, // 54: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	28, // 55: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	30, // 56: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	32, // 57: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	34, // 58: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	9,  // 59: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	9,  // 60: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	13, // 61: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	37, // 62: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	39, // 63: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	42, // 64: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	1,  // 65: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	47, // [47:66] is the sub-list for method output_type
-	28, // [28:47] is the sub-list for method input_type
+	18, // 32: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	19, // 33: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	22, // 34: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	16, // 35: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	26, // 36: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	29, // 37: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	31, // 38: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	33, // 39: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	35, // 40: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	10, // 41: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	11, // 42: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	12, // 43: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	37, // 44: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	40, // 45: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	43, // 46: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	0,  // 47: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	2,  // 48: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	5,  // 49: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	2,  // 50: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	8,  // 51: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	21, // 52: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	21, // 53: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	24, // 54: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	17, // 55: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	28, // 56: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	30, // 57: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	32, // 58: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	34, // 59: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	36, // 60: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	9,  // 61: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	9,  // 62: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	13, // 63: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	39, // 64: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	41, // 65: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	44, // 66: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	1,  // 67: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	48, // [48:68] is the sub-list for method output_type
+	28, // [28:48] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -3611,14 +3722,14 @@ func file_api_veclogv1_veclog_proto_init() {
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Veclog_Insert_FullMethodName             = "/veclog.v1.Veclog/Insert"
 	Veclog_Delete_FullMethodName             = "/veclog.v1.Veclog/Delete"
 	Veclog_WriteStream_FullMethodName        = "/veclog.v1.Veclog/WriteStream"
+	Veclog_CloseProducer_FullMethodName      = "/veclog.v1.Veclog/CloseProducer"
 	Veclog_Search_FullMethodName             = "/veclog.v1.Veclog/Search"
 	Veclog_Get_FullMethodName                = "/veclog.v1.Veclog/Get"
 	Veclog_Count_FullMethodName              = "/veclog.v1.Veclog/Count"
@@ -61,6 +62,9 @@ type VeclogClient interface {
 	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
+	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
+	// Without this call the entries expire after 5 minutes.
+	CloseProducer(ctx context.Context, in *CloseProducerRequest, opts ...grpc.CallOption) (*CloseProducerResponse, error)
 	// Returns the nearest neighbors of a vector or of a stored row. They are exact unless the collection has an index.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	// Returns the rows that exist among the given keys.
@@ -167,6 +171,16 @@ func (c *veclogClient) WriteStream(ctx context.Context, opts ...grpc.CallOption)
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Veclog_WriteStreamClient = grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse]
+
+func (c *veclogClient) CloseProducer(ctx context.Context, in *CloseProducerRequest, opts ...grpc.CallOption) (*CloseProducerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CloseProducerResponse)
+	err := c.cc.Invoke(ctx, Veclog_CloseProducer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *veclogClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -318,6 +332,9 @@ type VeclogServer interface {
 	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
+	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
+	// Without this call the entries expire after 5 minutes.
+	CloseProducer(context.Context, *CloseProducerRequest) (*CloseProducerResponse, error)
 	// Returns the nearest neighbors of a vector or of a stored row. They are exact unless the collection has an index.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	// Returns the rows that exist among the given keys.
@@ -372,6 +389,9 @@ func (UnimplementedVeclogServer) Delete(context.Context, *DeleteRequest) (*Write
 }
 func (UnimplementedVeclogServer) WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error {
 	return status.Error(codes.Unimplemented, "method WriteStream not implemented")
+}
+func (UnimplementedVeclogServer) CloseProducer(context.Context, *CloseProducerRequest) (*CloseProducerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseProducer not implemented")
 }
 func (UnimplementedVeclogServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
@@ -544,6 +564,24 @@ func _Veclog_WriteStream_Handler(srv interface{}, stream grpc.ServerStream) erro
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Veclog_WriteStreamServer = grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]
+
+func _Veclog_CloseProducer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloseProducerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).CloseProducer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_CloseProducer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).CloseProducer(ctx, req.(*CloseProducerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Veclog_Search_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SearchRequest)
@@ -784,6 +822,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Delete",
 			Handler:    _Veclog_Delete_Handler,
+		},
+		{
+			MethodName: "CloseProducer",
+			Handler:    _Veclog_CloseProducer_Handler,
 		},
 		{
 			MethodName: "Search",

@@ -29,7 +29,7 @@ type Config struct {
 	ConnectionCount, MaxPendingRequests int
 	UnaryWrites                         bool
 	RequestTimeout                      time.Duration
-	RetryWrites                         bool
+	RetryWrites, SendsRequestIDs        bool
 
 	TrialCount                     int
 	LatencyLimit                   time.Duration
@@ -90,6 +90,7 @@ func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.PreloadRowCount, "preload-rows", c.PreloadRowCount, "rows inserted and flushed before the measurement")
 	flags.DurationVar(&c.ExactCheckInterval, "exact-check-interval", c.ExactCheckInterval, "interval between searches that are compared with every key")
 	flags.BoolVar(&c.RetryWrites, "retry-writes", c.RetryWrites, "retry writes that are refused or time out")
+	flags.BoolVar(&c.SendsRequestIDs, "request-ids", c.SendsRequestIDs, "give every write its own request_id instead of a producer sequence")
 	flags.Int64Var(&c.StartUnixTime, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
 	flags.StringVar(&c.TimeSeriesFile, "time-series", c.TimeSeriesFile, "write one JSON object per second to this file")
 	flags.StringVar(&c.ProfileDirectory, "profile-dir", c.ProfileDirectory, "save a CPU profile of every node and of the generator in this directory")

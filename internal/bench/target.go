@@ -60,6 +60,7 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 		model.KeyPrefix, model.SharedCollection = rand.Text()[:8]+"-", true
 	}
 	t.session = load.NewSession(t.client, t.collection, model)
+	t.session.SendsRequestIDs = config.SendsRequestIDs
 	t.session.SingleGateway = t.cluster.local != nil && config.Cluster.GatewayCount == 1 && !slices.Contains(config.FaultRoles, metapb.RoleGateway)
 	if err := t.preloadRows(ctx, config); err != nil {
 		return nil, fmt.Errorf("preload: %w", err)

@@ -35,6 +35,7 @@ var requiredPermissions = indexPermissions([]callPermission{
 	{security.Write, veclogv1.Veclog_Insert_FullMethodName, "POST /v1/collections/{collection=*}/insert"},
 	{security.Write, veclogv1.Veclog_Delete_FullMethodName, "POST /v1/collections/{collection=*}/delete"},
 	{security.Write, veclogv1.Veclog_WriteStream_FullMethodName, ""},
+	{security.Write, veclogv1.Veclog_CloseProducer_FullMethodName, "POST /v1/collections/{collection=*}/close-producer"},
 	{security.Write, veclogv1.Veclog_Flush_FullMethodName, "POST /v1/collections/{collection=*}/flush"},
 	{security.Admin, veclogv1.Veclog_CreateCollection_FullMethodName, "POST /v1/collections"},
 	{security.Admin, veclogv1.Veclog_DropCollection_FullMethodName, "DELETE /v1/collections/{name=*}"},

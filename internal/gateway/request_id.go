@@ -24,7 +24,7 @@ func hashRequestID(requestID string) record.ProducerID {
 func (s *service) claimRequestID(ctx context.Context, prepared *preparedWrite, requestID string) error {
 	schema := prepared.target.schema
 	claim := logclient.Write{Shard: shard.RouteKey(requestID, schema.ShardCount)}
-	claim.Producer, claim.PayloadHash = hashRequestID(claimPrefix+requestID), prepared.writes[0].PayloadHash
+	claim.WriteHeader = record.NewClaim(hashRequestID(claimPrefix+requestID), prepared.writes[0].PayloadHash, prepared.insertBytes > 0)
 	failure := s.log.Append(ctx, schema, []logclient.Write{claim})[0].Err
 	switch {
 	case failure == nil:

@@ -103,7 +103,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 		}
 	}
 	addMethods(limiters.insert, defaultTimeout, maxWriteTimeout, "Insert")
-	addMethods(limiters.delete, defaultTimeout, maxWriteTimeout, "Delete")
+	addMethods(limiters.delete, defaultTimeout, maxWriteTimeout, "Delete", "CloseProducer")
 	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count", "ExportShard")
 	addMethods(limiters.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "DrainNode", "Explain", "GetStatus")
 	addMethods(limiters.control, defaultTimeout, maxTimeout, "CreateIndex", "DescribeIndex", "DropIndex")

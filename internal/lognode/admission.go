@@ -12,19 +12,19 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 )
 
-// byteUsage holds totals over a node's replicas, of one collection or of all.
-type byteUsage struct {
+// replicaUsage holds totals over a node's replicas, of one collection or of all.
+type replicaUsage struct {
 	// backlogBytes is the sum of shardLog.backlogBytes.
 	backlogBytes atomic.Int64
 	// queuedBytes is the sum of group.queuedBytes.
 	queuedBytes atomic.Int64
+	// retryEntryCount is the sum of group.retryEntryCount.
+	retryEntryCount atomic.Int64
 }
 
 // nodeUsage holds the totals over all replicas of a node.
 type nodeUsage struct {
-	byteUsage
-	// retryEntryCount is updated on each slow tick.
-	retryEntryCount atomic.Int64
+	replicaUsage
 	// These are copies of the store's usage, which is too slow to read for each record.
 	freeDiskBytes, storedEntryCount atomic.Int64
 }
@@ -38,6 +38,21 @@ func (g *group) addQueuedBytes(change int64) {
 	g.queuedBytes += change
 	g.collection.usage.queuedBytes.Add(change)
 	g.node.usage.queuedBytes.Add(change)
+}
+
+func (g *group) addRetryEntries(change int64) {
+	if change != 0 {
+		g.retryEntryCount += change
+		g.collection.usage.retryEntryCount.Add(change)
+		g.node.usage.retryEntryCount.Add(change)
+	}
+}
+
+// takeRetryEntryChange returns by how many entries the retry table has grown since the previous call.
+func (s *shardLog) takeRetryEntryChange() int64 {
+	previous := s.retryEntryCount
+	s.retryEntryCount = int64(s.retries.Len())
+	return s.retryEntryCount - previous
 }
 
 func (n *logNode) sampleStoreUsage() {
@@ -77,7 +92,7 @@ func newAdmissionControl(n *logNode) *admissionControl {
 		admission.DiskSpace:        fmt.Sprintf("the free disk space of log node %s is too close to disk-reserve (%d bytes)", n.name, limits.DiskReserveBytes),
 		admission.ReplicaDiskSpace: "the shard's checkpoint is overdue, and the free disk space of a log replica is too close to its disk-reserve",
 		admission.StoredEntries:    fmt.Sprintf("the log node's entry index has reached max-stored-entries (%d)", limits.StoredEntryCount),
-		admission.RetryEntries:     fmt.Sprintf("the log node's retry tables have reached max-retry-entries (%d)", limits.RetryEntryCount),
+		admission.RetryEntries:     fmt.Sprintf("the retry tables of the shard or collection have reached their share of max-retry-entries (%d)", limits.RetryEntryCount),
 		admission.QueryLag:         fmt.Sprintf("every query replica of the shard is behind by more than max-query-lag (%s)", limits.QueryLag),
 		admission.Queue:            fmt.Sprintf("the uncommitted writes of the shard or collection have reached their share of max-queued (%d bytes)", limits.QueuedBytes),
 	} {
@@ -111,6 +126,7 @@ func (a *admissionControl) isDiskLow() bool {
 // recordVerdict is the decision for the writes of one record, by kind of write.
 type recordVerdict struct {
 	insertReason, deleteReason admission.Reason
+	retryEntries               admission.Usage
 }
 
 // checkRecord runs on the group's worker.
@@ -127,6 +143,7 @@ func (a *admissionControl) checkRecord(g *group, s *shardLog, r record.Record) (
 	if state.IsStalled {
 		state.ReplicaFreeDiskBytes = a.findLeastDiskHeadroom(g) + a.insertLimits.DiskReserveBytes
 	}
+	verdict.retryEntries = admission.Usage{Shard: s.retryEntryCount, Collection: g.collection.usage.retryEntryCount.Load(), Node: a.usage.retryEntryCount.Load()}
 	size := int64(len(r.Bytes()))
 	if verdict.insertReason = a.insertLimits.CheckRecord(&state, size); verdict.insertReason != admission.Admitted {
 		verdict.deleteReason = a.deleteLimits.CheckRecord(&state, 0)
@@ -141,7 +158,11 @@ func (a *admissionControl) admitWrite(s *shardLog, verdict recordVerdict, header
 		limits, reason = &a.deleteLimits, verdict.deleteReason
 	}
 	if reason == admission.Admitted {
-		if a.usage.retryEntryCount.Load() < limits.RetryEntryCount || s.retries.UnblocksProducer(header) {
+		if header.IsInsertClaim() {
+			// Otherwise the claims of refused inserts would use up the entries that are reserved for deletes.
+			limits = &a.insertLimits
+		}
+		if limits.AdmitsRetryEntry(verdict.retryEntries) || s.retries.UnblocksProducer(header) || header.IsProducerClose() {
 			return nil
 		}
 		reason = admission.RetryEntries

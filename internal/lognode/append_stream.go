@@ -32,7 +32,7 @@ var (
 	failureMismatch       = &failure{code: logpb.Code_CODE_PAYLOAD_MISMATCH, message: "the request_id or producer.sequence was already used with other rows"}
 	failureExpired        = &failure{
 		code:    logpb.Code_CODE_EXPIRED,
-		message: fmt.Sprintf("the sequence is below the producer's lowest_pending_sequence, or the first attempt is older than %s", limits.MaxRetryAge),
+		message: fmt.Sprintf("the sequence is below the producer's lowest_pending_sequence, the producer is closed, or the first attempt is older than %s", limits.MaxRetryAge),
 	}
 )
 

@@ -43,12 +43,14 @@ func (g *group) applyRecords(data []byte) error {
 	if !g.isServing() {
 		g.clock = logClock{logTime: logTime, observedAt: g.worker.now}
 	}
-	previousBytes := g.appliedBytes
+	previousBytes, retryEntryChange := g.appliedBytes, int64(0)
 	for index := range records {
 		if err := g.applyRecord(&records[index], logTime); err != nil {
 			return err
 		}
+		retryEntryChange += g.getShard(records[index].shardIndex).takeRetryEntryChange()
 	}
+	g.addRetryEntries(retryEntryChange)
 	g.addBacklogBytes(g.appliedBytes - previousBytes)
 	g.worker.decodedRecords = resetSlice(records)
 	return nil
@@ -68,7 +70,7 @@ func (g *group) applyRecord(r *positionedRecord, logTime time.Duration) error {
 		for index := range r.WriteCount() {
 			header, rowCount := r.GetWrite(index)
 			if position += uint64(rowCount); rowCount == 0 {
-				s.retries.CommitClaim(&header, logTime)
+				g.applyClaim(s, &header, logTime)
 			} else {
 				s.retries.Insert(&header, position, logTime)
 			}

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -160,7 +161,7 @@ func (c *testCluster) createCollection(shardCount, groupCount uint32) *metapb.Co
 
 func (c *testCluster) createUnplacedCollection(shardCount, groupCount uint32) *metapb.Collection {
 	collection, err := c.meta.Store.CreateCollection(c.newContext(), &metapb.Collection{
-		Name: "images", Dimension: testDimension, Metric: metapb.Metric_METRIC_L2,
+		Name: "images-" + rand.Text(), Dimension: testDimension, Metric: metapb.Metric_METRIC_L2,
 		ShardCount: shardCount, LogGroupCount: groupCount, SealIntervalNs: int64(time.Second),
 	})
 	require.NoError(c.t, err)

@@ -29,7 +29,7 @@ type collection struct {
 	frozen atomic.Bool
 	// groups is indexed by group. Only a group's worker stores its element, which is nil without a replica.
 	groups []atomic.Pointer[group]
-	usage  byteUsage
+	usage  replicaUsage
 }
 
 // getCollection returns nil for a collection that is unknown, unplaced or dropped.

@@ -9,16 +9,13 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/wal"
 )
 
-const (
-	// retryEntryMemoryBytes is an upper estimate of the heap that one retry table entry takes.
-	retryEntryMemoryBytes = 80
-	// storedEntryMemoryBytes is the size of a stored Raft entry's index slot, with unused slice capacity.
-	storedEntryMemoryBytes = 48
-)
+// storedEntryMemoryBytes is the size of a stored Raft entry's index slot, with unused slice capacity.
+const storedEntryMemoryBytes = 48
 
 // Config holds the settings of a log node. RegisterFlags describes them.
 type Config struct {
@@ -103,7 +100,7 @@ func (c *Config) resolve(memoryLimit node.ByteSize) error {
 		c.CacheSize = min(memoryLimit/8, 192<<20)
 	}
 	if c.MaxRetryEntries == 0 {
-		c.MaxRetryEntries = min(int64(memoryLimit)/4/retryEntryMemoryBytes, 16<<20)
+		c.MaxRetryEntries = int64(memoryLimit) / 4 / retrytable.EntryMemoryBytes
 	}
 	return nil
 }

@@ -69,7 +69,7 @@ type group struct {
 	commitNotices []*raftpb.Message
 	// pendingWriteCount is the number of storage appends whose responses are outstanding.
 	pendingWriteCount int
-	// retryEntryCount is this group's contribution to nodeUsage.retryEntryCount.
+	// retryEntryCount is the sum of shardLog.retryEntryCount.
 	retryEntryCount int64
 	dirty           bool
 	// closeCode is the answer to every request once the replica is closed.
@@ -94,8 +94,10 @@ type shardLog struct {
 	stall        admission.StallDetector
 	queryLag     admission.LagTracker
 	// retries also holds a leader's unapplied writes, so its last position is the last one assigned.
-	retries       *retrytable.Table
-	subscriptions []*subscription
+	retries *retrytable.Table
+	// retryEntryCount is the size of retries as of the last takeRetryEntryChange.
+	retryEntryCount int64
+	subscriptions   []*subscription
 }
 
 // logClock derives the log time from the last applied timestamp and the local monotonic clock. Log time
@@ -171,7 +173,7 @@ func (g *group) close(code logpb.Code) {
 		g.reattachSubscriptions(s)
 		g.addBacklogBytes(-s.backlogBytes)
 	}
-	g.node.usage.retryEntryCount.Add(-g.retryEntryCount)
+	g.addRetryEntries(-g.retryEntryCount)
 	g.collection.groups[g.id.Index].Store(nil)
 	delete(g.worker.groups, g.id)
 	g.node.metrics.replicas.Dec()

@@ -80,7 +80,7 @@ func (g *group) runMaintenance() {
 	if g.appliedIndex > g.getLastMark().index {
 		g.addMark()
 	}
-	var retryEntryCount, backlogChange int64
+	var retryEntryChange, backlogChange int64
 	for slot, s := range g.shards {
 		s.checkpoint = max(s.checkpoint, g.node.checkpoints.get(s.id))
 		s.stall.RecordCheckpoint(g.worker.now, s.checkpoint, s.head, time.Duration(g.collection.schema.SealIntervalNs))
@@ -88,11 +88,10 @@ func (g *group) runMaintenance() {
 		backlogChange += backlogBytes - s.backlogBytes
 		s.backlogBytes = backlogBytes
 		s.retries.Expire(g.getLogTime())
-		retryEntryCount += int64(s.retries.Len())
+		retryEntryChange += s.takeRetryEntryChange()
 	}
 	g.addBacklogBytes(backlogChange)
-	g.node.usage.retryEntryCount.Add(retryEntryCount - g.retryEntryCount)
-	g.retryEntryCount = retryEntryCount
+	g.addRetryEntries(retryEntryChange)
 	g.stampFlushedMarks()
 	if err := g.truncateLog(); err != nil {
 		g.abort(err)

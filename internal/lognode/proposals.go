@@ -138,6 +138,13 @@ func (g *group) answerRetry(s *shardLog, header *record.WriteHeader, isClaim boo
 	} else {
 		outcome, position = s.retries.Lookup(header)
 	}
+	if outcome == retrytable.Absent && header.Sequence != 0 && g.isProducerClosed(header.Producer) {
+		outcome = retrytable.Expired
+	} else if outcome == retrytable.Absent && header.IsProducerClose() && !g.hasProducer(header.Producer) {
+		// Nothing is to be freed, so the log need not record the close.
+		g.worker.output.acknowledgeWaiters([]waiter{{stream: stream, writeID: writeID}})
+		return true
+	}
 	switch outcome {
 	case retrytable.Absent:
 		return false

@@ -3,6 +3,7 @@ package load
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"runtime"
@@ -22,6 +23,8 @@ type Session struct {
 	*checker.Checker
 	// SingleGateway makes every read monotonic. It holds only while one gateway process serves all reads.
 	SingleGateway bool
+	// SendsRequestIDs gives every write a random request_id.
+	SendsRequestIDs bool
 
 	client     *client.Client
 	collection string
@@ -84,15 +87,22 @@ func (s *Session) SendInsert(ctx context.Context, write *checker.Write, options 
 		write.FillVector(vector, index)
 		buffer.rows = append(buffer.rows, client.Row{Key: key, Vector: vector, Attributes: write.GetAttributes(index)})
 	}
-	response, err := s.client.Insert(ctx, s.collection, buffer.rows, options...)
+	response, err := s.client.Insert(ctx, s.collection, buffer.rows, s.addRequestID(options)...)
 	return endWrite(write, response, err), err
 }
 
 // Delete deletes each key.
 func (s *Session) Delete(ctx context.Context, keys []uint64, options ...client.WriteOption) (WriteResult, error) {
 	write := s.BeginWrite(keys, true)
-	response, err := s.client.Delete(ctx, s.collection, write.Keys, options...)
+	response, err := s.client.Delete(ctx, s.collection, write.Keys, s.addRequestID(options)...)
 	return endWrite(write, response, err), err
+}
+
+func (s *Session) addRequestID(options []client.WriteOption) []client.WriteOption {
+	if !s.SendsRequestIDs {
+		return options
+	}
+	return append(slices.Clip(options), client.WithRequestID(rand.Text()))
 }
 
 func endWrite(write *checker.Write, response client.WriteResult, err error) WriteResult {

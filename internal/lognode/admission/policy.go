@@ -140,6 +140,13 @@ func (l *Limits) CheckRecord(state *State, size int64) Reason {
 	return Admitted
 }
 
+// AdmitsRetryEntry reports whether a shard's retry table may grow. Shares also apply to deletes, because
+// an entry stays for minutes, during which one collection's deletes must not exclude the other collections.
+func (l Limits) AdmitsRetryEntry(entries Usage) bool {
+	l.ignoresShares = false
+	return !l.exceedsShare(entries, 1, l.RetryEntryCount-entries.Node)
+}
+
 // IsDiskLow reports whether a node is close to refusing a shard for DiskSpace, or already does.
 func (l *Limits) IsDiskLow(backlogBytes, freeDiskBytes int64) bool {
 	return backlogBytes >= (shardFreeMultiple-1)*(freeDiskBytes-l.DiskReserveBytes)/diskShareDivisor

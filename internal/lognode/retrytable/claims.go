@@ -20,6 +20,12 @@ func (t *Table) LookupClaim(header *record.WriteHeader) (Outcome, uint64) {
 	return classifyAttempt(header, stored, outcome)
 }
 
+// HasClaim reports whether the table holds a proposed or committed claim of id.
+func (t *Table) HasClaim(id record.ProducerID) bool {
+	_, outcome := t.requests.lookup(id)
+	return outcome == Duplicate
+}
+
 // ProposeClaim records a leader's claim, which CommitClaim or RollBack must follow.
 func (t *Table) ProposeClaim(header *record.WriteHeader, now time.Duration) {
 	t.requests.insert(header.Producer, result{payloadHash: header.PayloadHash, position: proposedClaimPosition}, now)
@@ -27,6 +33,5 @@ func (t *Table) ProposeClaim(header *record.WriteHeader, now time.Duration) {
 
 // CommitClaim records an applied claim, which replaces any earlier one of its ID.
 func (t *Table) CommitClaim(header *record.WriteHeader, now time.Duration) {
-	t.requests.remove(header.Producer)
 	t.requests.insert(header.Producer, result{payloadHash: header.PayloadHash, position: committedClaimPosition}, now)
 }

@@ -15,12 +15,13 @@ const EncodedEntrySize = 32
 func (t *Table) Encode(maxPosition uint64) []byte {
 	buffer := make([]byte, 0, t.Len()*EncodedEntrySize+8*len(t.producers.states)+256)
 	buffer = appendIntegers(buffer, min(t.lastPosition, maxPosition), uint64(len(t.requests.generations)))
-	for _, generation := range t.requests.generations {
+	for index := range t.requests.generations {
+		generation := &t.requests.generations[index]
 		buffer = appendIntegers(buffer, uint64(generation.start), 0)
 		entriesStart := len(buffer)
-		for id, stored := range generation.results {
-			if stored.position <= maxPosition {
-				buffer = appendIntegers(append(buffer, id[:]...), stored.payloadHash, stored.position)
+		for _, entry := range generation.entries {
+			if entry.position <= maxPosition && entry.position != removedPosition {
+				buffer = appendIntegers(append(buffer, entry.id[:]...), entry.payloadHash, entry.position)
 			}
 		}
 		setEntryCount(buffer, entriesStart)
@@ -60,14 +61,10 @@ func Decode(data []byte) (*Table, error) {
 	d := decoder{remaining: data}
 	table.lastPosition = d.readInteger()
 	for range d.readCount(16) {
-		decoded := generation{start: time.Duration(d.readInteger())}
-		count := d.readCount(EncodedEntrySize)
-		decoded.results = make(map[record.ProducerID]result, count)
-		for range count {
-			id := d.readID()
-			decoded.results[id] = d.readResult()
+		start := time.Duration(d.readInteger())
+		for range d.readCount(EncodedEntrySize) {
+			table.requests.insert(d.readID(), d.readResult(), start)
 		}
-		table.requests.generations = append(table.requests.generations, decoded)
 	}
 	for range d.readCount(40) {
 		d.readProducer(&table.producers)

@@ -136,15 +136,20 @@ func (t *producerTable) remove(header *record.WriteHeader) {
 	}
 }
 
+func (t *producerTable) removeProducer(id record.ProducerID) {
+	state := t.states[id]
+	t.entryCount -= int(state.end - state.start)
+	t.freeBlock(&state)
+	delete(t.states, id)
+}
+
 func (t *producerTable) expire(cutoff time.Duration) {
 	if (cutoff - t.sweptCutoff).Abs() < sweepInterval {
 		return
 	}
 	for id, state := range t.states {
 		if state.lastWrite < cutoff {
-			t.entryCount -= int(state.end - state.start)
-			t.freeBlock(&state)
-			delete(t.states, id)
+			t.removeProducer(id)
 		}
 	}
 	if len(t.arena) > 4*(t.entryCount+len(t.states)) {

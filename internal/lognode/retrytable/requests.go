@@ -1,59 +1,125 @@
 package retrytable
 
 import (
+	"hash/maphash"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/record"
 )
 
-// generationSpan trades map lookups per write against the time by which an entry outlives limits.RetryWindow.
-const generationSpan = time.Minute
+const (
+	// generationSpan trades probes per write against the time by which an entry outlives limits.RetryWindow.
+	generationSpan = time.Minute
+	// A slot holds an entry's index plus 1 in its low ordinalBits, and the top bits of the ID's hash above them.
+	ordinalBits = 24
+	ordinalMask = 1<<ordinalBits - 1
+	// removedPosition marks an entry that was rolled back.
+	removedPosition = math.MaxUint64 - 1
+)
+
+// idSeed keeps clients from choosing IDs that collide.
+var idSeed = maphash.MakeSeed()
 
 // requestTable holds the writes of one-request producers. It expires whole generations, so entries need
 // no timestamp and expiry needs no scan.
 type requestTable struct {
 	// generations is ordered by creation.
 	generations []generation
+	entryCount  int
 }
 
+// generation is a dense array with a hash index. A Go map takes about twice the memory, and is far slower to encode.
 type generation struct {
 	// start is the log time at creation. Every insertion precedes start+generationSpan.
 	start   time.Duration
-	results map[record.ProducerID]result
+	entries []requestEntry
+	// slots is a linear-probing table that is at most 3/4 full. Its length is a power of two, and 0 is an empty slot.
+	slots []uint32
+}
+
+type requestEntry struct {
+	id record.ProducerID
+	result
+}
+
+func hashID(id record.ProducerID) uint64 { return maphash.Comparable(idSeed, id) }
+
+func getSlotTag(hash uint64) uint32 { return uint32(hash>>32) &^ ordinalMask }
+
+// findSlot returns the slot and the entry of id, or the empty slot that ends its probe sequence and nil.
+func (g *generation) findSlot(id record.ProducerID, hash uint64) (*uint32, *requestEntry) {
+	for index := hash; ; index++ {
+		slot := &g.slots[index&uint64(len(g.slots)-1)]
+		if *slot == 0 {
+			return slot, nil
+		}
+		if *slot&^ordinalMask == getSlotTag(hash) {
+			if entry := &g.entries[*slot&ordinalMask-1]; entry.id == id {
+				return slot, entry
+			}
+		}
+	}
+}
+
+func (g *generation) growSlots() {
+	g.slots = make([]uint32, max(2*len(g.slots), 4))
+	for index := range g.entries {
+		hash := hashID(g.entries[index].id)
+		slot, _ := g.findSlot(g.entries[index].id, hash)
+		*slot = getSlotTag(hash) | uint32(index+1)
+	}
 }
 
 // lookup returns the newest result of id.
 func (t *requestTable) lookup(id record.ProducerID) (result, Outcome) {
-	for index := range slices.Backward(t.generations) {
-		if stored, found := t.generations[index].results[id]; found {
-			return stored, Duplicate
+	if len(t.generations) == 0 {
+		return result{}, Absent
+	}
+	hash := hashID(id)
+	for index := len(t.generations) - 1; index >= 0; index-- {
+		if _, entry := t.generations[index].findSlot(id, hash); entry != nil && entry.position != removedPosition {
+			return entry.result, Duplicate
 		}
 	}
 	return result{}, Absent
 }
 
 func (t *requestTable) insert(id record.ProducerID, stored result, now time.Duration) {
-	if count := len(t.generations); count == 0 || now >= t.generations[count-1].start+generationSpan {
-		t.generations = append(t.generations, generation{start: now, results: map[record.ProducerID]result{}})
+	if count := len(t.generations); count == 0 || now >= t.generations[count-1].start+generationSpan || len(t.generations[count-1].entries) == ordinalMask {
+		t.generations = append(t.generations, generation{start: now})
 	}
-	t.generations[len(t.generations)-1].results[id] = stored
+	newest, hash := &t.generations[len(t.generations)-1], hashID(id)
+	if 4*(len(newest.entries)+1) > 3*len(newest.slots) {
+		newest.growSlots()
+	}
+	slot, entry := newest.findSlot(id, hash)
+	if entry != nil {
+		entry.result = stored
+		return
+	}
+	newest.entries = append(newest.entries, requestEntry{id, stored})
+	*slot = getSlotTag(hash) | uint32(len(newest.entries))
+	t.entryCount++
 }
 
+// remove frees no memory; the entry counts until its generation expires.
 func (t *requestTable) remove(id record.ProducerID) {
+	hash := hashID(id)
 	for index := range t.generations {
-		delete(t.generations[index].results, id)
+		if _, entry := t.generations[index].findSlot(id, hash); entry != nil {
+			entry.position = removedPosition
+		}
 	}
 }
 
 func (t *requestTable) expire(cutoff time.Duration) {
-	t.generations = slices.DeleteFunc(t.generations, func(g generation) bool { return g.start+generationSpan <= cutoff })
-}
-
-func (t *requestTable) countEntries() int {
-	count := 0
-	for index := range t.generations {
-		count += len(t.generations[index].results)
-	}
-	return count
+	t.generations = slices.DeleteFunc(t.generations, func(g generation) bool {
+		isExpired := g.start+generationSpan <= cutoff
+		if isExpired {
+			t.entryCount -= len(g.entries)
+		}
+		return isExpired
+	})
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/record"
 )
 
+// EntryMemoryBytes is an upper estimate of the mean heap size of one entry that Table.Len counts.
+const EntryMemoryBytes = 48
+
 // Outcome classifies an attempt.
 type Outcome int
 
@@ -109,7 +112,13 @@ func (t *Table) Expire(now time.Duration) {
 	t.producers.expire(now - limits.RetryWindow)
 }
 
-// Len returns the number of stored writes and producers.
+// HasProducer reports whether the table holds state of a producer with sequence numbers.
+func (t *Table) HasProducer(id record.ProducerID) bool { return t.producers.contains(id) }
+
+// RemoveProducer frees a producer's entries. The caller must refuse its later attempts.
+func (t *Table) RemoveProducer(id record.ProducerID) { t.producers.removeProducer(id) }
+
+// Len returns the number of entries: one for each stored write and two for each producer.
 func (t *Table) Len() int {
-	return t.requests.countEntries() + t.producers.entryCount + len(t.producers.states)
+	return t.requests.entryCount + t.producers.entryCount + 2*len(t.producers.states)
 }

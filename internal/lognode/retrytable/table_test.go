@@ -124,7 +124,7 @@ func TestProducerReleasesEntries(t *testing.T) {
 	for sequence := uint64(1); sequence <= 1000; sequence++ {
 		table.Insert(&record.WriteHeader{Sequence: sequence, LowestPendingSequence: max(sequence, 4) - 3}, sequence, 0)
 	}
-	require.Equal(t, 5, table.Len(), "four pending writes and their producer")
+	require.Equal(t, 6, table.Len(), "four pending writes and their producer")
 	require.LessOrEqual(t, len(table.producers.arena), 16)
 	outcome, _ := table.Lookup(&record.WriteHeader{Sequence: 996})
 	require.Equal(t, Expired, outcome)
@@ -137,11 +137,36 @@ func TestEntriesExpire(t *testing.T) {
 	table.Insert(&record.WriteHeader{}, 1, 0)
 	table.Insert(&record.WriteHeader{Sequence: 1}, 2, 0)
 	table.Expire(limits.RetryWindow)
-	require.Equal(t, 3, table.Len())
+	require.Equal(t, 4, table.Len())
 	table.Expire(limits.RetryWindow + generationSpan)
 	require.Zero(t, table.Len())
 	outcome, _ := table.Lookup(&record.WriteHeader{Sequence: 1, RetryAgeMillis: uint32(limits.MaxRetryAge.Milliseconds())})
 	require.Equal(t, Expired, outcome)
+}
+
+func TestRequestEntriesAreFoundAndFitTheirEstimate(t *testing.T) {
+	const writeCount = 60_000
+	var table Table
+	buildHeader := func(position uint64) (header record.WriteHeader) {
+		appendIntegers(header.Producer[:0], position)
+		return header
+	}
+	for position := uint64(1); position <= writeCount; position++ {
+		table.Insert(new(buildHeader(position)), position, time.Duration(position)*limits.RetryWindow/writeCount)
+	}
+	restored, err := Decode(table.Encode(math.MaxUint64))
+	require.NoError(t, err)
+	for _, searched := range []*Table{&table, restored} {
+		for position := uint64(1); position <= 2*writeCount; position++ {
+			outcome, stored := searched.Lookup(new(buildHeader(position)))
+			require.Equal(t, position <= writeCount, outcome == Duplicate && stored == position)
+		}
+	}
+	byteCount := 0
+	for _, g := range table.requests.generations {
+		byteCount += cap(g.entries)*EncodedEntrySize + 4*len(g.slots)
+	}
+	require.LessOrEqual(t, byteCount, table.Len()*EntryMemoryBytes)
 }
 
 func FuzzDecode(f *testing.F) {

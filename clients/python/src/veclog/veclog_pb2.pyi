@@ -85,6 +85,50 @@ class DropCollectionResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class Index(_message.Message):
+    __slots__ = ("state", "target_recall", "measured_recall", "progress", "list_count", "error")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
+    MEASURED_RECALL_FIELD_NUMBER: _ClassVar[int]
+    PROGRESS_FIELD_NUMBER: _ClassVar[int]
+    LIST_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    state: str
+    target_recall: float
+    measured_recall: float
+    progress: float
+    list_count: int
+    error: str
+    def __init__(self, state: _Optional[str] = ..., target_recall: _Optional[float] = ..., measured_recall: _Optional[float] = ..., progress: _Optional[float] = ..., list_count: _Optional[int] = ..., error: _Optional[str] = ...) -> None: ...
+
+class CreateIndexRequest(_message.Message):
+    __slots__ = ("collection", "target_recall", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    target_recall: float
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., target_recall: _Optional[float] = ..., expected_id: _Optional[str] = ...) -> None: ...
+
+class DescribeIndexRequest(_message.Message):
+    __slots__ = ("collection",)
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    def __init__(self, collection: _Optional[str] = ...) -> None: ...
+
+class DropIndexRequest(_message.Message):
+    __slots__ = ("collection", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+
+class DropIndexResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class Row(_message.Message):
     __slots__ = ("key", "vector", "attributes", "exact_integers")
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -108,6 +152,20 @@ class Producer(_message.Message):
     lowest_pending_sequence: int
     retry_age_ms: int
     def __init__(self, id: _Optional[bytes] = ..., sequence: _Optional[int] = ..., lowest_pending_sequence: _Optional[int] = ..., retry_age_ms: _Optional[int] = ...) -> None: ...
+
+class CloseProducerRequest(_message.Message):
+    __slots__ = ("collection", "producer_id", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    PRODUCER_ID_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    producer_id: bytes
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., producer_id: _Optional[bytes] = ..., expected_id: _Optional[str] = ...) -> None: ...
+
+class CloseProducerResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class InsertRequest(_message.Message):
     __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors", "expected_id")
@@ -196,7 +254,7 @@ class StreamedResult(_message.Message):
     def __init__(self, id: _Optional[int] = ..., response: _Optional[_Union[WriteResponse, _Mapping]] = ..., code: _Optional[int] = ..., error: _Optional[_Union[ErrorDetail, _Mapping]] = ..., retry_delay_ms: _Optional[int] = ...) -> None: ...
 
 class SearchRequest(_message.Message):
-    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency")
+    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -205,6 +263,8 @@ class SearchRequest(_message.Message):
     MAX_DISTANCE_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    EXACT_FIELD_NUMBER: _ClassVar[int]
+    TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
     collection: str
     vector: _containers.RepeatedScalarFieldContainer[float]
     key: str
@@ -213,7 +273,9 @@ class SearchRequest(_message.Message):
     max_distance: float
     positions: _containers.RepeatedScalarFieldContainer[str]
     consistency: str
-    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
+    exact: bool
+    target_recall: float
+    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ...) -> None: ...
 
 class Hit(_message.Message):
     __slots__ = ("key", "distance", "attributes", "exact_integers")
@@ -228,12 +290,14 @@ class Hit(_message.Message):
     def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class SearchResponse(_message.Message):
-    __slots__ = ("hits", "position")
+    __slots__ = ("hits", "position", "exact")
     HITS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    EXACT_FIELD_NUMBER: _ClassVar[int]
     hits: _containers.RepeatedCompositeFieldContainer[Hit]
     position: str
-    def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ...) -> None: ...
+    exact: bool
+    def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ..., exact: bool = ...) -> None: ...
 
 class GetRequest(_message.Message):
     __slots__ = ("collection", "keys", "positions", "consistency")

@@ -1,0 +1,35 @@
+package record
+
+import "math"
+
+// A claim has sequence 0, which leaves its LowestPendingSequence field free to hold its kind.
+const (
+	deleteClaimKind   = 0
+	insertClaimKind   = 1
+	producerCloseKind = math.MaxUint64
+)
+
+// NewClaim returns the header of a write without rows that binds id to the payload hash of an insert or a delete.
+func NewClaim(id ProducerID, payloadHash uint64, isInsert bool) WriteHeader {
+	header := WriteHeader{Producer: id, PayloadHash: payloadHash, LowestPendingSequence: deleteClaimKind}
+	if isInsert {
+		header.LowestPendingSequence = insertClaimKind
+	}
+	return header
+}
+
+// NewProducerClose returns the header of a claim that ends a producer in one log group. It belongs in the
+// group's first shard, and needs feature version 2.
+func NewProducerClose(id ProducerID) WriteHeader {
+	return WriteHeader{Producer: id, LowestPendingSequence: producerCloseKind}
+}
+
+// IsInsertClaim reports whether h is the claim of an insert.
+func (h *WriteHeader) IsInsertClaim() bool {
+	return h.Sequence == 0 && h.LowestPendingSequence == insertClaimKind
+}
+
+// IsProducerClose reports whether h is a result of NewProducerClose.
+func (h *WriteHeader) IsProducerClose() bool {
+	return h.Sequence == 0 && h.LowestPendingSequence == producerCloseKind
+}
