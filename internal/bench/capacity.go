@@ -23,6 +23,8 @@ const (
 	maxLagSlope = 20
 )
 
+var errNotSustained = errors.New("no trial was sustained; the report describes the last")
+
 // capacitySearch finds the highest sustained value of one rate.
 type capacitySearch struct {
 	unit            string
@@ -88,8 +90,17 @@ func (s capacitySearch) findRate(ctx context.Context, config Config, progress io
 		return s.runTrials(ctx, config, progress, useNewTarget)
 	}
 	return useNewTarget(func(t *target) (*Report, error) {
-		return s.runTrials(ctx, config, progress, func(use func(*target) (*Report, error)) (*Report, error) { return use(t) })
+		report, err := s.findRateOnTarget(ctx, config, t)
+		if err != nil {
+			return report, err
+		}
+		return report, t.checkAllKeys(ctx, report)
 	})
+}
+
+// findRateOnTarget runs every trial on t, and leaves the check of every key to the caller.
+func (s capacitySearch) findRateOnTarget(ctx context.Context, config Config, t *target) (*Report, error) {
+	return s.runTrials(ctx, config, t.progress, func(use func(*target) (*Report, error)) (*Report, error) { return use(t) })
 }
 
 func (s capacitySearch) runTrials(ctx context.Context, config Config, progress io.Writer, provideTarget targetProvider) (*Report, error) {
@@ -106,7 +117,12 @@ func (s capacitySearch) runTrials(ctx context.Context, config Config, progress i
 	var best *Report
 	var trials []TrialSummary
 	for {
-		report, err := provideTarget(func(t *target) (*Report, error) { return t.runTrial(ctx, config) })
+		report, err := provideTarget(func(t *target) (*Report, error) {
+			if s.reuseTarget {
+				return t.measureTrial(ctx, config)
+			}
+			return t.runTrial(ctx, config)
+		})
 		if err != nil || report.ViolationCount > 0 {
 			return report, err
 		}
@@ -125,7 +141,7 @@ func (s capacitySearch) runTrials(ctx context.Context, config Config, progress i
 		}
 		if isExhausted {
 			report.Trials = trials
-			return report, errors.New("no trial was sustained; the report describes the last")
+			return report, errNotSustained
 		}
 		*rate = chooseNextRate(trials)
 	}
@@ -153,8 +169,9 @@ func (s capacitySearch) estimateRate(ctx context.Context, t *target, config Conf
 		Dimension: config.Dimension, DurationSeconds: seconds, Counts: counts,
 		AcknowledgedRowsPerS: float64(counts.AcknowledgedRowCount) / seconds, SearchesPerS: float64(counts.CompletedSearchCount) / seconds,
 	}
+	_, err := t.session.EvaluateSamples(ctx)
 	report.setViolations(t.session.Checker)
-	return report, nil
+	return report, err
 }
 
 // findBounds returns the highest sustained rate, or 0, and the lowest unsustained rate, or infinity.
@@ -207,12 +224,17 @@ func explainUnsustained(r *Report, config Config) string {
 
 // measureLagSlope returns the growth of the lag in milliseconds per second. With writes, the lag is the larger of
 // the acknowledgement latency and the findable latency less the search latency, which grows with the row count.
+// The search latency itself counts only if the row count is constant.
 func measureLagSlope(samples []Sample, config Config) float64 {
 	getLag := func(sample Sample) float64 {
 		if config.RowRate == 0 {
 			return sample.Search.P50
 		}
-		return max(sample.Ack.P50, sample.Findable.P50-sample.Search.P50)
+		lag := max(sample.Ack.P50, sample.Findable.P50-sample.Search.P50)
+		if config.KeyCount > 0 && config.PreloadRowCount >= config.KeyCount {
+			return max(lag, sample.Search.P50)
+		}
+		return lag
 	}
 	// The median of the pairwise slopes (the Theil-Sen estimator) ignores isolated spikes.
 	slopes := []float64{0}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -112,6 +113,8 @@ type cluster struct {
 	keepData    bool
 	// toleratedExitCounts maps a node name to the int number of exits that injected faults explain.
 	toleratedExitCounts sync.Map
+	peakDiskBytes       atomic.Uint64
+	stopDiskSampling    context.CancelFunc
 }
 
 func openCluster(ctx context.Context, config ClusterConfig, progress io.Writer) (*cluster, error) {
@@ -150,13 +153,16 @@ func startTemporaryCluster(ctx context.Context, config ClusterConfig, progress i
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	fmt.Fprintf(progress, "starting a cluster in %s\n", directory)
-	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	startCtx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	local, err := devcluster.Start(ctx, localConfig)
+	local, err := devcluster.Start(startCtx, localConfig)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	return &cluster{addresses: local.GetGRPCAddresses(), adminClient: admin, local: local, directory: directory, keepData: config.KeepData}, nil
+	c := &cluster{addresses: local.GetGRPCAddresses(), adminClient: admin, local: local, directory: directory, keepData: config.KeepData}
+	ctx, c.stopDiskSampling = context.WithCancel(ctx)
+	go c.sampleDiskUse(ctx)
+	return c, nil
 }
 
 func prepareSecurity(isEnabled bool, clusterDirectory string) (security.Config, adminClient, error) {
@@ -201,6 +207,7 @@ func (c *cluster) close(keepLogs bool, progress io.Writer) (err error) {
 	if c.local == nil {
 		return nil
 	}
+	c.stopDiskSampling()
 	c.local.Stop()
 	if c.keepData {
 		return nil

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/internal/checker"
 )
 
 // Config holds every parameter of a workload. The flag of each field describes it.
@@ -15,16 +18,23 @@ type Config struct {
 	Dimension, ShardCount, LogGroupCount int
 	Collection, Metric                   string
 	SealInterval                         time.Duration
+	VectorsFile, QueriesFile             string
+	// vectors is the content of those files.
+	vectors       *vectorSet
+	HasAttributes bool
 
-	Duration                                             time.Duration
-	RowRate, SearchRate, ProbeRate                       float64
-	FilteredOutFraction                                  float64
-	BatchSize, TopK                                      int
-	SingleRowFraction, OverwriteFraction, DeleteFraction float64
-	ZipfExponent                                         float64
-	KeyCount, PreloadRowCount                            uint64
-	ExactCheckInterval                                   time.Duration
-	StartUnixTime                                        int64
+	Duration                                                      time.Duration
+	RowRate, SearchRate, ProbeRate                                float64
+	FilteredOutFraction                                           float64
+	TargetedSearchFraction, FilteredSearchFraction, DriftFraction float64
+	FilterSelectivities                                           []float64
+	HasCorrelatedFilters                                          bool
+	BatchSize, TopK                                               int
+	SingleRowFraction, OverwriteFraction, DeleteFraction          float64
+	ZipfExponent                                                  float64
+	KeyCount, PreloadRowCount                                     uint64
+	ExactCheckInterval                                            time.Duration
+	StartUnixTime                                                 int64
 
 	ConnectionCount, MaxPendingRequests int
 	UnaryWrites                         bool
@@ -46,6 +56,12 @@ type Config struct {
 	Cluster ClusterConfig
 
 	TimeSeriesFile, ProfileDirectory string
+
+	// Phases holds the flags of each measurement of the production workload.
+	Phases        []string
+	FindsCapacity bool
+	// HandlePhaseReport, if set, receives the report of each phase but the last.
+	HandlePhaseReport func(*Report) error
 }
 
 func newPeakConfig() Config {
@@ -53,6 +69,7 @@ func newPeakConfig() Config {
 		Seed: 1, Dimension: 64, ShardCount: 256, Metric: "l2", SealInterval: 10 * time.Second,
 		Duration: time.Minute, RowRate: 40_000, SearchRate: 50, ProbeRate: 20, BatchSize: 100, TopK: 10,
 		SingleRowFraction: 0.5, OverwriteFraction: 0.1, DeleteFraction: 0.01, ZipfExponent: 1.1, ExactCheckInterval: time.Second,
+		TargetedSearchFraction: 0.5, FilterSelectivities: []float64{0.5, 0.1, 0.01},
 		ConnectionCount: 4, MaxPendingRequests: 16_384, RequestTimeout: 10 * time.Second, RetryWrites: true,
 		Cluster: newClusterConfig(),
 	}
@@ -62,6 +79,8 @@ func (c *Config) registerCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Collection, "collection", c.Collection, "create or share this collection, and keep it")
 	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the vectors, keys and schedule")
 	flags.IntVar(&c.Dimension, "dimension", c.Dimension, "vector dimension")
+	flags.StringVar(&c.VectorsFile, "vectors", c.VectorsFile, "file of real vectors, such as a .npy matrix, which sets the dimension (default: synthetic vectors)")
+	flags.StringVar(&c.QueriesFile, "queries", c.QueriesFile, "held-out queries of --vectors NAME.EXT (default: NAME-queries.EXT if it exists, or else 1% of the vectors)")
 	flags.IntVar(&c.ShardCount, "shard-count", c.ShardCount, "shards of the collection")
 	flags.IntVar(&c.LogGroupCount, "log-group-count", c.LogGroupCount, "Raft groups of the collection (0: server default)")
 	flags.StringVar(&c.Metric, "metric", c.Metric, "l2, cosine or dot")
@@ -74,30 +93,46 @@ func (c *Config) registerCommonFlags(flags *pflag.FlagSet) {
 	c.Cluster.registerFlags(flags)
 }
 
-func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
+// registerTrialFlags registers the parameters that can differ between trials on one collection.
+func (c *Config) registerTrialFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "total duration of the load")
 	flags.Float64Var(&c.RowRate, "rows-per-s", c.RowRate, "rows written per second")
 	flags.Float64Var(&c.SearchRate, "searches-per-s", c.SearchRate, "searches per second, besides the probes")
 	flags.Float64Var(&c.ProbeRate, "probes-per-s", c.ProbeRate, "findability probes per second")
 	flags.IntVar(&c.TopK, "top-k", c.TopK, "hits per search")
-	flags.Float64Var(&c.FilteredOutFraction, "filtered-out-fraction", c.FilteredOutFraction,
-		"fraction of rows that a range filter excludes from searches, but not from probes (0: no attributes or filter)")
+	flags.Float64Var(&c.TargetedSearchFraction, "targeted-search-fraction", c.TargetedSearchFraction,
+		"fraction of searches for the vector of a replaced or current row; the others are for held-out queries")
+	flags.Float64Var(&c.FilteredSearchFraction, "filtered-search-fraction", c.FilteredSearchFraction, "fraction of searches that have a range filter with random bounds")
+	flags.Float64SliceVar(&c.FilterSelectivities, "filter-selectivities", c.FilterSelectivities, "fractions of the rows that those filters pass")
+	flags.BoolVar(&c.HasCorrelatedFilters, "correlated-filters", c.HasCorrelatedFilters, "filter on an attribute that depends on the vector")
+	flags.Float64Var(&c.DriftFraction, "drift-fraction", c.DriftFraction, "fraction of the written rows and held-out queries from a topic that the preload lacks")
 	flags.Float64Var(&c.SingleRowFraction, "single-row-fraction", c.SingleRowFraction, "fraction of rows sent in single-row requests")
-	flags.Float64Var(&c.OverwriteFraction, "overwrite-fraction", c.OverwriteFraction, "fraction of rows that overwrite a Zipf-distributed key")
-	flags.Float64Var(&c.DeleteFraction, "delete-fraction", c.DeleteFraction, "fraction of rows that delete a uniformly chosen key")
-	flags.Float64Var(&c.ZipfExponent, "zipf-exponent", c.ZipfExponent, "skew of the overwritten keys")
-	flags.Uint64Var(&c.KeyCount, "key-count", c.KeyCount, "size of the key set, which is overwritten cyclically once full (0: unbounded)")
-	flags.Uint64Var(&c.PreloadRowCount, "preload-rows", c.PreloadRowCount, "rows inserted and flushed before the measurement")
-	flags.DurationVar(&c.ExactCheckInterval, "exact-check-interval", c.ExactCheckInterval, "interval between searches that are compared with every key")
-	flags.BoolVar(&c.RetryWrites, "retry-writes", c.RetryWrites, "retry writes that are refused or time out")
-	flags.BoolVar(&c.SendsRequestIDs, "request-ids", c.SendsRequestIDs, "give every write its own request_id instead of a producer sequence")
-	flags.Int64Var(&c.StartUnixTime, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
+	flags.DurationVar(&c.ExactCheckInterval, "exact-check-interval", c.ExactCheckInterval, "interval between the searches that are compared with every key after the load")
 	flags.StringVar(&c.TimeSeriesFile, "time-series", c.TimeSeriesFile, "write one JSON object per second to this file")
 	flags.StringVar(&c.ProfileDirectory, "profile-dir", c.ProfileDirectory, "save a CPU profile of every node and of the generator in this directory")
 }
 
+func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
+	c.registerTrialFlags(flags)
+	flags.Float64Var(&c.FilteredOutFraction, "filtered-out-fraction", c.FilteredOutFraction,
+		"fraction of rows that one constant range filter excludes from searches, but not from probes (0: no such filter)")
+	flags.BoolVar(&c.HasAttributes, "attributes", c.HasAttributes, "give every row four attributes, as --filtered-search-fraction does")
+	flags.Float64Var(&c.OverwriteFraction, "overwrite-fraction", c.OverwriteFraction, "fraction of rows that overwrite a Zipf-distributed key")
+	flags.Float64Var(&c.DeleteFraction, "delete-fraction", c.DeleteFraction, "fraction of rows that delete a uniformly chosen key")
+	flags.Float64Var(&c.ZipfExponent, "zipf-exponent", c.ZipfExponent, "skew of the overwritten keys")
+	flags.Uint64Var(&c.KeyCount, "key-count", c.KeyCount, "size of the key set, which is overwritten cyclically once full (0: unbounded, or --preload-rows in production)")
+	flags.Uint64Var(&c.PreloadRowCount, "preload-rows", c.PreloadRowCount, "rows inserted and flushed before the measurement")
+	flags.BoolVar(&c.RetryWrites, "retry-writes", c.RetryWrites, "retry writes that are refused or time out")
+	flags.BoolVar(&c.SendsRequestIDs, "request-ids", c.SendsRequestIDs, "give every write its own request_id instead of a producer sequence")
+	flags.Int64Var(&c.StartUnixTime, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
+}
+
 func (c *Config) registerCapacityFlags(flags *pflag.FlagSet) {
 	c.registerLoadFlags(flags)
+	c.registerCapacitySearchFlags(flags)
+}
+
+func (c *Config) registerCapacitySearchFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.TrialCount, "trials", c.TrialCount, "trials of the capacity search; a non-zero rate flag sets the rate of the first")
 	flags.DurationVar(&c.LatencyLimit, "latency-limit", c.LatencyLimit, "highest findable and search p99 of a sustained trial")
 }
@@ -132,6 +167,11 @@ func (c *Config) validate() error {
 		checkRange("probes-per-s", c.ProbeRate, 0, 10_000),
 		checkRange("batch-size", c.BatchSize, 1, 10_000),
 		checkRange("filtered-out-fraction", c.FilteredOutFraction, 0, 1),
+		checkRange("targeted-search-fraction", c.TargetedSearchFraction, 0, 1),
+		checkRange("filtered-search-fraction", c.FilteredSearchFraction, 0, 1),
+		checkRange("filter-selectivities", slices.Min(c.FilterSelectivities), 1.0/checker.RankCount, 1),
+		checkRange("filter-selectivities", slices.Max(c.FilterSelectivities), 1.0/checker.RankCount, 1),
+		checkRange("drift-fraction", c.DriftFraction, 0, 1),
 		checkRange("top-k", c.TopK, 1, 16_384),
 		checkRange("single-row-fraction", c.SingleRowFraction, 0, 1),
 		checkRange("delete-fraction", c.DeleteFraction, 0, 1),

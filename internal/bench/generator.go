@@ -154,14 +154,13 @@ func (g *generator) observeFailedAttempt(failure *client.Error) {
 }
 
 func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, random *rand.Rand) {
-	query := g.session.NewQuery(random, g.config.TopK)
-	query.Exact = g.claimExactCheck(scheduledAt)
+	query := g.newQuery(scheduledAt, random)
 	err := g.session.Search(ctx, query, load.Bounded, func([]checker.Hit) {
 		now := time.Now()
 		g.search.recordLatency(now.Sub(scheduledAt))
 		g.updateCounts(nil, func(counts *tally) {
 			counts.CompletedSearchCount++
-			if query.Exact {
+			if query.IsSampled {
 				counts.ExactCheckCount++
 			}
 			counts.lastSearchAt = now
@@ -173,10 +172,36 @@ func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, rando
 	}
 }
 
+// newQuery samples only held-out queries, because a row's own vector would raise the recall.
+func (g *generator) newQuery(scheduledAt time.Time, random *rand.Rand) checker.Query {
+	config, isSampled := &g.config, g.claimExactCheck(scheduledAt)
+	newQuery := g.session.NewHeldOutQuery
+	if !isSampled && random.Float64() < config.TargetedSearchFraction {
+		newQuery = g.session.NewQuery
+	}
+	query := newQuery(random, config.TopK)
+	query.IsSampled = isSampled
+	if random.Float64() < config.FilteredSearchFraction {
+		query.Filter = checker.NewFilter(random, config.FilterSelectivities[random.IntN(len(config.FilterSelectivities))], config.HasCorrelatedFilters)
+	}
+	return query
+}
+
+// getExactCheckInterval lengthens the configured interval in a long run, to limit the cost of the exact answers and
+// the replaced versions that the checker keeps for them. Each sample keeps at most one version of each key.
+func (c *Config) getExactCheckInterval() time.Duration {
+	const maxSampleCount, maxKeptVersionCount = 2000, 100_000_000
+	sampleCount := uint64(maxSampleCount)
+	if c.KeyCount > 0 && c.RowRate*c.Duration.Seconds() > maxKeptVersionCount {
+		sampleCount = min(sampleCount, max(1, maxKeptVersionCount/c.KeyCount))
+	}
+	return max(c.ExactCheckInterval, c.Duration/time.Duration(sampleCount))
+}
+
 func (g *generator) claimExactCheck(scheduledAt time.Time) bool {
 	g.exactCheckMutex.Lock()
 	defer g.exactCheckMutex.Unlock()
-	if scheduledAt.Sub(g.lastExactCheckAt) < g.config.ExactCheckInterval {
+	if scheduledAt.Sub(g.lastExactCheckAt) < g.config.getExactCheckInterval() {
 		return false
 	}
 	g.lastExactCheckAt = scheduledAt

@@ -72,6 +72,7 @@ func readReportFile(path string) (*Report, error) {
 func (r *Report) addReport(other *Report) {
 	r.Workload, r.Dimension = other.Workload, other.Dimension
 	r.add(other.Counts)
+	r.addRecallCounts(other.RecallCounts)
 	r.OfferedRowsPerS += other.OfferedRowsPerS
 	r.AcknowledgedRowsPerS += other.AcknowledgedRowsPerS
 	r.OfferedSearchesPerS += other.OfferedSearchesPerS
@@ -84,6 +85,7 @@ func (r *Report) addReport(other *Report) {
 	r.Trials = append(r.Trials, other.Trials...)
 
 	r.DurationSeconds = max(r.DurationSeconds, other.DurationSeconds)
+	r.RowCount = max(r.RowCount, other.RowCount)
 	r.FlushMs = max(r.FlushMs, other.FlushMs)
 	r.UnflushedRowCount = max(r.UnflushedRowCount, other.UnflushedRowCount)
 	r.MaxSegmentsPerShard = max(r.MaxSegmentsPerShard, other.MaxSegmentsPerShard)

@@ -36,17 +36,17 @@ type RoleUsage struct {
 
 // nodeUsage accumulates the samples of one node across its restarts.
 type nodeUsage struct {
-	role                             string
-	lastMetrics, increases           map[string]float64
-	lastApplyBuckets, applyIncreases map[float64]float64
-	firstAnonymous, peakAnonymous    uint64
+	role                                         string
+	lastMetrics, increases                       map[string]float64
+	lastApplyBuckets, applyIncreases             map[float64]float64
+	firstAnonymous, peakAnonymous, lastAnonymous uint64
 }
 
 func (u *nodeUsage) addSample(sample NodeSample) {
 	if u.firstAnonymous == 0 {
 		u.firstAnonymous = sample.AnonymousBytes
 	}
-	u.peakAnonymous = max(u.peakAnonymous, sample.AnonymousBytes)
+	u.peakAnonymous, u.lastAnonymous = max(u.peakAnonymous, sample.AnonymousBytes), sample.AnonymousBytes
 	if sample.Metrics == nil {
 		return
 	}
@@ -108,6 +108,16 @@ func (m *monitor) sampleNodes(ctx context.Context) map[string]NodeSample {
 func (m *monitor) getIncrease(metric string) (sum float64) {
 	for _, usage := range m.usages {
 		sum += usage.increases[metric]
+	}
+	return sum
+}
+
+// sumLastAnonymousBytes returns the memory of all nodes of role in the last sample.
+func (m *monitor) sumLastAnonymousBytes(role string) (sum uint64) {
+	for _, usage := range m.usages {
+		if usage.role == role {
+			sum += usage.lastAnonymous
+		}
 	}
 	return sum
 }

@@ -12,7 +12,9 @@ import (
 
 // Report is the result of a workload. docs/benchmarks.md defines the fields.
 type Report struct {
-	Workload             string  `json:"workload"`
+	Workload string `json:"workload"`
+	// Phase holds the flags of a phase of the production workload.
+	Phase                string  `json:"phase,omitempty"`
 	Dimension            int     `json:"dimension"`
 	DurationSeconds      float64 `json:"duration_s"`
 	OfferedRowsPerS      float64 `json:"offered_rows_per_s"`
@@ -24,6 +26,9 @@ type Report struct {
 	FindableLatency
 	SearchLatency
 	ApplyLatency
+	Recall
+	RowCount            uint64  `json:"row_count"`
+	PreloadSeconds      float64 `json:"preload_s,omitempty"`
 	RefusalP99Ms        float64 `json:"refusal_p99_ms"`
 	FlushMs             float64 `json:"flush_ms"`
 	UnflushedRowCount   uint64  `json:"unflushed_row_count"`
@@ -36,6 +41,9 @@ type Report struct {
 	ElectionCount       *int                 `json:"election_count"`
 	Roles               map[string]RoleUsage `json:"roles"`
 	GeneratorCPUSeconds float64              `json:"generator_cpu_seconds"`
+	// QueryBytesPerRow and PeakDiskBytes are measured only in a temporary cluster.
+	QueryBytesPerRow float64 `json:"query_bytes_per_row,omitempty"`
+	PeakDiskBytes    uint64  `json:"peak_disk_bytes,omitempty"`
 
 	Trials          []TrialSummary `json:"trials,omitempty"`
 	CeilingRowsPerS float64        `json:"ceiling_rows_per_s,omitempty"`
@@ -120,7 +128,7 @@ func (r *trial) buildReport() *Report {
 
 func (r *Report) setViolations(model *checker.Checker) {
 	violations, totalCount := model.GetViolations()
-	r.ViolationCount = totalCount
+	r.ViolationCount, r.Violations = totalCount, nil
 	for _, violation := range violations {
 		r.Violations = append(r.Violations, violation.String())
 	}
@@ -130,6 +138,9 @@ func (r *Report) setViolations(model *checker.Checker) {
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "workload\t%s, %d dimensions, %.1f s\n", r.Workload, r.Dimension, r.DurationSeconds)
+	if r.Phase != "" {
+		fmt.Fprintf(table, "phase\t%s\n", r.Phase)
+	}
 	for _, trial := range r.Trials {
 		fmt.Fprintf(table, "trial\t%v\n", trial)
 	}
@@ -144,6 +155,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeLatency(table, "commit to applied", Latency(r.ApplyLatency))
 	writeLatency(table, "findable", Latency(r.FindableLatency))
 	writeLatency(table, "search", Latency(r.SearchLatency))
+	r.writeRecall(table)
 	if r.CeilingRowsPerS > 0 {
 		fmt.Fprintf(table, "overload\tgoodput is %.0f%% of %.0f rows/s; refusal p99 %.1f ms\n",
 			100*r.AcknowledgedRowsPerS/r.CeilingRowsPerS, r.CeilingRowsPerS, r.RefusalP99Ms)
@@ -155,7 +167,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.FirstRequestError != "" {
 		fmt.Fprintf(table, "first error\t%s\n", r.FirstRequestError)
 	}
-	fmt.Fprintf(table, "violations\t%d (%d exact searches, %d keys read back)\n", r.ViolationCount, r.ExactCheckCount, r.CheckedKeyCount)
+	fmt.Fprintf(table, "violations\t%d (%d searches compared with every key, %d keys read back)\n", r.ViolationCount, r.ExactCheckCount, r.CheckedKeyCount)
 	for _, violation := range r.Violations {
 		fmt.Fprintf(table, "\t%s\n", violation)
 	}
@@ -177,6 +189,12 @@ func (r *Report) writeResourceUse(table io.Writer) {
 			fmt.Fprintf(table, "; peak anonymous memory %s per node", humanize.IBytes(usage.PeakAnonymousBytes))
 		}
 		fmt.Fprintln(table)
+	}
+	if r.QueryBytesPerRow > 0 {
+		fmt.Fprintf(table, "query memory\t%.0f bytes per row and replica, with %d rows\n", r.QueryBytesPerRow, r.RowCount)
+	}
+	if r.PeakDiskBytes > 0 {
+		fmt.Fprintf(table, "peak disk use\t%s\n", humanize.IBytes(r.PeakDiskBytes))
 	}
 	fmt.Fprintf(table, "generator\t%.2f cores\n", r.GeneratorCPUSeconds/r.DurationSeconds)
 }

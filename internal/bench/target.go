@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/checker"
 	"github.com/gunnarsen-visual/veclog/internal/checker/load"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
@@ -27,6 +28,9 @@ type target struct {
 	session    *load.Session
 	keys       *keyChooser
 	progress   io.Writer
+
+	preloadDuration time.Duration
+	trialCount      uint64
 }
 
 // useTarget creates a target, passes it to use, and removes it.
@@ -62,14 +66,23 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 	t.session = load.NewSession(t.client, t.collection, model)
 	t.session.SendsRequestIDs = config.SendsRequestIDs
 	t.session.SingleGateway = t.cluster.local != nil && config.Cluster.GatewayCount == 1 && !slices.Contains(config.FaultRoles, metapb.RoleGateway)
+	start := time.Now()
 	if err := t.preloadRows(ctx, config); err != nil {
 		return nil, fmt.Errorf("preload: %w", err)
+	}
+	if config.PreloadRowCount > 0 {
+		t.preloadDuration = time.Since(start)
 	}
 	return use(t)
 }
 
 func (c *Config) getModelConfig() checker.Config {
+	var source checker.VectorSource = synthetic.New(c.Seed, c.Dimension)
+	if c.vectors != nil {
+		source = c.vectors
+	}
 	return checker.Config{
+		Source: source, HasAttributes: c.HasAttributes || c.FilteredSearchFraction > 0,
 		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, KeyPrefix: "image-",
 		MinRank: int(c.FilteredOutFraction * checker.RankCount),
 	}
@@ -95,7 +108,7 @@ func (t *target) preloadRows(ctx context.Context, config Config) error {
 		ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 		defer cancel()
 		_, err := t.session.Insert(ctx, t.keys.appendSequentialKeys(nil, end-first))
-		return err
+		return cmp.Or(t.cluster.checkHealth(), err)
 	})
 	if err != nil {
 		return err
@@ -110,13 +123,20 @@ func (t *target) flushCollection(ctx context.Context) error {
 	return err
 }
 
-// readAllKeys waits until the query nodes have applied every write, and checks every key.
-func (t *target) readAllKeys(ctx context.Context) error {
-	fmt.Fprintf(t.progress, "checking %d keys\n", t.session.GetKeyCount())
-	countCtx, cancel := context.WithTimeout(ctx, setupTimeout)
+// countRows waits until the query nodes have applied every write, and returns the checked number of rows.
+func (t *target) countRows(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	if err := t.session.Count(countCtx, load.Strong); err != nil {
-		return err
+	return t.session.CountRows(ctx, load.Strong)
+}
+
+// checkAllKeys reads every key, and updates the violations of report.
+func (t *target) checkAllKeys(ctx context.Context, report *Report) error {
+	fmt.Fprintf(t.progress, "checking %d keys\n", t.session.GetKeyCount())
+	defer report.setViolations(t.session.Checker)
+	if err := t.session.ReadAllKeys(ctx); err != nil {
+		return fmt.Errorf("final check of every key: %w", err)
 	}
-	return t.session.ReadAllKeys(ctx)
+	report.CheckedKeyCount = t.session.GetKeyCount()
+	return t.cluster.checkHealth()
 }

@@ -11,7 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
 const (
@@ -48,6 +50,16 @@ type trial struct {
 
 // runTrial sends the load of config, flushes the collection and checks every key.
 func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
+	report, err := t.measureTrial(ctx, config)
+	if err != nil {
+		return report, err
+	}
+	return report, t.checkAllKeys(ctx, report)
+}
+
+// measureTrial sends the load of config, flushes the collection and evaluates the sampled searches.
+func (t *target) measureTrial(ctx context.Context, config Config) (*Report, error) {
+	t.session.SetDrift(synthetic.New(config.Seed, config.Dimension).SelectTopic(synthetic.UnseenTopic), config.DriftFraction)
 	ballast, err := prepareHeap(config)
 	if err != nil {
 		return nil, err
@@ -62,6 +74,9 @@ func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
 			return nil, err
 		}
 	}
+	// Each trial has its own queries.
+	config.Seed += t.trialCount << 32
+	t.trialCount++
 	r := &trial{target: t, config: config, generator: newGenerator(config, t.session, t.keys), monitor: newMonitor(ctx, t.cluster)}
 	if config.TimeSeriesFile != "" {
 		file, err := os.Create(config.TimeSeriesFile)
@@ -76,36 +91,44 @@ func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
 	report := r.buildReport()
 	report.GeneratorCPUSeconds = (processors.GetCPUTime() - cpuTimeBefore).Seconds()
 	if err == nil {
-		err = errors.Join(t.runFinalChecks(ctx, report), t.cluster.checkHealth())
+		err = errors.Join(r.runFinalChecks(ctx, report), t.cluster.checkHealth())
 	}
 	report.setViolations(t.session.Checker)
+	report.PreloadSeconds, report.PeakDiskBytes = t.preloadDuration.Seconds(), t.cluster.peakDiskBytes.Load()
 	if config.Collection != "" {
 		err = errors.Join(err, report.setHistograms(r.generator))
 	}
 	return report, err
 }
 
-func (t *target) runFinalChecks(ctx context.Context, report *Report) error {
+func (r *trial) runFinalChecks(ctx context.Context, report *Report) error {
 	listCtx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	shards, err := t.client.ListShards(listCtx, t.collection)
+	shards, err := r.client.ListShards(listCtx, r.collection)
 	if err != nil {
 		return fmt.Errorf("list shards: %w", err)
 	}
+	var replicaCount float64
 	for _, shard := range shards {
 		report.UnflushedRowCount += max(shard.Head, shard.Checkpoint) - shard.Checkpoint
 		report.MaxSegmentsPerShard = max(report.MaxSegmentsPerShard, shard.SegmentCount)
+		replicaCount += float64(len(shard.QueryNodes)) / float64(len(shards))
 	}
 	flushStart := time.Now()
-	if err := t.flushCollection(ctx); err != nil {
+	if err := r.flushCollection(ctx); err != nil {
 		return fmt.Errorf("final flush: %w", err)
 	}
 	report.FlushMs = float64(time.Since(flushStart).Microseconds()) / 1000
-	if err := t.readAllKeys(ctx); err != nil {
-		return fmt.Errorf("final check of every key: %w", err)
+	if report.RowCount, err = r.countRows(ctx); err != nil {
+		return fmt.Errorf("final count: %w", err)
 	}
-	report.CheckedKeyCount = t.session.GetKeyCount()
-	return nil
+	if copyCount := replicaCount * float64(report.RowCount); copyCount > 0 {
+		report.QueryBytesPerRow = float64(r.monitor.sumLastAnonymousBytes(metapb.RoleQuery)) / copyCount
+	}
+	fmt.Fprintf(r.progress, "computing the exact answers of %d searches\n", report.ExactCheckCount)
+	evaluations, err := r.session.EvaluateSamples(ctx)
+	report.setRecall(evaluations)
+	return err
 }
 
 func (r *trial) measureLoad(ctx context.Context) error {

@@ -36,6 +36,11 @@ func ListWorkloads() []Workload {
 	searchOnly.SearchRate, searchOnly.ProbeRate, searchOnly.PreloadRowCount = 0, 0, 1_000_000
 	searchOnly.Cluster.ServerCPUs = selectFirstCPUs(16)
 
+	production := peak768
+	production.SearchRate, production.ProbeRate, production.PreloadRowCount = 3000, 100, 10_000_000
+	production.HasAttributes, production.FilteredSearchFraction, production.TargetedSearchFraction = true, 1.0/3, 0
+	production.ExactCheckInterval, production.TrialCount, production.LatencyLimit = 30*time.Millisecond, 4, time.Second
+
 	failover := peak
 	failover.scenario, failover.Cluster.GatewayCount = runFailover, 2
 	failover.Duration, failover.FaultStart, failover.FaultDuration = 82*time.Second, 2*time.Second, 4*time.Second
@@ -59,6 +64,7 @@ func ListWorkloads() []Workload {
 	return []Workload{
 		{"peak", "40,000 rows/s at 64 dimensions, with searches and findability probes", peak, (*Config).registerLoadFlags, runFixedRate},
 		{"peak-768", "40,000 rows/s at 768 dimensions", peak768, (*Config).registerLoadFlags, runFixedRate},
+		{"production", "40,000 rows/s and 3,000 searches/s over 10 million indexed rows of 768 dimensions", production, (*Config).registerProductionFlags, runProduction},
 		{"ceiling", "Find the highest sustained rate of 100-row requests", ceiling, (*Config).registerCapacityFlags, writeCapacity.findRate},
 		{"search", "3,000 searches/s over 4 million rows during 40,000 overwrites/s", search, (*Config).registerLoadFlags, runFixedRate},
 		{"search-only", "Find the highest sustained search rate over 1 million rows", searchOnly, (*Config).registerCapacityFlags, searchCapacity.findRate},
@@ -80,10 +86,14 @@ func (w *Workload) RegisterFlags(flags *pflag.FlagSet) {
 // Run runs the workload with w.Config and writes progress lines to progress.
 // If the measurement started, it returns a report even with an error.
 func (w *Workload) Run(ctx context.Context, progress io.Writer) (*Report, error) {
-	if err := w.Config.validate(); err != nil {
+	config := w.Config
+	if err := config.loadVectors(); err != nil {
 		return nil, err
 	}
-	report, err := w.run(ctx, w.Config, progress)
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	report, err := w.run(ctx, config, progress)
 	if report != nil {
 		report.Workload = w.Name
 		if err != nil {

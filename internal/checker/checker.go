@@ -27,13 +27,17 @@ type Config struct {
 	Seed       uint64
 	Dimension  int
 	ShardCount int
+	// Source supplies the vectors.
+	Source VectorSource
 	// Metric is "l2" (the default), "cosine" or "dot".
 	Metric string
 	// KeyPrefix precedes the decimal index in every key.
 	KeyPrefix string
 	// SharedCollection permits rows with other key prefixes. They are checked only for uniqueness and order.
 	SharedCollection bool
-	// MinRank, if positive, gives every row a rank attribute, and the queries of NewQuery a filter on it.
+	// HasAttributes gives every row four attributes, and permits every Filter.
+	HasAttributes bool
+	// MinRank, if positive, gives every row at least the rank attribute, and the queries of NewQuery a filter on it.
 	MinRank int
 	// Clock returns monotonic time. The default is the system clock.
 	Clock func() time.Duration
@@ -52,6 +56,7 @@ const (
 	WrongOrder    Kind = "wrong order"
 	WrongCount    Kind = "wrong count"
 	WrongPosition Kind = "wrong position"
+	InexactResult Kind = "inexact result"
 )
 
 // Violation is an answer that no correct server could have given.
@@ -76,6 +81,10 @@ type Checker struct {
 	// shardHeads holds the highest acknowledged position of each shard.
 	shardHeads []atomic.Uint64
 
+	// hasIndex permits approximate results.
+	hasIndex atomic.Bool
+	sampler  sampler
+
 	// requestMutex guards the two lists below. Its holder never waits for a partition's mutex.
 	requestMutex combiningMutex
 	// endedWrites holds the writes whose acknowledged versions are not settled, in order of completion.
@@ -94,7 +103,7 @@ func New(config Config) *Checker {
 		start := time.Now()
 		config.Clock = func() time.Duration { return time.Since(start) }
 	}
-	return &Checker{Dataset: NewDataset(config), config: config, shardHeads: make([]atomic.Uint64, config.ShardCount)}
+	return &Checker{Dataset: newDataset(config), config: config, shardHeads: make([]atomic.Uint64, config.ShardCount)}
 }
 
 // GetViolations returns the first violations and the count of all.
@@ -116,6 +125,18 @@ func (c *Checker) ReportViolation(kind Kind, format string, arguments ...any) {
 	if len(c.violations) < maxStoredViolations {
 		c.violations = append(c.violations, Violation{kind, c.config.Clock(), fmt.Sprintf(format, arguments...)})
 	}
+}
+
+// SetIndexed states whether searches may be approximate. Set it before an index is created, and clear it only
+// once no gateway can still use a dropped one.
+func (c *Checker) SetIndexed(hasIndex bool) { c.hasIndex.Store(hasIndex) }
+
+// IsIndexed returns the last value passed to SetIndexed.
+func (c *Checker) IsIndexed() bool { return c.hasIndex.Load() }
+
+// SetDrift makes source supply a fraction of all later rows and held-out queries. No other request may be in progress.
+func (c *Checker) SetDrift(source VectorSource, fraction float64) {
+	c.drifts.Store(&drift{c.lastSequence.Load() + 1, source, fraction, c.drifts.Load()})
 }
 
 // GetKeyCount returns one more than the highest key index written.

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -9,7 +8,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 )
+
+func newChecker(config Config) *Checker {
+	config.Source = synthetic.New(config.Seed, config.Dimension)
+	return New(config)
+}
 
 // fixture is a one-shard checker with a manual clock.
 type fixture struct {
@@ -19,7 +25,7 @@ type fixture struct {
 
 func newFixture() *fixture {
 	f := &fixture{}
-	f.Checker = New(Config{Dimension: 16, ShardCount: 1, KeyPrefix: "k", Clock: func() time.Duration {
+	f.Checker = newChecker(Config{Dimension: 16, ShardCount: 1, KeyPrefix: "k", Clock: func() time.Duration {
 		f.now += time.Microsecond
 		return f.now
 	}})
@@ -41,7 +47,7 @@ func (f *fixture) insertKey(outcome Outcome) *Write {
 // settleAll advances the clock past the freshness bound and triggers settling.
 func (f *fixture) settleAll() {
 	f.now += 2 * FreshnessBound
-	f.BeginWrite(nil, false).End(Outcome{})
+	f.BeginRead(ReadOptions{}).End()
 }
 
 // isPermitted reports whether a get of key 0 may return the row of write, or no row if write is nil.
@@ -161,7 +167,7 @@ func TestAcknowledgementsAppliedOutOfOrderHideNoVersion(t *testing.T) {
 // A mutex makes the store linearizable, while the checker's own calls race.
 func TestConcurrentClientsOfCorrectStoreCauseNoViolation(t *testing.T) {
 	var ticks atomic.Int64
-	c := New(Config{Dimension: 4, ShardCount: 1, Clock: func() time.Duration { return time.Duration(ticks.Add(1)) * 10 * time.Millisecond }})
+	c := newChecker(Config{Dimension: 4, ShardCount: 1, Clock: func() time.Duration { return time.Duration(ticks.Add(1)) * 10 * time.Millisecond }})
 	var mutex sync.Mutex
 	var head uint64
 	stored := map[uint64][]Row{}
@@ -210,18 +216,6 @@ func TestMemoryFollowsKeysAndNotHistory(t *testing.T) {
 	require.Empty(t, getKinds(f.Checker))
 }
 
-func TestVectorsAreUnitLengthAndWithinTheirCluster(t *testing.T) {
-	for _, dimension := range []int{1, 2, 7, 64, 768} {
-		dataset := NewDataset(Config{Seed: 1, Dimension: dimension})
-		for key := range uint64(200) {
-			vector := dataset.NewVector(key, 1)
-			require.InDelta(t, 1, computeDotProduct(vector, vector), 1e-5)
-			center := dataset.getCenter(int(dataset.hashVersion(key, 1) % clusterCount))
-			require.GreaterOrEqual(t, computeDotProduct(vector, center), math.Cos(math.Asin(noiseLength))-1e-5)
-		}
-	}
-}
-
 func getKinds(c *Checker) map[Kind]bool {
 	kinds := map[Kind]bool{}
 	violations, _ := c.GetViolations()
@@ -235,7 +229,7 @@ func getKinds(c *Checker) map[Kind]bool {
 func BenchmarkWrite(b *testing.B) {
 	const rowCount = 100
 	var keyCount atomic.Uint64
-	c := New(Config{Dimension: 64, ShardCount: 256, Clock: func() time.Duration { return time.Duration(keyCount.Load()) * time.Microsecond }})
+	c := newChecker(Config{Dimension: 64, ShardCount: 256, Clock: func() time.Duration { return time.Duration(keyCount.Load()) * time.Microsecond }})
 	b.RunParallel(func(iterations *testing.PB) {
 		zipf := rand.NewZipf(rand.New(rand.NewPCG(1, keyCount.Load())), 1.1, 1, 1<<20)
 		keys, vector := make([]uint64, rowCount), make([]float32, 64)
@@ -272,7 +266,7 @@ func BenchmarkReadBesideSlowRead(b *testing.B) {
 
 func TestPlantedNeighborsAreNearest(t *testing.T) {
 	const rowCount = 20_500
-	store := simulatedStore{Checker: New(Config{Seed: 1, Dimension: MinPlantedDimension, ShardCount: 1})}
+	store := simulatedStore{Checker: newChecker(Config{Seed: 1, Dimension: MinPlantedDimension, ShardCount: 1})}
 	set := store.NewPlantedSet(rowCount)
 	var rows []Row
 	for key := range uint64(rowCount) {
@@ -297,12 +291,12 @@ func TestFilterDecidesWhetherRowIsRequiredOrForbidden(t *testing.T) {
 		for _, hits := range [][]Hit{nil, {{Key: "k0"}}} {
 			f := newFixture()
 			sequence := f.insertKey(acknowledgeAt(1)).firstSequence
-			query := Query{Vector: f.NewVector(0, sequence), TopK: 1, MinRank: f.computeRank(0, sequence)}
+			query := Query{Vector: f.NewVector(0, sequence), TopK: 1, Filter: Filter{FirstRank: f.computeRank(versionID{0, sequence}), EndRank: RankCount}}
 			if isFilteredOut {
-				query.MinRank++
+				query.Filter.FirstRank++
 			}
 			read := f.BeginRead(ReadOptions{Latest: true})
-			read.CheckSearch(query, hits)
+			read.CheckSearch(query, Result{Hits: hits})
 			read.End()
 			_, violationCount := f.GetViolations()
 			require.Equal(t, isFilteredOut == (hits == nil), violationCount == 0)

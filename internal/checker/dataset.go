@@ -3,43 +3,48 @@ package checker
 import (
 	"math"
 	"math/bits"
-	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 )
 
-const (
-	clusterCount = 1024
-	// noiseLength is the length of the offset added to a unit cluster center before normalization.
-	// The angle between a vector and its center is therefore at most asin(noiseLength).
-	noiseLength = 0.5
-)
-
-// Dataset derives keys and clustered unit vectors from a seed. It is immutable.
-type Dataset struct {
-	seed      uint64
-	dimension int
-	metric    string
-	keyPrefix string
-	centers   []float32
+// VectorSource derives unit vectors from indexes. Different indexes give different rows, and no query is a row.
+type VectorSource interface {
+	FillRow(output []float32, index uint64)
+	FillQuery(output []float32, index uint64)
 }
 
-// NewDataset returns the dataset of config. Datasets with equal seeds share their cluster centers, and their
-// vectors differ if their key prefixes do.
-func NewDataset(config Config) *Dataset {
-	d := &Dataset{seed: config.Seed, dimension: config.Dimension, metric: config.Metric, keyPrefix: config.KeyPrefix}
+// Dataset derives the key, vector and attributes of every version. It is safe for concurrent use.
+type Dataset struct {
+	seed              uint64
+	dimension         int
+	metric, keyPrefix string
+	source            VectorSource
+	// firstRowIndex is the index in source of the version with sequence 1.
+	firstRowIndex uint64
+	drifts        atomic.Pointer[drift]
+	getProjection func() *projection
+}
+
+// drift replaces the source of a fraction of the versions from firstSequence on.
+type drift struct {
+	firstSequence uint64
+	source        VectorSource
+	fraction      float64
+	previous      *drift
+}
+
+func newDataset(config Config) *Dataset {
+	d := &Dataset{seed: config.Seed, dimension: config.Dimension, metric: config.Metric, keyPrefix: config.KeyPrefix, source: config.Source}
 	for _, character := range config.KeyPrefix {
 		d.seed = mixBits(d.seed + uint64(character))
 	}
-	d.centers = make([]float32, clusterCount*d.dimension)
-	random := rand.New(rand.NewPCG(config.Seed, 0))
-	for cluster := range clusterCount {
-		center := d.getCenter(cluster)
-		for index := range center {
-			center[index] = float32(random.NormFloat64())
-		}
-		normalizeVector(center)
+	if config.SharedCollection {
+		d.firstRowIndex = mixBits(d.seed)
 	}
+	d.getProjection = sync.OnceValue(func() *projection { return newProjection(d.source, d.dimension) })
 	return d
 }
 
@@ -67,38 +72,29 @@ func (d *Dataset) NewVector(key, sequence uint64) []float32 {
 // FillVector writes the vector of one version of key to output, whose length is the dimension.
 func (d *Dataset) FillVector(output []float32, key, sequence uint64) {
 	hash := d.hashVersion(key, sequence)
-	center := d.getCenter(int(hash % clusterCount))[:len(output)]
-	noiseScale := float32(noiseLength / math.Sqrt(fillNoise(output, hash)))
-	var squaredLength float32
-	for index, noise := range output {
-		value := center[index] + float32(noise*noiseScale)
-		output[index] = value
-		squaredLength += float32(value * value)
+	if sequence == 0 {
+		d.source.FillRow(output, hash)
+		return
 	}
-	scale := float32(1 / math.Sqrt(float64(squaredLength)))
-	for index := range output {
-		output[index] *= scale
-	}
+	d.selectSource(sequence, hash).FillRow(output, d.firstRowIndex+sequence-1)
 }
 
-// fillNoise fills output with odd 16-bit integers and returns the sum of their squares.
-func fillNoise(output []float32, state uint64) float64 {
-	var squareSum int64
-	for ; len(output) > 0; output = output[min(4, len(output)):] {
-		state += 0x9e3779b97f4a7c15
-		randomBits := mixBits(state) | 0x0001_0001_0001_0001
-		a, b, c, d := int64(int16(randomBits)), int64(int16(randomBits>>16)), int64(int16(randomBits>>32)), int64(randomBits)>>48
-		if len(output) >= 4 {
-			output[0], output[1], output[2], output[3] = float32(a), float32(b), float32(c), float32(d)
-			squareSum += a*a + b*b + c*c + d*d
-			continue
-		}
-		for index, value := range []int64{a, b, c}[:len(output)] {
-			output[index] = float32(value)
-			squareSum += value * value
-		}
+// selectSource returns the source of a row or query at sequence. The top bits of hash make the random choice.
+func (d *Dataset) selectSource(sequence, hash uint64) VectorSource {
+	current := d.drifts.Load()
+	for current != nil && current.firstSequence > sequence {
+		current = current.previous
 	}
-	return float64(squareSum)
+	if current != nil && float64(hash>>11)/(1<<53) < current.fraction {
+		return current.source
+	}
+	return d.source
+}
+
+// hasVector reports whether vector is that of v, which must be an insert. It overwrites buffer.
+func (d *Dataset) hasVector(v *version, vector, buffer []float32) bool {
+	d.FillVector(buffer, v.key, v.sequence)
+	return !v.deleted && slices.Equal(buffer, vector)
 }
 
 // ComputeDistance returns the distance between two unit vectors under the collection's metric.
@@ -120,31 +116,8 @@ func (d *Dataset) convertCosine(cosine float64) float64 {
 	}
 }
 
-// findNearClusters marks the clusters that can hold a vector within maxDistance of query, by the triangle
-// inequality on angles.
-func (d *Dataset) findNearClusters(query []float32, maxDistance float64) (isNear [clusterCount]bool) {
-	const roundingMargin = 0.01
-	radius := math.Asin(noiseLength) + roundingMargin
-	for cluster := range isNear {
-		angle := math.Acos(max(-1, min(1, computeDotProduct(query, d.getCenter(cluster)))))
-		isNear[cluster] = d.convertCosine(math.Cos(max(0, angle-radius))) <= maxDistance
-	}
-	return isNear
-}
-
-func (d *Dataset) getCenter(cluster int) []float32 {
-	return d.centers[cluster*d.dimension:][:d.dimension]
-}
-
 func (d *Dataset) hashVersion(key, sequence uint64) uint64 {
 	return mixBits(mixBits(d.seed+key*0x9e3779b97f4a7c15) + sequence*0xd1b54a32d192ed03)
-}
-
-// RankCount is the number of values of the uniformly distributed rank attribute.
-const RankCount = 100_000
-
-func (d *Dataset) computeRank(key, sequence uint64) int {
-	return int(mixBits(d.hashVersion(key, sequence)) % RankCount)
 }
 
 func mixBits(value uint64) uint64 {
@@ -166,7 +139,8 @@ func computeDotProduct(first, second []float32) float64 {
 	return sum0 + sum1 + sum2 + sum3
 }
 
-func normalizeVector(vector []float32) {
+// NormalizeVector scales vector, which must not be zero, to unit length.
+func NormalizeVector(vector []float32) {
 	scale := float32(1 / math.Sqrt(computeDotProduct(vector, vector)))
 	for index := range vector {
 		vector[index] *= scale

@@ -69,7 +69,9 @@ type keyState struct {
 	sequence, position uint64
 	// acknowledgedBy never increases along the list at firstAcknowledged.
 	firstPending, firstAcknowledged uint32
-	live                            bool
+	// firstSample is the number of sampled searches at the time when the last unsettled version was removed.
+	firstSample uint32
+	live        bool
 }
 
 func (s *keyState) hasUnsettled() bool { return s.firstPending|s.firstAcknowledged != 0 }
@@ -112,6 +114,9 @@ type partition struct {
 	// replaced is a ring of inserts that a settled version has replaced.
 	replaced      []versionID
 	replacedCount int
+	// ended holds the versions that a sampled search had to see, and whose key has been written since.
+	ended      pagedArray[stableVersion]
+	endedCount uint64
 }
 
 type versionID struct{ key, sequence uint64 }
@@ -120,6 +125,16 @@ func (p *partition) getVersion(index uint32) *version { return p.versions.getEle
 
 func (p *partition) getState(key uint64) *keyState {
 	return p.keys.getElement(key/(keyRunLength*partitionCount)*keyRunLength + key%keyRunLength)
+}
+
+// copyKeyRun returns the states of the keyRunLength keys from firstKey, which is a multiple of that length.
+func (c *Checker) copyKeyRun(firstKey uint64) (states [keyRunLength]keyState) {
+	p := c.lockPartition(firstKey)
+	defer p.mutex.Unlock()
+	for offset := range states {
+		states[offset] = *p.getState(firstKey + uint64(offset))
+	}
+	return states
 }
 
 // addVersion records a row that is about to be sent. Its position will exceed shardHead.

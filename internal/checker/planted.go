@@ -2,6 +2,7 @@ package checker
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -19,20 +20,29 @@ const (
 // PlantedSet is the model of a collection too large for per-key state. Its rows are written once, and are a
 // function of the seed and the row count. A few, spread evenly over the keys, are known nearest neighbors.
 type PlantedSet struct {
-	checker    *Checker
-	directions *Dataset
+	checker *Checker
+	// directions holds uniformly random unit vectors: the queries, and then the offset of each query's neighbors.
+	directions [2 * PlantedQueryCount][]float32
 	// stride is the difference between consecutive planted keys.
 	stride uint64
 }
 
 // NewPlantedSet returns a set of at least PlantedQueryCount*PlantedNeighborCount rows that reports violations to c.
 func (c *Checker) NewPlantedSet(rowCount uint64) *PlantedSet {
-	return &PlantedSet{c, NewDataset(Config{Seed: ^c.config.Seed, Dimension: c.dimension}), rowCount / (PlantedQueryCount * PlantedNeighborCount)}
+	p := &PlantedSet{checker: c, stride: rowCount / (PlantedQueryCount * PlantedNeighborCount)}
+	random := rand.New(rand.NewPCG(^c.config.Seed, 0))
+	for index := range p.directions {
+		for range c.dimension {
+			p.directions[index] = append(p.directions[index], float32(random.NormFloat64()))
+		}
+		NormalizeVector(p.directions[index])
+	}
+	return p
 }
 
 // GetQueryVector returns the query with the given index below PlantedQueryCount.
 func (p *PlantedSet) GetQueryVector(queryIndex uint64) []float32 {
-	return p.directions.getCenter(int(queryIndex))
+	return p.directions[queryIndex]
 }
 
 // FillVector writes the vector of key to output.
@@ -42,11 +52,11 @@ func (p *PlantedSet) FillVector(output []float32, key uint64) {
 		p.checker.FillVector(output, key, 0)
 		return
 	}
-	direction := p.directions.getCenter(PlantedQueryCount + int(queryIndex))
+	direction := p.directions[PlantedQueryCount+queryIndex]
 	for index, value := range p.GetQueryVector(queryIndex) {
 		output[index] = value + float32(float32(rank+1)*plantedOffset*direction[index])
 	}
-	normalizeVector(output)
+	NormalizeVector(output)
 }
 
 // CheckSearch checks that hits are exactly the planted neighbors of a query, in order.

@@ -27,6 +27,8 @@ type Read struct {
 	element   *list.Element
 	// lastSequence is the last version sent before the response was first checked.
 	lastSequence uint64
+	// wasIndexed is the result of Checker.IsIndexed at the start.
+	wasIndexed bool
 }
 
 // Row is one row of a get response.
@@ -39,7 +41,7 @@ type Row struct {
 func (c *Checker) BeginRead(options ReadOptions) *Read {
 	c.requestMutex.Lock()
 	defer c.requestMutex.Unlock()
-	r := &Read{checker: c, options: options, startedAt: c.config.Clock()}
+	r := &Read{checker: c, options: options, startedAt: c.config.Clock(), wasIndexed: c.IsIndexed()}
 	r.element = c.activeReads.PushBack(r)
 	return r
 }
@@ -67,6 +69,8 @@ func (r *Read) requires(v *version) bool {
 	}
 	return r.options.Monotonic && v.observedAt < r.startedAt
 }
+
+func (r *Read) mayUseIndex() bool { return r.wasIndexed || r.checker.IsIndexed() }
 
 // beginCheck excludes the versions sent from now on, which the response cannot hold.
 func (r *Read) beginCheck() {
@@ -159,10 +163,7 @@ func (r *Read) CheckGet(keys []uint64, rows []Row) {
 			}
 			continue
 		}
-		if !r.observeVersion(candidates, func(v *version) bool {
-			c.FillVector(expected, key, v.sequence)
-			return !v.deleted && slices.Equal(expected, rows[0].Vector)
-		}) {
+		if !r.observeVersion(candidates, func(v *version) bool { return c.hasVector(v, rows[0].Vector, expected) }) {
 			r.reportKey(WrongVersion, key, "a get returned a stale, refused or corrupt vector", candidates)
 		}
 		for rows = rows[1:]; len(rows) > 0 && rows[0].Key == name; rows = rows[1:] {

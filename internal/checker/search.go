@@ -5,18 +5,31 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 )
 
-// Query is a search for the vector of one version of TargetKey. That version need not exist.
+// Query is a search, and the extent of its check.
 type Query struct {
-	Vector    []float32
+	// Vector is nil in a search by TargetKey.
+	Vector []float32
+	// TargetKey is always checked for being wrongly absent. It need not exist.
 	TargetKey uint64
 	TopK      int
-	// MinRank is a filter: only versions with at least that rank are hits.
-	MinRank int
-	// Exact compares the hits with every key, at a cost linear in the key count.
-	// Otherwise only TargetKey is checked for being wrongly absent.
-	Exact bool
+	Filter    Filter
+	// Exact and TargetRecall are the request's fields of those names.
+	Exact        bool
+	TargetRecall float64
+	// ChecksAllKeys compares an exact result with every key, at a cost linear in the key count.
+	ChecksAllKeys bool
+	// IsSampled keeps the result for EvaluateSamples.
+	IsSampled bool
+}
+
+// Result is a search response.
+type Result struct {
+	Hits []Hit
+	// IsExact is the response's claim that no index was used.
+	IsExact bool
 }
 
 // Hit is one row of a search response.
@@ -29,7 +42,21 @@ type Hit struct {
 // return, or a current version, which must; the latter is recent half of the time, to coincide with its handoff.
 func (c *Checker) NewQuery(random *rand.Rand, topK int) Query {
 	target := c.chooseTarget(random)
-	return Query{Vector: c.NewVector(target.key, target.sequence), TargetKey: target.key, TopK: topK, MinRank: c.config.MinRank}
+	return Query{Vector: c.NewVector(target.key, target.sequence), TargetKey: target.key, TopK: topK, Filter: c.getDefaultFilter()}
+}
+
+// NewHeldOutQuery returns a query that has the distribution of the rows being written, and equals no row.
+func (c *Checker) NewHeldOutQuery(random *rand.Rand, topK int) Query {
+	query := Query{Vector: make([]float32, c.dimension), TopK: topK, Filter: c.getDefaultFilter()}
+	c.selectSource(math.MaxUint64, random.Uint64()).FillQuery(query.Vector, random.Uint64())
+	return query
+}
+
+func (c *Checker) getDefaultFilter() Filter {
+	if c.config.MinRank == 0 {
+		return Filter{}
+	}
+	return Filter{FirstRank: c.config.MinRank, EndRank: RankCount}
 }
 
 func (c *Checker) chooseTarget(random *rand.Rand) versionID {
@@ -60,31 +87,66 @@ type searchCheck struct {
 	*Read
 	query   Query
 	hitKeys map[uint64]bool
-	// A visible row nearer than cutoff must be among the hits.
-	cutoff float64
-	// nearClusters is set in an exact check. It marks the clusters that can hold a row nearer than cutoff.
-	nearClusters *[clusterCount]bool
-	vector       []float32
-	candidates   []version
+	// isComplete is set if every visible row nearer than cutoff must be a hit. Otherwise only such a row whose
+	// vector is the query must be.
+	isComplete bool
+	cutoff     float64
+	vector     []float32
+	candidates []version
 }
 
-// CheckSearch checks the order, uniqueness, versions and completeness of hits.
-func (r *Read) CheckSearch(query Query, hits []Hit) {
-	c := r.checker
+// CheckSearch checks the order, uniqueness, versions and completeness of a result. An approximate result may omit
+// a neighbor, unless it has fewer than query.TopK hits or the neighbor's vector is the query.
+func (r *Read) CheckSearch(query Query, result Result) {
+	c, hits := r.checker, result.Hits
 	s := searchCheck{Read: r, query: query, hitKeys: make(map[uint64]bool, len(hits)), cutoff: math.Inf(1), vector: make([]float32, c.dimension)}
 	r.beginCheck()
 	c.checkHitList(query.TopK, hits)
+	if query.Vector == nil && !s.resolveKeyVector(hits) {
+		return
+	}
 	for _, hit := range hits {
 		s.checkHit(hit)
 	}
 	if len(hits) >= query.TopK {
 		s.cutoff = float64(hits[len(hits)-1].Distance) - c.GetTolerance()
 	}
-	if query.Exact {
+	isApproximate := r.mayUseIndex() && !result.IsExact
+	if isApproximate && query.Exact {
+		c.ReportViolation(InexactResult, "a search with exact=true returned exact=false; %v", r)
+	}
+	s.isComplete = !isApproximate || len(hits) < query.TopK
+	if s.isComplete && (query.ChecksAllKeys || isApproximate) {
 		s.checkAllAbsences()
 	} else {
 		s.checkAbsence(query.TargetKey)
 	}
+	if query.IsSampled {
+		c.addSample(s.query, hits, s.isComplete)
+	}
+}
+
+// resolveKeyVector sets the vector of a search by key to that of a permitted version, preferring one that explains
+// the distance of every hit. It reports whether there is any.
+func (s *searchCheck) resolveKeyVector(hits []Hit) bool {
+	c := s.checker
+	isUnexplained := func(hit Hit) bool {
+		key, ok := c.ParseKey(hit.Key)
+		return ok && !slices.ContainsFunc(s.listCandidates(nil, key), func(v version) bool { return s.matchesHit(&v, hit) })
+	}
+	versions := s.listCandidates(nil, s.query.TargetKey)
+	for _, v := range versions {
+		if v.deleted {
+			continue
+		}
+		if s.query.Vector = c.NewVector(v.key, v.sequence); !slices.ContainsFunc(hits, isUnexplained) {
+			break
+		}
+	}
+	if s.query.Vector == nil {
+		s.reportKey(WrongVersion, s.query.TargetKey, "a search by this key succeeded, but the key has no row", versions)
+	}
+	return s.query.Vector != nil
 }
 
 func (c *Checker) checkHitList(topK int, hits []Hit) {
@@ -117,55 +179,55 @@ func (s *searchCheck) checkHit(hit Hit) {
 	}
 	s.hitKeys[key] = true
 	s.candidates = s.listCandidates(s.candidates, key)
-	if !s.observeVersion(s.candidates, func(v *version) bool {
-		return s.isEligible(v) && math.Abs(s.computeDistance(v)-float64(hit.Distance)) <= c.GetTolerance()
-	}) {
+	if !s.observeVersion(s.candidates, func(v *version) bool { return s.matchesHit(v, hit) }) {
 		s.reportKey(WrongVersion, key, fmt.Sprintf("a search returned a stale, refused, filtered or corrupt version at distance %g", hit.Distance), s.candidates)
 	}
 }
 
-// checkAbsence checks that key, unless it is a hit, may be deleted, filtered out or no nearer than the last hit.
-func (s *searchCheck) checkAbsence(key uint64) {
-	if s.hitKeys[key] {
-		return
-	}
-	s.candidates = s.listCandidates(s.candidates, key)
-	if !s.observeVersion(s.candidates, func(v *version) bool {
-		return !s.isEligible(v) || !s.isClusterNear(v.key, v.sequence) || s.computeDistance(v) >= s.cutoff
-	}) {
-		s.reportKey(MissingRow, key, fmt.Sprintf("absent from a search that covers distances below %g", s.cutoff), s.candidates)
-	}
+func (s *searchCheck) matchesHit(v *version, hit Hit) bool {
+	distance, isEligible := s.computeDistance(v)
+	return isEligible && math.Abs(distance-float64(hit.Distance)) <= s.checker.GetTolerance()
 }
 
-// checkAllAbsences skips only settled keys that are deleted or whose whole cluster is beyond the cutoff.
+// checkAbsence checks that key is a hit or has a permitted version that the result may omit, and returns the verdict.
+func (s *searchCheck) checkAbsence(key uint64) bool {
+	if s.hitKeys[key] {
+		return true
+	}
+	s.candidates = s.listCandidates(s.candidates, key)
+	isPermitted := s.observeVersion(s.candidates, s.mayOmit)
+	if !isPermitted {
+		s.reportKey(MissingRow, key, fmt.Sprintf("absent from a search that covers distances below %g (complete=%t)", s.cutoff, s.isComplete), s.candidates)
+	}
+	return isPermitted
+}
+
+func (s *searchCheck) mayOmit(v *version) bool {
+	distance, isEligible := s.computeDistance(v)
+	return !isEligible || distance >= s.cutoff || !s.isComplete && !slices.Equal(s.vector, s.query.Vector)
+}
+
+// checkAllAbsences checks the keys up to the first violation.
 func (s *searchCheck) checkAllAbsences() {
-	c := s.checker
-	s.nearClusters = new(c.findNearClusters(s.query.Vector, s.cutoff))
-	var states [keyRunLength]keyState
-	for firstKey, keyCount := uint64(0), c.GetKeyCount(); firstKey < keyCount; firstKey += keyRunLength {
-		p := c.lockPartition(firstKey)
-		for offset := range states {
-			states[offset] = *p.getState(firstKey + uint64(offset))
-		}
-		p.mutex.Unlock()
-		for offset := range states {
-			state, key := &states[offset], firstKey+uint64(offset)
-			if state.hasUnsettled() || state.live && s.isClusterNear(key, state.sequence) {
-				s.checkAbsence(key)
+	for firstKey, keyCount := uint64(0), s.checker.GetKeyCount(); firstKey < keyCount; firstKey += keyRunLength {
+		for offset, state := range s.checker.copyKeyRun(firstKey) {
+			key := firstKey + uint64(offset)
+			if settled := state.getVersion(key); (state.hasUnsettled() || !s.mayOmit(&settled)) && !s.checkAbsence(key) {
+				return
 			}
 		}
 	}
 }
 
-func (s *searchCheck) isClusterNear(key, sequence uint64) bool {
-	return s.nearClusters == nil || s.nearClusters[s.checker.hashVersion(key, sequence)%clusterCount]
-}
-
-func (s *searchCheck) isEligible(v *version) bool {
-	return !v.deleted && s.checker.computeRank(v.key, v.sequence) >= s.query.MinRank
-}
-
-func (s *searchCheck) computeDistance(v *version) float64 {
-	s.checker.FillVector(s.vector, v.key, v.sequence)
-	return s.checker.ComputeDistance(s.query.Vector, s.vector)
+// computeDistance returns the distance of v if it is an insert that passes the filter, and then leaves its vector in s.vector.
+func (s *searchCheck) computeDistance(v *version) (distance float64, isEligible bool) {
+	c, id, filter := s.checker, versionID{v.key, v.sequence}, s.query.Filter
+	if v.deleted || !filter.IsCorrelated && !filter.containsRank(c.computeRank(id)) {
+		return 0, false
+	}
+	c.FillVector(s.vector, v.key, v.sequence)
+	if filter.IsCorrelated && !filter.containsRank(c.getProjection().computeRank(s.vector)) {
+		return 0, false
+	}
+	return c.ComputeDistance(s.query.Vector, s.vector), true
 }

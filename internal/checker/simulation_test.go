@@ -47,19 +47,21 @@ type pendingWrite struct {
 // simulatedStore is a single-threaded server and client. Requests commit and complete in random order.
 type simulatedStore struct {
 	*Checker
-	defect  defect
-	random  *rand.Rand
-	now     time.Duration
-	logs    [simulatedShardCount][]storedRow
-	served  [simulatedShardCount]int
-	pending []*pendingWrite
+	defect defect
+	// isDeferred samples every search instead of comparing it with every key at once.
+	isDeferred bool
+	random     *rand.Rand
+	now        time.Duration
+	logs       [simulatedShardCount][]storedRow
+	served     [simulatedShardCount]int
+	pending    []*pendingWrite
 	// timedOut holds writes that ended as unknown and have not committed.
 	timedOut []*pendingWrite
 }
 
-func runSimulation(seed uint64, defect defect) *Checker {
-	s := &simulatedStore{defect: defect, random: rand.New(rand.NewPCG(seed, 0))}
-	s.Checker = New(Config{
+func runSimulation(t *testing.T, seed uint64, defect defect, isDeferred bool) *Checker {
+	s := &simulatedStore{defect: defect, isDeferred: isDeferred, random: rand.New(rand.NewPCG(seed, 0))}
+	s.Checker = newChecker(Config{
 		Seed: seed, Dimension: []int{16, 2, 64, 1}[seed%4], Metric: []string{"l2", "cosine", "dot"}[seed%3],
 		ShardCount: simulatedShardCount, Clock: func() time.Duration { return s.now },
 	})
@@ -67,9 +69,13 @@ func runSimulation(seed uint64, defect defect) *Checker {
 		s.BeginWrite([]uint64{simulatedKeyCount}, false).End(Outcome{})
 	}
 	steps := []func(){s.beginWrite, s.advanceWrite, s.advanceWrite, s.serveRead}
-	for range 2000 {
-		s.now += time.Duration(s.random.IntN(20)) * time.Millisecond
-		steps[s.random.IntN(len(steps))]()
+	for range 2 {
+		for range 1000 {
+			s.now += time.Duration(s.random.IntN(20)) * time.Millisecond
+			steps[s.random.IntN(len(steps))]()
+		}
+		_, err := s.EvaluateSamples(t.Context())
+		require.NoError(t, err)
 	}
 	return s.Checker
 }
@@ -171,8 +177,8 @@ func (s *simulatedStore) serveRead() {
 	switch choice := s.random.IntN(4); {
 	case choice < 2 || s.defect == staleVersion:
 		query := s.NewQuery(s.random, []int{5, 1000}[choice%2])
-		query.Exact = true
-		read.CheckSearch(query, s.searchRows(visible, query))
+		query.ChecksAllKeys, query.IsSampled = !s.isDeferred, s.isDeferred
+		read.CheckSearch(query, Result{Hits: s.searchRows(visible, query)})
 	case choice == 2:
 		read.CheckCount(uint64(len(visible)))
 	default:
@@ -201,8 +207,10 @@ func (s *simulatedStore) searchRows(rows []Row, query Query) (hits []Hit) {
 
 func TestCorrectStoreHasNoViolation(t *testing.T) {
 	for seed := range uint64(12) {
-		violations, _ := runSimulation(seed, noDefect).GetViolations()
-		require.Empty(t, violations, "seed %d", seed)
+		for _, isDeferred := range []bool{false, true} {
+			violations, _ := runSimulation(t, seed, noDefect, isDeferred).GetViolations()
+			require.Empty(t, violations, "seed %d, isDeferred %t", seed, isDeferred)
+		}
 	}
 }
 
@@ -213,7 +221,9 @@ func TestDefectsAreDetected(t *testing.T) {
 	} {
 		t.Run(string(defect), func(t *testing.T) {
 			for seed := range uint64(2) {
-				require.Contains(t, getKinds(runSimulation(seed, defect)), expectedKind, "seed %d", seed)
+				for _, isDeferred := range []bool{false, true} {
+					require.Contains(t, getKinds(runSimulation(t, seed, defect, isDeferred)), expectedKind, "seed %d, isDeferred %t", seed, isDeferred)
+				}
 			}
 		})
 	}

@@ -47,7 +47,9 @@ func (c *Checker) BeginWrite(keys []uint64, isDelete bool) *Write {
 		shard := c.routeKey(w.Keys[index])
 		w.rows[index], shardHeads[index], keyCount = writtenRow{key: key, shard: shard}, c.shardHeads[shard].Load(), max(keyCount, key+1)
 	}
+	sampleCount := c.sampler.count.Load()
 	w.updateRows(func(p *partition, row *writtenRow, index int) {
+		p.endStableVersion(row.key, sampleCount)
 		row.versionIndex = p.addVersion(versionID{row.key, w.firstSequence + uint64(index)}, isDelete, shardHeads[index])
 	})
 	storeMaximum(&c.keyCount, keyCount)
@@ -106,12 +108,17 @@ func (w *Write) FillVector(output []float32, rowIndex int) {
 	w.checker.FillVector(output, w.rows[rowIndex].key, w.firstSequence+uint64(rowIndex))
 }
 
-// GetAttributes returns the attributes of the row at rowIndex, which are nil unless searches are filtered.
-func (w *Write) GetAttributes(rowIndex int) map[string]any {
-	if w.checker.config.MinRank == 0 {
+// GetAttributes returns the attributes, or nil, of the row at rowIndex, which has the given vector.
+func (w *Write) GetAttributes(rowIndex int, vector []float32) map[string]any {
+	c, id := w.checker, versionID{w.rows[rowIndex].key, w.firstSequence + uint64(rowIndex)}
+	switch {
+	case c.config.HasAttributes:
+		return c.computeAttributes(id, vector)
+	case c.config.MinRank > 0:
+		return map[string]any{rankAttribute: c.computeRank(id)}
+	default:
 		return nil
 	}
-	return map[string]any{"rank": w.checker.computeRank(w.rows[rowIndex].key, w.firstSequence+uint64(rowIndex))}
 }
 
 // End records the outcome. It is called once.
@@ -125,6 +132,7 @@ func (w *Write) End(outcome Outcome) {
 			row.versionIndex = 0
 		case result.isRefused:
 			c.refuseVersion(p, v)
+			p.getState(row.key).firstSample = c.sampler.count.Load()
 			row.versionIndex = 0
 		default:
 			if result.hasPosition {
@@ -202,6 +210,7 @@ func (c *Checker) settleWrites(now time.Duration) {
 		c.endedWrites[0].updateRows(func(p *partition, row *writtenRow, _ int) {
 			if row.versionIndex != 0 {
 				p.settleVersion(p.getVersion(row.versionIndex))
+				p.getState(row.key).firstSample = c.sampler.count.Load()
 			}
 		})
 		c.endedWrites[0] = nil

@@ -25,7 +25,7 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	asJSON := command.PersistentFlags().Bool("json", false, "print the report as one line of JSON")
+	asJSON := command.PersistentFlags().Bool("json", false, "print each report as one line of JSON")
 	for _, workload := range bench.ListWorkloads() {
 		var connection clientFlags
 		subcommand := &cobra.Command{
@@ -36,6 +36,10 @@ func newBenchCommand() *cobra.Command {
 					return err
 				}
 				workload.Config.Cluster.TLS, workload.Config.Cluster.APIKey = clientConfig.TLS, clientConfig.APIKey
+				workload.Config.HandlePhaseReport = func(report *bench.Report) error {
+					report.Workload = workload.Name
+					return printBenchReport(command.OutOrStdout(), report, *asJSON)
+				}
 				defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 				report, err := workload.Run(command.Context(), command.ErrOrStderr())
 				return errors.Join(err, printBenchReport(command.OutOrStdout(), report, *asJSON))

@@ -90,6 +90,25 @@ func (g *Generator) FillTopicQuery(output []float32, index uint64, topic int) {
 	g.fillVector(output, g.getStream(queryStream, index), topic)
 }
 
+// Topic generates the rows and queries of one topic.
+type Topic struct {
+	generator *Generator
+	index     int
+}
+
+// SelectTopic returns the topic with an index from 0 to UnseenTopic.
+func (g *Generator) SelectTopic(index int) Topic { return Topic{g, index} }
+
+// FillRow calls Generator.FillTopicRow.
+func (t Topic) FillRow(output []float32, index uint64) {
+	t.generator.FillTopicRow(output, index, t.index)
+}
+
+// FillQuery calls Generator.FillTopicQuery.
+func (t Topic) FillQuery(output []float32, index uint64) {
+	t.generator.FillTopicQuery(output, index, t.index)
+}
+
 // GetRowTopic returns the topic that FillRow uses for index.
 func (g *Generator) GetRowTopic(index uint64) int {
 	return g.chooseTopic(g.getStream(rowStream, index))

@@ -138,7 +138,7 @@ func (b *Background) sendRead(ctx context.Context, random *rand.Rand) {
 		b.recordRead(ctx, b.session.Get(ctx, ListKeys(first, first+keysPerGet), consistency))
 	default:
 		query := b.session.NewQuery(random, b.config.TopK)
-		query.Exact = true
+		query.ChecksAllKeys = true
 		b.recordRead(ctx, b.session.Search(ctx, query, consistency, nil))
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/checker"
 )
 
@@ -33,7 +34,11 @@ type Session struct {
 }
 
 // NewSession returns a session on a collection that holds no key with config.KeyPrefix.
+// The default of config.Source is the synthetic generator.
 func NewSession(veclog *client.Client, collection string, config checker.Config) *Session {
+	if config.Source == nil {
+		config.Source = synthetic.New(config.Seed, config.Dimension)
+	}
 	s := &Session{Checker: checker.New(config), client: veclog, collection: collection, dimension: config.Dimension}
 	s.buffers.New = func() any { return new(rowBuffer) }
 	return s
@@ -85,7 +90,7 @@ func (s *Session) SendInsert(ctx context.Context, write *checker.Write, options 
 	for index, key := range write.Keys {
 		vector := buffer.vectors[index*s.dimension : (index+1)*s.dimension]
 		write.FillVector(vector, index)
-		buffer.rows = append(buffer.rows, client.Row{Key: key, Vector: vector, Attributes: write.GetAttributes(index)})
+		buffer.rows = append(buffer.rows, client.Row{Key: key, Vector: vector, Attributes: write.GetAttributes(index, vector)})
 	}
 	response, err := s.client.Insert(ctx, s.collection, buffer.rows, s.addRequestID(options)...)
 	return endWrite(write, response, err), err
@@ -135,11 +140,15 @@ func findPosition(positions []*veclogv1.ShardPosition, shard uint32) uint64 {
 func (s *Session) Search(ctx context.Context, query checker.Query, consistency Consistency, onResponse func([]checker.Hit)) error {
 	read := s.beginRead(consistency)
 	defer read.End()
-	request := client.Query{Vector: query.Vector, TopK: query.TopK}
-	if query.MinRank > 0 {
-		request.Filter = fmt.Sprintf("attributes.rank >= %d", query.MinRank)
+	request := client.Query{Vector: query.Vector, TopK: query.TopK, Filter: query.Filter.FormatExpression()}
+	if query.Vector == nil {
+		request.Key = s.FormatKey(query.TargetKey)
 	}
 	response, err := s.client.Search(ctx, s.collection, request, consistency.request...)
+	if request.Key != "" && errors.Is(err, client.ErrNotFound) {
+		read.CheckGet([]uint64{query.TargetKey}, nil)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -147,7 +156,7 @@ func (s *Session) Search(ctx context.Context, query checker.Query, consistency C
 	if onResponse != nil {
 		onResponse(hits)
 	}
-	read.CheckSearch(query, hits)
+	read.CheckSearch(query, checker.Result{Hits: hits})
 	return nil
 }
 
@@ -165,13 +174,19 @@ func (s *Session) Get(ctx context.Context, keys []uint64, consistency Consistenc
 
 // Count runs and checks a count.
 func (s *Session) Count(ctx context.Context, consistency Consistency) error {
+	_, err := s.CountRows(ctx, consistency)
+	return err
+}
+
+// CountRows is Count, and also returns the result.
+func (s *Session) CountRows(ctx context.Context, consistency Consistency) (uint64, error) {
 	read := s.beginRead(consistency)
 	defer read.End()
 	response, err := s.client.Count(ctx, s.collection, consistency.request...)
 	if err == nil {
 		read.CheckCount(response.RowCount)
 	}
-	return err
+	return response.RowCount, err
 }
 
 func (s *Session) beginRead(consistency Consistency) *checker.Read {

@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/checker"
+	"github.com/gunnarsen-visual/veclog/internal/rowfile"
+)
+
+const (
+	minVectorSetSize = 100
+	// A derived row is a stored row plus this multiple, give or take derivedOffsetSpread, of the difference of two others.
+	derivedOffset, derivedOffsetSpread = 0.3, 0.05
+)
+
+// vectorSet is a checker.VectorSource of distinct unit vectors from files.
+type vectorSet struct{ rows, queries [][]float32 }
+
+// FillRow writes the stored row at index or, beyond the last, a row derived from three random stored rows.
+// The offset of a derived row has the covariance of the set, unlike random noise.
+func (s *vectorSet) FillRow(output []float32, index uint64) {
+	rowCount := uint64(len(s.rows))
+	if index < rowCount {
+		copy(output, s.rows[index])
+		return
+	}
+	random := rand.New(rand.NewPCG(index, index*0x9e3779b97f4a7c15))
+	addedIndex := random.Uint64N(rowCount)
+	base, added, subtracted := s.rows[random.Uint64N(rowCount)], s.rows[addedIndex], s.rows[(addedIndex+1+random.Uint64N(rowCount-1))%rowCount]
+	weight := float32(derivedOffset + float64(derivedOffsetSpread*(2*random.Float64()-1)))
+	for component := range output {
+		output[component] = base[component] + float32(weight*(added[component]-subtracted[component]))
+	}
+	checker.NormalizeVector(output)
+}
+
+// FillQuery cycles through the held-out queries.
+func (s *vectorSet) FillQuery(output []float32, index uint64) {
+	copy(output, s.queries[index%uint64(len(s.queries))])
+}
+
+// loadVectors reads VectorsFile, if it is set, and sets the dimension.
+func (c *Config) loadVectors() (err error) {
+	if c.VectorsFile == "" {
+		if c.QueriesFile != "" {
+			return fmt.Errorf("--queries is %q, but --vectors is not set", c.QueriesFile)
+		}
+		return nil
+	}
+	if c.vectors, err = readVectorSet(c.VectorsFile, c.QueriesFile); err == nil {
+		c.Dimension = len(c.vectors.rows[0])
+	}
+	return err
+}
+
+func readVectorSet(rowsPath, queriesPath string) (*vectorSet, error) {
+	set, reader := &vectorSet{}, vectorReader{isRead: map[uint64]bool{}}
+	extension := filepath.Ext(rowsPath)
+	defaultQueriesPath := strings.TrimSuffix(rowsPath, extension) + "-queries" + extension
+	_, err := os.Stat(defaultQueriesPath)
+	hasQueriesFile := queriesPath != "" || !errors.Is(err, fs.ErrNotExist)
+	if set.rows, err = reader.readNewVectors(rowsPath, minVectorSetSize); err != nil {
+		return nil, fmt.Errorf("--vectors %w", err)
+	}
+	if !hasQueriesFile {
+		rand.New(rand.NewPCG(1, 1)).Shuffle(len(set.rows), func(a, b int) { set.rows[a], set.rows[b] = set.rows[b], set.rows[a] })
+		queryCount := len(set.rows) / 100
+		set.queries, set.rows = set.rows[:queryCount], set.rows[queryCount:]
+	} else if set.queries, err = reader.readNewVectors(cmp.Or(queriesPath, defaultQueriesPath), 1); err != nil {
+		return nil, fmt.Errorf("--queries %w", err)
+	}
+	return set, nil
+}
+
+// vectorReader reads files of one dimension, and omits each vector that it has read before.
+type vectorReader struct {
+	dimension int
+	isRead    map[uint64]bool
+}
+
+func (r *vectorReader) readNewVectors(path string, minCount int) (vectors [][]float32, err error) {
+	err = rowfile.ReadFile(path, rowfile.ReadOptions{}, func(row rowfile.Row) error {
+		vector := row.Vector
+		if r.dimension = cmp.Or(r.dimension, len(vector)); len(vector) != r.dimension {
+			return fmt.Errorf("%v: the dimension is %d, expected %d", row.Location, len(vector), r.dimension)
+		}
+		checker.NormalizeVector(vector)
+		if len(vector) == 0 || slices.ContainsFunc(vector, func(value float32) bool { return !(math.Abs(float64(value)) < 2) }) {
+			return fmt.Errorf("%v: the vector is zero or not finite", row.Location)
+		}
+		if hash := xxhash.Sum64(unsafe.Slice((*byte)(unsafe.Pointer(&vector[0])), 4*len(vector))); !r.isRead[hash] {
+			r.isRead[hash], vectors = true, append(vectors, vector)
+		}
+		return nil
+	})
+	if err == nil && len(vectors) < minCount {
+		err = fmt.Errorf("the number of new, distinct vectors is %d, expected at least %d", len(vectors), minCount)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return vectors, nil
+}

@@ -1,0 +1,41 @@
+//go:build goexperiment.simd && amd64
+
+package checker
+
+import (
+	"simd/archsimd"
+	"unsafe"
+)
+
+// panelRegisters is one component of a panel, or one row of a tile.
+type panelRegisters struct{ low, high archsimd.Float32x8 }
+
+func castRegisters(lanes *[panelWidth]float32) *panelRegisters {
+	return (*panelRegisters)(unsafe.Pointer(lanes))
+}
+
+// multiplyTile computes the same as multiplyTilePortable, up to rounding.
+func multiplyTile(output *tile, rows []float32, components [][panelWidth]float32) {
+	if !archsimd.X86.AVX2() || !archsimd.X86.FMA() {
+		multiplyTilePortable(output, rows, components)
+		return
+	}
+	dimension := len(components)
+	row0, row1, row2, row3 := rows[:dimension], rows[dimension:][:dimension], rows[2*dimension:][:dimension], rows[3*dimension:][:dimension]
+	var low0, low1, low2, low3, high0, high1, high2, high3 archsimd.Float32x8
+	for index := range components {
+		queries := castRegisters(&components[index])
+		low, high := queries.low, queries.high
+		value := archsimd.BroadcastFloat32x8(row0[index])
+		low0, high0 = value.MulAdd(low, low0), value.MulAdd(high, high0)
+		value = archsimd.BroadcastFloat32x8(row1[index])
+		low1, high1 = value.MulAdd(low, low1), value.MulAdd(high, high1)
+		value = archsimd.BroadcastFloat32x8(row2[index])
+		low2, high2 = value.MulAdd(low, low2), value.MulAdd(high, high2)
+		value = archsimd.BroadcastFloat32x8(row3[index])
+		low3, high3 = value.MulAdd(low, low3), value.MulAdd(high, high3)
+	}
+	*castRegisters(&output[0]), *castRegisters(&output[1]) = panelRegisters{low0, high0}, panelRegisters{low1, high1}
+	*castRegisters(&output[2]), *castRegisters(&output[3]) = panelRegisters{low2, high2}, panelRegisters{low3, high3}
+	archsimd.ClearAVXUpperBits()
+}
