@@ -44,6 +44,30 @@ func TestBenchInjectsFaultsAndFindsNoViolation(t *testing.T) {
 	}
 }
 
+func TestProductionBenchMeasuresEachPhaseOnOnePreload(t *testing.T) {
+	t.Parallel()
+	harness.ReserveCores(t)
+	phases := []string{"--drift-fraction 0.25", "--rows-per-s 0 --correlated-filters --filtered-search-fraction 1 --target-recall 0.9"}
+	arguments := strings.Fields("bench --json production --dimension 16 --preload-rows 3000 --duration 2s" + lightBenchLoad)
+	output, err := harness.RunCommand(t, append(arguments, "--phase", phases[0], "--phase", phases[1])...)
+	require.NoError(t, err)
+	var reports [2]bench.Report
+	decoder := json.NewDecoder(strings.NewReader(output))
+	for index := range reports {
+		report := &reports[index]
+		require.NoError(t, decoder.Decode(report))
+		require.Equal(t, phases[index], report.Phase)
+		require.Equal(t, client.IndexUntrained, report.Index.State)
+		require.InDelta(t, 3000, report.RowCount, 200)
+		require.Positive(t, report.PeakDiskBytes)
+	}
+	require.Positive(t, reports[0].AcknowledgedRowCount)
+	require.Zero(t, reports[1].AcknowledgedRowCount)
+	require.Equal(t, new(1.0), reports[1].Recall.Filtered)
+	require.Nil(t, reports[1].Recall.Unfiltered)
+	require.Positive(t, reports[1].CheckedKeyCount)
+}
+
 func TestBenchSharesCollectionAndDetectsMissingRow(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{})

@@ -20,13 +20,14 @@ type Config struct {
 	SealInterval                         time.Duration
 	VectorsFile, QueriesFile             string
 	// vectors is the content of those files.
-	vectors       *vectorSet
-	HasAttributes bool
+	vectors                 *vectorSet
+	HasAttributes, HasIndex bool
 
 	Duration                                                      time.Duration
 	RowRate, SearchRate, ProbeRate                                float64
 	FilteredOutFraction                                           float64
 	TargetedSearchFraction, FilteredSearchFraction, DriftFraction float64
+	TargetRecall                                                  float64
 	FilterSelectivities                                           []float64
 	HasCorrelatedFilters                                          bool
 	BatchSize, TopK                                               int
@@ -100,6 +101,7 @@ func (c *Config) registerTrialFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.SearchRate, "searches-per-s", c.SearchRate, "searches per second, besides the probes")
 	flags.Float64Var(&c.ProbeRate, "probes-per-s", c.ProbeRate, "findability probes per second")
 	flags.IntVar(&c.TopK, "top-k", c.TopK, "hits per search")
+	flags.Float64Var(&c.TargetRecall, "target-recall", c.TargetRecall, "target_recall of every search (0: that of the index, 0.95)")
 	flags.Float64Var(&c.TargetedSearchFraction, "targeted-search-fraction", c.TargetedSearchFraction,
 		"fraction of searches for the vector of a replaced or current row; the others are for held-out queries")
 	flags.Float64Var(&c.FilteredSearchFraction, "filtered-search-fraction", c.FilteredSearchFraction, "fraction of searches that have a range filter with random bounds")
@@ -116,6 +118,7 @@ func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
 	c.registerTrialFlags(flags)
 	flags.Float64Var(&c.FilteredOutFraction, "filtered-out-fraction", c.FilteredOutFraction,
 		"fraction of rows that one constant range filter excludes from searches, but not from probes (0: no such filter)")
+	flags.BoolVar(&c.HasIndex, "index", c.HasIndex, "create an index before the preload, and wait until it is ready")
 	flags.BoolVar(&c.HasAttributes, "attributes", c.HasAttributes, "give every row four attributes, as --filtered-search-fraction does")
 	flags.Float64Var(&c.OverwriteFraction, "overwrite-fraction", c.OverwriteFraction, "fraction of rows that overwrite a Zipf-distributed key")
 	flags.Float64Var(&c.DeleteFraction, "delete-fraction", c.DeleteFraction, "fraction of rows that delete a uniformly chosen key")
@@ -167,6 +170,7 @@ func (c *Config) validate() error {
 		checkRange("probes-per-s", c.ProbeRate, 0, 10_000),
 		checkRange("batch-size", c.BatchSize, 1, 10_000),
 		checkRange("filtered-out-fraction", c.FilteredOutFraction, 0, 1),
+		checkRange("target-recall", c.TargetRecall, 0, 1),
 		checkRange("targeted-search-fraction", c.TargetedSearchFraction, 0, 1),
 		checkRange("filtered-search-fraction", c.FilteredSearchFraction, 0, 1),
 		checkRange("filter-selectivities", slices.Min(c.FilterSelectivities), 1.0/checker.RankCount, 1),

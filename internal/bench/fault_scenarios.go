@@ -70,6 +70,11 @@ func runChaos(ctx context.Context, r *faultRunner) error {
 	background := r.session.Start(ctx, load.Config{Seed: r.config.Seed, FirstKey: r.keys.probeKeyCount, DeleteFraction: 0.1, Interval: 20 * time.Millisecond})
 	defer background.Stop()
 	group, ctx := errgroup.WithContext(ctx)
+	if r.config.HasIndex {
+		group.Go(func() error {
+			return r.recreateIndexRandomly(ctx, rand.New(rand.NewPCG(r.config.Seed, uint64(len(roles)))))
+		})
+	}
 	for index, role := range roles {
 		if kinds := r.listKinds(role); len(kinds) > 0 {
 			group.Go(func() error {

@@ -39,9 +39,10 @@ type Counts struct {
 
 	CompletedSearchCount int `json:"completed_search_count"`
 	// FailedSearchCount includes the searches that were never sent.
-	FailedSearchCount int `json:"failed_search_count"`
-	ExactCheckCount   int `json:"exact_check_count"`
-	FindableMissCount int `json:"findable_miss_count"`
+	FailedSearchCount      int `json:"failed_search_count"`
+	ApproximateSearchCount int `json:"approximate_search_count"`
+	ExactCheckCount        int `json:"exact_check_count"`
+	FindableMissCount      int `json:"findable_miss_count"`
 }
 
 func (c *Counts) add(other Counts) {
@@ -52,6 +53,7 @@ func (c *Counts) add(other Counts) {
 	c.FailedWriteCount += other.FailedWriteCount
 	c.CompletedSearchCount += other.CompletedSearchCount
 	c.FailedSearchCount += other.FailedSearchCount
+	c.ApproximateSearchCount += other.ApproximateSearchCount
 	c.ExactCheckCount += other.ExactCheckCount
 	c.FindableMissCount += other.FindableMissCount
 }
@@ -155,13 +157,16 @@ func (g *generator) observeFailedAttempt(failure *client.Error) {
 
 func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, random *rand.Rand) {
 	query := g.newQuery(scheduledAt, random)
-	err := g.session.Search(ctx, query, load.Bounded, func([]checker.Hit) {
+	err := g.session.Search(ctx, query, load.Bounded, func(result checker.Result) {
 		now := time.Now()
 		g.search.recordLatency(now.Sub(scheduledAt))
 		g.updateCounts(nil, func(counts *tally) {
 			counts.CompletedSearchCount++
 			if query.IsSampled {
 				counts.ExactCheckCount++
+			}
+			if g.config.HasIndex && !result.IsExact {
+				counts.ApproximateSearchCount++
 			}
 			counts.lastSearchAt = now
 		})
@@ -180,7 +185,7 @@ func (g *generator) newQuery(scheduledAt time.Time, random *rand.Rand) checker.Q
 		newQuery = g.session.NewQuery
 	}
 	query := newQuery(random, config.TopK)
-	query.IsSampled = isSampled
+	query.IsSampled, query.TargetRecall = isSampled, config.TargetRecall
 	if random.Float64() < config.FilteredSearchFraction {
 		query.Filter = checker.NewFilter(random, config.FilterSelectivities[random.IntN(len(config.FilterSelectivities))], config.HasCorrelatedFilters)
 	}
@@ -224,7 +229,7 @@ func (g *generator) sendProbe(ctx context.Context, scheduledAt time.Time, _ *ran
 
 // runProbe inserts one row and repeats a search without a position until it returns that version of the row.
 func (g *generator) runProbe(ctx context.Context, scheduledAt time.Time) error {
-	query := checker.Query{Vector: make([]float32, g.config.Dimension), TargetKey: g.keys.chooseProbeKey(), TopK: g.config.TopK}
+	query := checker.Query{Vector: make([]float32, g.config.Dimension), TargetKey: g.keys.chooseProbeKey(), TopK: g.config.TopK, TargetRecall: g.config.TargetRecall}
 	write := g.session.BeginWrite([]uint64{query.TargetKey}, false)
 	write.FillVector(query.Vector, 0)
 	if _, err := g.session.SendInsert(ctx, write); err != nil {
@@ -236,8 +241,8 @@ func (g *generator) runProbe(ctx context.Context, scheduledAt time.Time) error {
 	}
 	for {
 		isFound := false
-		err := g.session.Search(ctx, query, load.Bounded, func(hits []checker.Hit) {
-			if isFound = slices.ContainsFunc(hits, isProbeRow); isFound {
+		err := g.session.Search(ctx, query, load.Bounded, func(result checker.Result) {
+			if isFound = slices.ContainsFunc(result.Hits, isProbeRow); isFound {
 				g.findable.recordLatency(time.Since(scheduledAt))
 			}
 		})

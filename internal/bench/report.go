@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/checker"
 )
 
@@ -27,12 +28,15 @@ type Report struct {
 	SearchLatency
 	ApplyLatency
 	Recall
-	RowCount            uint64  `json:"row_count"`
-	PreloadSeconds      float64 `json:"preload_s,omitempty"`
-	RefusalP99Ms        float64 `json:"refusal_p99_ms"`
-	FlushMs             float64 `json:"flush_ms"`
-	UnflushedRowCount   uint64  `json:"unflushed_row_count"`
-	MaxSegmentsPerShard int     `json:"max_segments_per_shard"`
+	RowCount       uint64  `json:"row_count"`
+	PreloadSeconds float64 `json:"preload_s,omitempty"`
+	// Index is the state of the index at the end of the load.
+	Index               *client.Index `json:"index,omitempty"`
+	IndexWaitSeconds    float64       `json:"index_wait_s,omitempty"`
+	RefusalP99Ms        float64       `json:"refusal_p99_ms"`
+	FlushMs             float64       `json:"flush_ms"`
+	UnflushedRowCount   uint64        `json:"unflushed_row_count"`
+	MaxSegmentsPerShard int           `json:"max_segments_per_shard"`
 
 	// The server totals are nil if no node's admin address is known.
 	ServerCPUSeconds    *float64             `json:"server_cpu_seconds"`
@@ -155,6 +159,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeLatency(table, "commit to applied", Latency(r.ApplyLatency))
 	writeLatency(table, "findable", Latency(r.FindableLatency))
 	writeLatency(table, "search", Latency(r.SearchLatency))
+	if r.Index != nil {
+		fmt.Fprintf(table, "index\t%s, %d lists, own recall estimate %.3f; used by %d searches; waited %.0f s after a preload of %.0f s\n",
+			r.Index.State, r.Index.ListCount, r.Index.MeasuredRecall, r.ApproximateSearchCount, r.IndexWaitSeconds, r.PreloadSeconds)
+	}
 	r.writeRecall(table)
 	if r.CeilingRowsPerS > 0 {
 		fmt.Fprintf(table, "overload\tgoodput is %.0f%% of %.0f rows/s; refusal p99 %.1f ms\n",

@@ -66,6 +66,11 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 	t.session = load.NewSession(t.client, t.collection, model)
 	t.session.SendsRequestIDs = config.SendsRequestIDs
 	t.session.SingleGateway = t.cluster.local != nil && config.Cluster.GatewayCount == 1 && !slices.Contains(config.FaultRoles, metapb.RoleGateway)
+	if config.HasIndex {
+		if err := t.createIndex(ctx); err != nil {
+			return nil, err
+		}
+	}
 	start := time.Now()
 	if err := t.preloadRows(ctx, config); err != nil {
 		return nil, fmt.Errorf("preload: %w", err)

@@ -59,6 +59,13 @@ func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
 
 // measureTrial sends the load of config, flushes the collection and evaluates the sampled searches.
 func (t *target) measureTrial(ctx context.Context, config Config) (*Report, error) {
+	indexWaitStart := time.Now()
+	if config.HasIndex {
+		if err := t.waitUntilIndexReady(ctx); err != nil {
+			return nil, err
+		}
+	}
+	indexWait := time.Since(indexWaitStart)
 	t.session.SetDrift(synthetic.New(config.Seed, config.Dimension).SelectTopic(synthetic.UnseenTopic), config.DriftFraction)
 	ballast, err := prepareHeap(config)
 	if err != nil {
@@ -95,6 +102,9 @@ func (t *target) measureTrial(ctx context.Context, config Config) (*Report, erro
 	}
 	report.setViolations(t.session.Checker)
 	report.PreloadSeconds, report.PeakDiskBytes = t.preloadDuration.Seconds(), t.cluster.peakDiskBytes.Load()
+	if config.HasIndex {
+		report.IndexWaitSeconds = indexWait.Seconds()
+	}
 	if config.Collection != "" {
 		err = errors.Join(err, report.setHistograms(r.generator))
 	}
@@ -107,6 +117,13 @@ func (r *trial) runFinalChecks(ctx context.Context, report *Report) error {
 	shards, err := r.client.ListShards(listCtx, r.collection)
 	if err != nil {
 		return fmt.Errorf("list shards: %w", err)
+	}
+	if r.config.HasIndex {
+		index, err := r.client.DescribeIndex(listCtx, r.collection)
+		if err != nil {
+			return fmt.Errorf("describe index: %w", err)
+		}
+		report.Index = &index
 	}
 	var replicaCount float64
 	for _, shard := range shards {

@@ -38,8 +38,8 @@ func ListWorkloads() []Workload {
 
 	production := peak768
 	production.SearchRate, production.ProbeRate, production.PreloadRowCount = 3000, 100, 10_000_000
-	production.HasAttributes, production.FilteredSearchFraction, production.TargetedSearchFraction = true, 1.0/3, 0
-	production.ExactCheckInterval, production.TrialCount, production.LatencyLimit = 30*time.Millisecond, 4, time.Second
+	production.HasIndex, production.HasAttributes, production.FilteredSearchFraction, production.TargetedSearchFraction = true, true, 1.0/3, 0
+	production.ExactCheckInterval, production.TrialCount, production.LatencyLimit = 50*time.Millisecond, 4, time.Second
 
 	failover := peak
 	failover.scenario, failover.Cluster.GatewayCount = runFailover, 2
@@ -49,6 +49,10 @@ func ListWorkloads() []Workload {
 	chaos := failover
 	chaos.scenario, chaos.FaultKinds = runChaos, listFaultKinds()
 	chaos.Duration, chaos.RowRate, chaos.KeyCount, chaos.SealInterval = time.Minute, 4000, 50_000, 2*time.Second
+
+	indexChaos := chaos
+	indexChaos.HasIndex, indexChaos.PreloadRowCount, indexChaos.KeyCount = true, trainedRowCount, trainedRowCount
+	indexChaos.FilteredSearchFraction, indexChaos.DriftFraction, indexChaos.ExactCheckInterval = 1.0/3, 0.5, 100*time.Millisecond
 
 	stall := peak768
 	stall.scenario, stall.Duration, stall.FaultStart, stall.FaultDuration = runStall, 90*time.Second, 5*time.Second, time.Minute
@@ -70,6 +74,7 @@ func ListWorkloads() []Workload {
 		{"search-only", "Find the highest sustained search rate over 1 million rows", searchOnly, (*Config).registerCapacityFlags, searchCapacity.findRate},
 		{"failover", "peak while one node of each role is killed and paused in turn", failover, (*Config).registerFaultFlags, runFixedRate},
 		{"chaos", "Random overlapping faults under load, with reads at every consistency level", chaos, (*Config).registerFaultFlags, runFixedRate},
+		{"chaos-index", "chaos over an index that drifts, and is dropped and created again", indexChaos, (*Config).registerFaultFlags, runFixedRate},
 		{"stall", "peak-768 while object storage writes hang for 60 s", stall, (*Config).registerStallFlags, runFixedRate},
 		{"overload", "Three times the ceiling rate", overload, (*Config).registerOverloadFlags, runOverload},
 		{"preload", "Load a large collection with planted neighbors", preload, (*Config).registerPreloadFlags, runPreload},

@@ -81,9 +81,8 @@ type Checker struct {
 	// shardHeads holds the highest acknowledged position of each shard.
 	shardHeads []atomic.Uint64
 
-	// hasIndex permits approximate results.
-	hasIndex atomic.Bool
-	sampler  sampler
+	mayHaveIndex atomic.Bool
+	sampler      sampler
 
 	// requestMutex guards the two lists below. Its holder never waits for a partition's mutex.
 	requestMutex combiningMutex
@@ -127,12 +126,14 @@ func (c *Checker) ReportViolation(kind Kind, format string, arguments ...any) {
 	}
 }
 
-// SetIndexed states whether searches may be approximate. Set it before an index is created, and clear it only
-// once no gateway can still use a dropped one.
-func (c *Checker) SetIndexed(hasIndex bool) { c.hasIndex.Store(hasIndex) }
+// PermitApproximateResults must precede the creation of an index.
+func (c *Checker) PermitApproximateResults() { c.mayHaveIndex.Store(true) }
 
-// IsIndexed returns the last value passed to SetIndexed.
-func (c *Checker) IsIndexed() bool { return c.hasIndex.Load() }
+// MayHaveIndex reports whether PermitApproximateResults was called.
+func (c *Checker) MayHaveIndex() bool { return c.mayHaveIndex.Load() }
+
+// HasAttributes returns Config.HasAttributes.
+func (c *Checker) HasAttributes() bool { return c.config.HasAttributes }
 
 // SetDrift makes source supply a fraction of all later rows and held-out queries. No other request may be in progress.
 func (c *Checker) SetDrift(source VectorSource, fraction float64) {

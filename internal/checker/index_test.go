@@ -29,7 +29,7 @@ func newIndexedFixture(metric string) *indexedFixture {
 		fixture: &fixture{}, random: rand.New(rand.NewPCG(1, 2)), vectors: map[string][]float32{}, attributes: map[string]map[string]any{},
 	}
 	f.Checker = newChecker(Config{Dimension: 24, ShardCount: 1, Metric: metric, HasAttributes: true, Clock: func() time.Duration { return f.now }})
-	f.SetIndexed(true)
+	f.PermitApproximateResults()
 	f.writeKeys(0, indexedKeyCount, false)
 	return f
 }
@@ -102,7 +102,7 @@ func TestIndexedResultMayOnlyOmitNeighbors(t *testing.T) {
 	repeatHit := func(_ *indexedFixture, _ *Query, result *Result) { result.Hits[1] = result.Hits[0] }
 	requestExact := func(_ *indexedFixture, query *Query, _ *Result) { query.Exact = true }
 	claimExact := func(_ *indexedFixture, _ *Query, result *Result) { result.IsExact = true }
-	removeIndex := func(f *indexedFixture, _ *Query, _ *Result) { f.SetIndexed(false) }
+	removeIndex := func(f *indexedFixture, _ *Query, _ *Result) { f.mayHaveIndex.Store(false) }
 
 	for name, test := range map[string]struct {
 		alterations []alteration

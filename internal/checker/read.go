@@ -27,8 +27,6 @@ type Read struct {
 	element   *list.Element
 	// lastSequence is the last version sent before the response was first checked.
 	lastSequence uint64
-	// wasIndexed is the result of Checker.IsIndexed at the start.
-	wasIndexed bool
 }
 
 // Row is one row of a get response.
@@ -41,7 +39,7 @@ type Row struct {
 func (c *Checker) BeginRead(options ReadOptions) *Read {
 	c.requestMutex.Lock()
 	defer c.requestMutex.Unlock()
-	r := &Read{checker: c, options: options, startedAt: c.config.Clock(), wasIndexed: c.IsIndexed()}
+	r := &Read{checker: c, options: options, startedAt: c.config.Clock()}
 	r.element = c.activeReads.PushBack(r)
 	return r
 }
@@ -69,8 +67,6 @@ func (r *Read) requires(v *version) bool {
 	}
 	return r.options.Monotonic && v.observedAt < r.startedAt
 }
-
-func (r *Read) mayUseIndex() bool { return r.wasIndexed || r.checker.IsIndexed() }
 
 // beginCheck excludes the versions sent from now on, which the response cannot hold.
 func (r *Read) beginCheck() {

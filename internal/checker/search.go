@@ -111,7 +111,7 @@ func (r *Read) CheckSearch(query Query, result Result) {
 	if len(hits) >= query.TopK {
 		s.cutoff = float64(hits[len(hits)-1].Distance) - c.GetTolerance()
 	}
-	isApproximate := r.mayUseIndex() && !result.IsExact
+	isApproximate := c.MayHaveIndex() && !result.IsExact
 	if isApproximate && query.Exact {
 		c.ReportViolation(InexactResult, "a search with exact=true returned exact=false; %v", r)
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -198,6 +199,22 @@ const maxSettledWritesPerEnd = 8
 func (c *Checker) addEndedWrite(ended *Write) {
 	c.endedWrites = append(c.endedWrites, ended)
 	c.settleWrites(ended.endedAt)
+}
+
+// SettleAllWrites waits FreshnessBound and settles every acknowledged write, so that the next sampled searches
+// are compared with all of them. No request may be in progress.
+func (c *Checker) SettleAllWrites(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(FreshnessBound + time.Millisecond):
+	}
+	c.requestMutex.Lock()
+	defer c.requestMutex.Unlock()
+	for range c.endedWrites {
+		c.settleWrites(c.config.Clock())
+	}
+	return nil
 }
 
 // settleWrites settles the oldest writes that every present and future read must see. It requires requestMutex.

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -25,6 +26,19 @@ type Collection struct {
 // the l2 metric, 8 shards and a seal interval of 200 ms.
 func (c *Cluster) CreateCollection(schema client.Collection) *Collection {
 	c.t.Helper()
+	return c.createCollection(schema, false)
+}
+
+// CreateIndexedCollection is CreateCollection with an index, and with rows that have attributes for filters.
+func (c *Cluster) CreateIndexedCollection(schema client.Collection) *Collection {
+	c.t.Helper()
+	collection := c.createCollection(schema, true)
+	collection.CreateIndex()
+	return collection
+}
+
+func (c *Cluster) createCollection(schema client.Collection, hasAttributes bool) *Collection {
+	c.t.Helper()
 	schema.Name = cmp.Or(schema.Name, "test")
 	schema.Dimension = cmp.Or(schema.Dimension, 8)
 	schema.Metric = cmp.Or(schema.Metric, client.L2)
@@ -32,8 +46,45 @@ func (c *Cluster) CreateCollection(schema client.Collection) *Collection {
 	schema.SealInterval = cmp.Or(schema.SealInterval, 200*time.Millisecond)
 	created, err := c.Client.CreateCollection(c.t.Context(), schema)
 	require.NoError(c.t, err)
-	config := checker.Config{Seed: 1, Dimension: schema.Dimension, ShardCount: schema.ShardCount, Metric: string(schema.Metric), KeyPrefix: "key-"}
+	config := checker.Config{Seed: 1, Dimension: schema.Dimension, ShardCount: schema.ShardCount, Metric: string(schema.Metric), KeyPrefix: "key-", HasAttributes: hasAttributes}
 	return &Collection{Collection: created, Session: load.NewSession(c.Client, schema.Name, config), cluster: c}
+}
+
+// CreateIndex adds an index with the default target recall.
+func (c *Collection) CreateIndex() {
+	c.cluster.t.Helper()
+	require.NoError(c.cluster.t, c.Session.CreateIndex(c.cluster.t.Context(), client.IndexOptions{}))
+}
+
+// WaitUntilIndexReady waits until every search can use the index's latest training.
+func (c *Collection) WaitUntilIndexReady() {
+	c.cluster.t.Helper()
+	WaitUntil(c.cluster.t, "the index is ready", func() bool {
+		index, err := c.cluster.Client.DescribeIndex(c.cluster.t.Context(), c.Name)
+		return err == nil && index.State == client.IndexReady
+	})
+}
+
+// MeasureRecall returns the top-10 recall of queryCount checked searches for held-out queries with filter.
+// No load may be running.
+func (c *Collection) MeasureRecall(queryCount int, filter checker.Filter) float64 {
+	t := c.cluster.t
+	t.Helper()
+	require.NoError(t, c.Session.SettleAllWrites(t.Context()))
+	random := rand.New(rand.NewPCG(1, 1))
+	for range queryCount {
+		query := c.Session.NewHeldOutQuery(random, 10)
+		query.Filter, query.IsSampled = filter, true
+		require.NoError(t, c.Session.Search(t.Context(), query, load.Strong, nil))
+	}
+	evaluations, err := c.Session.EvaluateSamples(t.Context())
+	require.NoError(t, err)
+	var counts checker.RecallCounts
+	for _, evaluation := range evaluations {
+		counts.Add(evaluation.Neighbors)
+	}
+	require.Positive(t, counts.Expected)
+	return float64(counts.Returned) / float64(counts.Expected)
 }
 
 // InsertKeys writes a new version of each key with an index in [first, end).
@@ -110,6 +161,13 @@ func (l *Load) WaitForReads(readCount int) {
 	l.t.Helper()
 	expected := l.GetStatistics().ReadCount + readCount
 	WaitUntil(l.t, "reads succeed", func() bool { return l.GetStatistics().ReadCount >= expected })
+}
+
+// WaitForApproximateSearches waits until searchCount more searches use the index.
+func (l *Load) WaitForApproximateSearches(searchCount int) {
+	l.t.Helper()
+	expected := l.GetStatistics().ApproximateSearchCount + searchCount
+	WaitUntil(l.t, "searches use the index", func() bool { return l.GetStatistics().ApproximateSearchCount >= expected })
 }
 
 // WaitForProgress waits until more writes and reads succeed than could have been in progress.

@@ -36,12 +36,17 @@ type Config struct {
 type Statistics struct {
 	AcknowledgedRowCount, RefusedRowCount, UnknownRowCount int
 	ReadCount, FailedReadCount, FailedWriteCount           int
+	// ApproximateSearchCount counts the readers' searches that used an index.
+	ApproximateSearchCount int
 	// LastError is the most recent request error.
 	LastError error
 }
 
-// Background is a running closed-loop load for fault tests. It mixes inserts, deletes, exact searches, gets and
-// counts at every consistency level.
+var filterSelectivities = []float64{0.5, 0.1, 0.01, 0.0001}
+
+// Background is a running closed-loop load for fault tests. It mixes inserts, deletes, searches, gets and counts at
+// every consistency level. If the session's rows have attributes, half of the searches have filters. If it has
+// created an index, some searches are by key, for a held-out query, or exact.
 type Background struct {
 	session *Session
 	config  Config
@@ -137,10 +142,31 @@ func (b *Background) sendRead(ctx context.Context, random *rand.Rand) {
 		first := b.config.FirstKey + uint64(random.IntN(b.config.KeyCount))
 		b.recordRead(ctx, b.session.Get(ctx, ListKeys(first, first+keysPerGet), consistency))
 	default:
-		query := b.session.NewQuery(random, b.config.TopK)
-		query.ChecksAllKeys = true
-		b.recordRead(ctx, b.session.Search(ctx, query, consistency, nil))
+		b.recordRead(ctx, b.session.Search(ctx, b.newQuery(random), consistency, func(result checker.Result) {
+			if b.session.MayHaveIndex() && !result.IsExact {
+				b.updateStatistics(ctx, nil, func(statistics *Statistics) { statistics.ApproximateSearchCount++ })
+			}
+		}))
 	}
+}
+
+func (b *Background) newQuery(random *rand.Rand) checker.Query {
+	query := b.session.NewQuery(random, b.config.TopK)
+	if b.session.MayHaveIndex() {
+		switch random.IntN(8) {
+		case 0:
+			query.Exact = true
+		case 1, 2:
+			query.Vector = nil
+		case 3, 4:
+			query = b.session.NewHeldOutQuery(random, b.config.TopK)
+		}
+	}
+	if b.session.HasAttributes() && random.IntN(2) == 0 {
+		query.Filter = checker.NewFilter(random, filterSelectivities[random.IntN(len(filterSelectivities))], random.IntN(2) == 0)
+	}
+	query.ChecksAllKeys = true
+	return query
 }
 
 func (b *Background) recordRead(ctx context.Context, err error) {

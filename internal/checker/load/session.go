@@ -136,11 +136,19 @@ func findPosition(positions []*veclogv1.ShardPosition, shard uint32) uint64 {
 	return positions[index].Position
 }
 
-// Search runs and checks a search. If onResponse is not nil, it receives the hits before they are checked.
-func (s *Session) Search(ctx context.Context, query checker.Query, consistency Consistency, onResponse func([]checker.Hit)) error {
+// CreateIndex adds an index to the collection. From then on, even after a drop, the checker accepts results that
+// are marked as approximate.
+func (s *Session) CreateIndex(ctx context.Context, options client.IndexOptions) error {
+	s.PermitApproximateResults()
+	_, err := s.client.CreateIndex(ctx, s.collection, options)
+	return err
+}
+
+// Search runs and checks a search. If onResponse is not nil, it receives the result before it is checked.
+func (s *Session) Search(ctx context.Context, query checker.Query, consistency Consistency, onResponse func(checker.Result)) error {
 	read := s.beginRead(consistency)
 	defer read.End()
-	request := client.Query{Vector: query.Vector, TopK: query.TopK, Filter: query.Filter.FormatExpression()}
+	request := client.Query{Vector: query.Vector, TopK: query.TopK, Filter: query.Filter.FormatExpression(), Exact: query.Exact, TargetRecall: query.TargetRecall}
 	if query.Vector == nil {
 		request.Key = s.FormatKey(query.TargetKey)
 	}
@@ -152,11 +160,11 @@ func (s *Session) Search(ctx context.Context, query checker.Query, consistency C
 	if err != nil {
 		return err
 	}
-	hits := ConvertHits(response.Hits)
+	result := checker.Result{Hits: ConvertHits(response.Hits), IsExact: response.Exact}
 	if onResponse != nil {
-		onResponse(hits)
+		onResponse(result)
 	}
-	read.CheckSearch(query, checker.Result{Hits: hits})
+	read.CheckSearch(query, result)
 	return nil
 }
 

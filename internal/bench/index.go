@@ -1,0 +1,65 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+const (
+	// trainedRowCount is the size at which an index must have trained.
+	trainedRowCount   = 200_000
+	indexReadyTimeout = time.Hour
+)
+
+func (t *target) createIndex(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	if err := t.session.CreateIndex(ctx, client.IndexOptions{}); err != nil {
+		return fmt.Errorf("create index: %w", err)
+	}
+	return nil
+}
+
+// waitUntilIndexReady also returns if the index is untrained and the collection is too small to require a training.
+func (t *target) waitUntilIndexReady(ctx context.Context) error {
+	rowCount, err := t.countRows(ctx)
+	if err != nil {
+		return fmt.Errorf("count: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, indexReadyTimeout)
+	defer cancel()
+	for {
+		index, err := t.client.DescribeIndex(ctx, t.collection)
+		if err == nil && (index.State == client.IndexReady || index.State == client.IndexUntrained && rowCount < trainedRowCount) {
+			return nil
+		}
+		fmt.Fprintf(t.progress, "waiting for the index: %s, %.0f%% %s\n", index.State, 100*index.Progress, index.Error)
+		if err := errors.Join(err, t.cluster.checkHealth(), sleepUntil(ctx, time.Now().Add(sampleInterval))); err != nil {
+			return fmt.Errorf("wait until the index is ready: %w", err)
+		}
+	}
+}
+
+// recreateIndexRandomly drops and creates the index at random times, so that other faults coincide with trainings.
+func (r *faultRunner) recreateIndexRandomly(ctx context.Context, random *rand.Rand) error {
+	const maxFaultDurationsBetween = 8
+	for {
+		next := time.Now().Add(r.config.FaultStart + time.Duration(random.Int64N(maxFaultDurationsBetween*int64(r.config.FaultDuration))))
+		if next.After(r.getEndTime()) {
+			return nil
+		}
+		if err := sleepUntil(ctx, next); err != nil {
+			return err
+		}
+		if err := r.recordFault(ctx, "recreate", "index", 0, func(ctx context.Context, _ func() error) error {
+			return errors.Join(r.client.DropIndex(ctx, r.collection), r.createIndex(ctx))
+		}); err != nil {
+			return err
+		}
+	}
+}
