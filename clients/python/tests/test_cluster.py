@@ -78,7 +78,6 @@ def test_invalid_arguments_write_nothing(client: veclog.Client, collection: str)
         ("ab", [[1, 2], [3, 4]], None, "expected a list of strings"),
         ([7], [[1, 2]], None, "keys[0] is 7"),
         (["\udce9"], [[1, 2]], None, "keys[0]"),
-        ([], [], None, "keys is empty"),
         (["a"], [1, 2], None, "shape (2,)"),
         (["a"], [["1", "2"]], None, "expected numbers"),
         (["a", "b"], [[1, 2], [3]], None, "not a rectangular array"),
@@ -212,3 +211,14 @@ def test_any_memory_layout_is_stored_by_row(client: veclog.Client, collection: s
     for vectors in (matrix[:, ::2], np.asfortranarray(matrix[:, :2]), matrix[::-1, 2:].astype(">f4")):
         client.insert(collection, ["a", "b", "c"], vectors)
         assert np.array_equal(client.get(collection, ["a", "b", "c"]).vectors, vectors)
+
+
+def test_empty_batches_change_nothing(client: veclog.Client, collection: str) -> None:
+    positions = [client.insert(collection, [], vectors, []) for vectors in (np.empty((0, 2)), np.array([]))]
+    positions += [client.insert(collection, [], []), client.delete(collection, [])]
+    assert client.get(collection, []).keys == []
+    assert client.count(collection, positions=positions).row_count == 0
+    with pytest.raises(veclog.InvalidArgumentError, match="vectors has 1 rows"):
+        client.insert(collection, [], [[1, 2]])
+    with pytest.raises(veclog.InvalidArgumentError, match="vectors has 0 rows"):
+        client.insert(collection, ["a"], [])

@@ -97,8 +97,7 @@ class Client:
 
     def describe_collection(self, name: str) -> Collection:
         """Return the schema of a collection."""
-        request = api.DescribeCollectionRequest(name=name)
-        return conversion.decode_collection(self._call_method("DescribeCollection", request, api.Collection))
+        return conversion.decode_collection(self._fetch_collection(name, self._start_call()))
 
     def drop_collection(self, name: str, *, expected_id: str | None = None) -> None:
         """Delete a collection and all of its rows, or raise NotFoundError if its ID is not expected_id.
@@ -107,8 +106,9 @@ class Client:
         """
         if expected_id == "":
             raise InvalidArgumentError(f"expected_id is empty, expected the ID of collection {name!r}")
-        request = api.DropCollectionRequest(name=name, expected_id=expected_id or self.describe_collection(name).id)
-        deadline, attempt_indexes = time.monotonic() + self._timeout, itertools.count()
+        deadline, attempt_indexes = self._start_call(), itertools.count()
+        expected_id = expected_id or self._fetch_collection(name, deadline).id
+        request = api.DropCollectionRequest(name=name, expected_id=expected_id)
 
         def run_attempt() -> None:
             may_have_committed = next(attempt_indexes) > 0
@@ -134,6 +134,8 @@ class Client:
     ) -> str:
         """Insert or replace any number of rows, and return their position token once all are durable.
 
+        Without rows, it sends nothing and returns an empty token, which reads accept.
+
         Args:
             collection: The name of the collection.
             keys: One string for each row. If a key repeats, its last row wins.
@@ -144,7 +146,7 @@ class Client:
         """
         if isinstance(keys, set | frozenset):
             raise InvalidArgumentError("keys is a set, which has no order; expected a list in the order of vectors")
-        key_list = conversion.convert_keys(keys)
+        key_list = conversion.convert_strings("keys", keys)
         matrix = conversion.convert_array("vectors", vectors, axis_count=2)
         attribute_list = [] if attributes is None else list(attributes)
         if len(matrix) != len(key_list):
@@ -159,7 +161,7 @@ class Client:
             key_list,
             request_id,
             expected_id,
-            min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // matrix.shape[1]),
+            min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // max(1, matrix.shape[1])),
             lambda rows: (
                 conversion.build_insert_request(key_list[rows], attribute_list[rows]),
                 conversion.encode_packed_vectors(matrix[rows]),
@@ -168,7 +170,7 @@ class Client:
 
     def delete(self, collection: str, keys: Iterable[str], *, request_id: str = "", expected_id: str = "") -> str:
         """Delete rows by key, with the guarantees of insert. Deleting a missing key succeeds."""
-        key_list = conversion.convert_keys(keys)
+        key_list = conversion.convert_strings("keys", keys)
         return self._writer.write_rows(
             collection,
             key_list,
@@ -227,8 +229,9 @@ class Client:
         consistency: Consistency = "bounded",
     ) -> GetResult:
         """Return the rows that exist among at most 10,000 keys, with their vectors as written."""
-        request = api.GetRequest(collection=collection, keys=conversion.convert_keys(keys), consistency=consistency)
-        response = self._run_read("Get", request, api.GetResponse, positions)
+        key_list = conversion.convert_strings("keys", keys)
+        request = api.GetRequest(collection=collection, keys=key_list, consistency=consistency)
+        response = self._run_read("Get", request, api.GetResponse, positions) if key_list else api.GetResponse()
         found_keys = [row.key for row in response.rows]
         attributes = [conversion.decode_attributes(row.attributes) for row in response.rows]
         return GetResult(found_keys, conversion.extract_vectors(response.rows), attributes, response.position)
@@ -257,8 +260,17 @@ class Client:
             for shard in response.shards
         ]
 
+    def _start_call(self) -> float:
+        """Return the monotonic deadline of a call that starts now."""
+        self._transport.check_process()
+        return time.monotonic() + self._timeout
+
     def _call_method(self, method: str, request: Message, response_class: type[Response]) -> Response:
-        return self._transport.call_method(method, request, response_class, self._timeout)
+        return self._transport.call_method(method, request, response_class, self._start_call())
+
+    def _fetch_collection(self, name: str, deadline: float) -> api.Collection:
+        request = api.DescribeCollectionRequest(name=name)
+        return self._transport.call_method("DescribeCollection", request, api.Collection, deadline)
 
     def _run_read(
         self,
@@ -267,18 +279,18 @@ class Client:
         response_class: type[ReadResponse],
         positions: Iterable[str],
     ) -> ReadResponse:
-        name = request.collection
-        explicit_positions: list[str] = conversion.convert_strings("positions", positions)
+        name, deadline = request.collection, self._start_call()
+        explicit_positions: list[str] = list(filter(None, conversion.convert_strings("positions", positions)))
         while True:
             session_positions: dict[int, str] = self._session.get_positions(name)
             request.positions[:] = [*explicit_positions, *session_positions.values()]
             try:
-                response = self._call_method(method, request, response_class)
+                response = self._transport.call_method(method, request, response_class, deadline)
             except InvalidArgumentError:
                 if not session_positions:
                     raise
                 # The session's IDs were all seen before this call, so none can be newer than the current one.
-                dropped_ids = session_positions.keys() - {int(self.describe_collection(name).id, 16)}
+                dropped_ids = session_positions.keys() - {int(self._fetch_collection(name, deadline).id, 16)}
                 if not dropped_ids:
                     raise
                 self._session.remove_collections(name, dropped_ids)

@@ -36,14 +36,6 @@ def _is_encodable(text: str) -> bool:
     return text.encode(errors="ignore").decode() == text
 
 
-def convert_keys(keys: Iterable[str]) -> list[str]:
-    """Return keys as a list with at least one element."""
-    key_list = convert_strings("keys", keys)
-    if not key_list:
-        raise InvalidArgumentError("keys is empty, expected at least one key")
-    return key_list
-
-
 def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.generic]:
     """Return values as an array of real numbers, without copying one that already is."""
     if isinstance(values, np.ma.MaskedArray) and np.any(values.mask):
@@ -55,7 +47,14 @@ def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.g
             array = np.array(array.tolist())
     except ValueError as error:
         raise InvalidArgumentError(f"{name} is not a rectangular array: {error}") from None
-    if array.dtype.kind not in "fiu" or array.ndim != axis_count or array.size == 0:
+    except (TypeError, RuntimeError) as error:
+        # PyTorch raises these for a tensor that is bfloat16, is on a GPU or requires a gradient.
+        raise InvalidArgumentError(f"{name} cannot be converted to a NumPy array: {error}") from None
+    if axis_count == 2 and array.shape[:1] == (0,):
+        return np.empty((0, 0), _WIRE_FLOAT)
+    # The types of ml_dtypes, such as bfloat16, have no kind of their own, but declare a safe cast.
+    is_real = array.dtype.kind in "fiu" or (array.dtype.kind == "V" and np.can_cast(array.dtype, _WIRE_FLOAT))
+    if not is_real or array.ndim != axis_count or array.size == 0:
         expected_shape = "(dimension,)" if axis_count == 1 else "(row_count, dimension)"
         raise InvalidArgumentError(
             f"{name} has dtype {array.dtype} and shape {array.shape}, expected numbers with shape {expected_shape}"

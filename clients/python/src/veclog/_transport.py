@@ -1,5 +1,6 @@
 """Connections, failover between gateways, and the retry loop."""
 
+import contextlib
 import ipaddress
 import itertools
 import os
@@ -12,6 +13,7 @@ import grpc
 from google.protobuf.message import Message
 
 from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
+from ._fork import grpc_runtime
 
 Result = TypeVar("Result")
 Response = TypeVar("Response", bound=Message)
@@ -41,6 +43,8 @@ _INITIAL_BACKOFF_SECONDS = 0.005
 _MAX_BACKOFF_SECONDS = 0.5
 # An attempt that the deadline cuts off would replace a definite refusal with an unknown outcome.
 _MIN_ATTEMPT_SECONDS = 0.05
+# gRPC ends a call at its deadline, with a more specific error, unless its threads have stopped.
+_DEADLINE_GRACE_SECONDS = 0.5
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
@@ -77,10 +81,12 @@ def run_with_retries(
 class _Gateway:
     def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
         self.address = address
+        # gRPC would send even loopback traffic, which may hold an API key in plain text, through http_proxy.
+        options = (*_CHANNEL_OPTIONS, ("grpc.enable_http_proxy", int(not _is_loopback(address))))
         if credentials is None:
-            self.channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+            self.channel = grpc.insecure_channel(address, options)
         else:
-            self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+            self.channel = grpc.secure_channel(address, credentials, options)
         self.response_time = 0.0
         # Whether the latest call showed a working connection.
         self.is_connected = False
@@ -95,14 +101,16 @@ class _Gateway:
         """Return, without blocking, whether new calls should use this gateway."""
         probe = self._recovery_probe
         if probe is not None and probe.done():
-            self._recovery_probe = None if _wait_for_probe(probe) else self._start_probe()
+            self._recovery_probe = None if _is_serving(probe) else self._start_probe()
         return self._recovery_probe is None
 
-    def check_health(self) -> bool:
-        """Send a probe and return whether the gateway is serving."""
+    def check_health(self, deadline: float) -> bool | None:
+        """Send a probe and return whether the gateway is serving, or None if the monotonic deadline comes first."""
         start_time, probe = time.monotonic(), self._start_probe()
+        if not _wait_for_call(probe, deadline - start_time):
+            return None
         # A probe can time out in the queue behind calls that are making progress.
-        return _wait_for_probe(probe) or (probe.exception() is not None and self.response_time > start_time)
+        return _is_serving(probe) or (probe.exception() is not None and self.response_time > start_time)
 
     def _start_probe(self) -> "grpc.Future[bytes]":
         return self.start_call(_HEALTH_METHOD, b"", _PROBE_TIMEOUT_SECONDS)
@@ -115,9 +123,16 @@ class _Gateway:
         return stub.future(request, timeout=timeout, metadata=metadata)
 
 
-def _wait_for_probe(probe: "grpc.Future[bytes]") -> bool:
+def _wait_for_call(call: "grpc.Future[bytes]", timeout: float) -> bool:
+    """Return whether the call ends within timeout seconds."""
+    with contextlib.suppress(grpc.FutureTimeoutError):
+        call.exception(timeout)
+    return bool(call.done())
+
+
+def _is_serving(completed_probe: "grpc.Future[bytes]") -> bool:
     try:
-        return bytes(probe.result()) != _NOT_SERVING
+        return bytes(completed_probe.result()) != _NOT_SERVING
     except grpc.RpcError as error:
         return not isinstance(convert_error(error), UnavailableError)
 
@@ -132,23 +147,31 @@ class Transport:
             host, _, port = address.rpartition(":")
             if not host or "/" in host or not port.isdigit():
                 raise ValueError(f"gateway address {address!r} is invalid, expected host:port")
-            if api_key and credentials is None and not _is_loopback(host):
+            if api_key and credentials is None and not _is_loopback(address):
                 raise ValueError(f"an API key requires TLS for the non-loopback gateway address {address!r}")
+        self._release_runtime = grpc_runtime.add_user(self)
         self._gateways = [_Gateway(address, credentials) for address in addresses]
         self._metadata = (("authorization", f"Bearer {api_key}"),) if api_key else ()
         self._call_numbers = itertools.count(_jitter.randrange(len(addresses)))
         self._process_id = os.getpid()
 
-    def close(self) -> None:
-        """Close the connections."""
-        for gateway in self._gateways:
-            gateway.channel.close()
+    def check_process(self) -> None:
+        """Raise in a forked child, which would repeat its parent's sequence numbers and may inherit held locks."""
+        if os.getpid() != self._process_id:
+            raise RuntimeError("a Client cannot be used after fork; create one in each process")
 
-    def call_method(self, method: str, request: Message, response_class: type[Response], timeout: float) -> Response:
-        """Call an idempotent method, with retries for at most timeout seconds."""
-        deadline = time.monotonic() + timeout
+    def close(self) -> None:
+        """Close the connections, unless they belong to the parent of this process."""
+        if os.getpid() == self._process_id:
+            for gateway in self._gateways:
+                gateway.channel.close()
+            self._release_runtime()
+
+    def call_method(self, method: str, request: Message, response_class: type[Response], deadline: float) -> Response:
+        """Call an idempotent method, with retries until the monotonic deadline."""
         return run_with_retries(lambda: self.send_request(method, request, response_class, deadline), deadline)
 
+    @grpc_runtime.track_call()
     def send_request(
         self,
         method: str,
@@ -158,8 +181,6 @@ class Transport:
         encoded_fields: EncodedFields = (),
     ) -> Response:
         """Make one attempt, which ends by the monotonic deadline. encoded_fields are appended to request."""
-        if os.getpid() != self._process_id:
-            raise RuntimeError("a Client cannot be used after fork; create one in each process")
         gateway = self._pick_gateway()
         if not gateway.is_connected:
             self._wait_for_connection(gateway, deadline)
@@ -178,7 +199,7 @@ class Transport:
     def _run_call(self, gateway: _Gateway, method: str, request: bytes, deadline: float) -> bytes:
         call = gateway.start_call(method, request, deadline - time.monotonic(), self._metadata)
         try:
-            response = self._wait_for_response(gateway, call)
+            response = self._wait_for_response(gateway, call, deadline)
         except grpc.RpcError as cause:
             error = convert_error(cause)
             gateway.is_connected = not isinstance(error, UnavailableError)
@@ -194,23 +215,27 @@ class Transport:
         candidates = [gateway for gateway in self._gateways if gateway.is_usable()] or self._gateways
         return candidates[next(self._call_numbers) % len(candidates)]
 
-    def _wait_for_response(self, gateway: _Gateway, call: "grpc.Future[bytes]") -> bytes:
-        while True:
-            try:
-                return bytes(call.result(timeout=_PROBE_INTERVAL_SECONDS))
-            except grpc.FutureTimeoutError:
-                alternatives = [other for other in self._gateways if other is not gateway and other.is_usable()]
-            if not alternatives or gateway.check_health():
-                continue
-            gateway.mark_failed()
-            if any(other.check_health() for other in alternatives) and not call.done():
+    def _wait_for_response(self, gateway: _Gateway, call: "grpc.Future[bytes]", deadline: float) -> bytes:
+        while not _wait_for_call(call, _PROBE_INTERVAL_SECONDS):
+            is_overdue = time.monotonic() > deadline + _DEADLINE_GRACE_SECONDS
+            if (is_overdue or self._should_fail_over(gateway, deadline)) and not call.done():
                 error = UnavailableError(f"gateway {gateway.address} does not respond")
                 error.retryable = True
                 raise error
+        return bytes(call.result())
+
+    def _should_fail_over(self, gateway: _Gateway, deadline: float) -> bool:
+        """Return whether gateway fails a probe and another passes one."""
+        alternatives = [other for other in self._gateways if other is not gateway and other.is_usable()]
+        if not alternatives or gateway.check_health(deadline) is not False:
+            return False
+        gateway.mark_failed()
+        return any(other.check_health(deadline) for other in alternatives)
 
 
-def _is_loopback(host: str) -> bool:
+def _is_loopback(address: str) -> bool:
+    host = address.rpartition(":")[0]
     try:
         return ipaddress.ip_address(host.strip("[]")).is_loopback
     except ValueError:
-        return host == "localhost"
+        return host.lower() == "localhost"

@@ -130,10 +130,15 @@ class Writer:
         build_request: Callable[[slice], tuple[WriteRequest, EncodedFields]],
     ) -> str:
         """Write one row for each key and return the position token. No request starts after one has failed."""
+        self._transport.check_process()
+        if not keys:
+            return ""
+        # The timeout of each request includes the time that the call spends before its first one.
+        deadline = time.monotonic() + self._timeout
         outcome = _WriteOutcome(len(keys))
         errors: list[VeclogError] = []
 
-        def write_batch(collection_id: str, start: int) -> None:
+        def write_batch(collection_id: str, timeout: float, start: int) -> None:
             if errors:
                 return
             rows = slice(start, start + rows_per_request)
@@ -141,21 +146,21 @@ class Writer:
                 request, encoded_fields = build_request(rows)
                 request.collection, request.expected_id = collection, collection_id
                 request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
-                self._send_with_retries(request, encoded_fields, rows, outcome)
+                self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
             except VeclogError as error:
                 error.message = _shift_row_index(error.message, start)
                 errors.append(error)
 
         def write_batches(collection_id: str) -> None:
             errors.clear()
-            starts = range(0, len(keys), rows_per_request)
+            starts, timeout = range(0, len(keys), rows_per_request), deadline - time.monotonic()
             # The last occurrence of a repeated key wins only if the requests are sequential.
             if len(starts) == 1 or len(set(keys)) < len(keys):
                 for start in starts:
-                    write_batch(collection_id, start)
+                    write_batch(collection_id, timeout, start)
             else:
                 with ThreadPoolExecutor(_CONCURRENT_REQUEST_COUNT) as executor:
-                    list(executor.map(functools.partial(write_batch, collection_id), starts))
+                    list(executor.map(functools.partial(write_batch, collection_id, timeout), starts))
             if errors:
                 raise errors[0]
 
@@ -163,7 +168,7 @@ class Writer:
             if expected_id:
                 write_batches(expected_id)
             else:
-                self._run_with_collection_id(collection, outcome, write_batches)
+                self._run_with_collection_id(collection, outcome, write_batches, deadline)
         except VeclogError as error:
             raise outcome.annotate_error(error) from None
         finally:
@@ -175,13 +180,15 @@ class Writer:
         """Make the next write to the collection look up its ID."""
         self._ids_by_name.pop(name, None)
 
-    def _run_with_collection_id(self, name: str, outcome: _WriteOutcome, write: Callable[[str], None]) -> None:
+    def _run_with_collection_id(
+        self, name: str, outcome: _WriteOutcome, write: Callable[[str], None], deadline: float
+    ) -> None:
         """Call write with the collection's ID, so that a delayed or retried attempt cannot reach a successor.
 
         If the ID is outdated, the write moves to the successor only if no attempt can have written a row.
         """
         # Writes must continue without the meta nodes, so the first lookup accepts the gateway's cache.
-        collection_id = self._ids_by_name.get(name) or self._fetch_collection_id(name, allow_stale=True)
+        collection_id = self._ids_by_name.get(name) or self._fetch_collection_id(name, deadline, allow_stale=True)
         while True:
             try:
                 return write(collection_id)
@@ -189,22 +196,22 @@ class Writer:
                 self.discard_collection_id(name)
                 if outcome.may_have_written():
                     raise
-                outdated_id, collection_id = collection_id, self._fetch_collection_id(name, allow_stale=False)
+                outdated_id, collection_id = collection_id, self._fetch_collection_id(name, deadline, allow_stale=False)
                 if collection_id == outdated_id:
                     raise
 
-    def _fetch_collection_id(self, name: str, *, allow_stale: bool) -> str:
+    def _fetch_collection_id(self, name: str, deadline: float, *, allow_stale: bool) -> str:
         request = api.DescribeCollectionRequest(name=name, allow_stale=allow_stale)
-        collection_id = self._transport.call_method("DescribeCollection", request, api.Collection, self._timeout).id
+        collection_id = self._transport.call_method("DescribeCollection", request, api.Collection, deadline).id
         self._ids_by_name[name] = collection_id
         return collection_id
 
     def _send_with_retries(
-        self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome
+        self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome, timeout: float
     ) -> None:
         method = "Insert" if isinstance(request, api.InsertRequest) else "Delete"
         start_time, start_wall_time = time.monotonic(), time.time()
-        deadline = start_time + self._timeout
+        deadline = start_time + timeout
 
         def run_attempt() -> None:
             if not request.request_id:

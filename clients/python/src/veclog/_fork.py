@@ -1,0 +1,63 @@
+"""Keeps a forked child out of a gRPC runtime without threads, in which any call can block forever or crash.
+
+The PyPI builds of grpcio restart their threads in the child, which is safe unless a call was in progress. Other builds
+never do, and work only if gRPC had shut down. No API reports either (journal/python-client.md).
+"""
+
+import contextlib
+import os
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator
+
+# gRPC shuts down in the background after its last channel has closed, holding a lock that a child would inherit.
+_SHUTDOWN_SECONDS = 0.5
+
+
+class _GrpcRuntime:
+    def __init__(self) -> None:
+        self._user_ids: set[int] = set()
+        self._calling_thread_ids: set[int] = set()
+        self._shutdown_end_time = 0.0
+        self._is_usable = True
+
+    def add_user(self, user: object) -> Callable[[], object]:
+        """Record that user has open channels until it is collected or the result is called."""
+        if not self._is_usable:
+            raise RuntimeError(
+                "gRPC does not run in this process, which was forked while its parent had an open Client; "
+                'close that Client before the fork, or use the "spawn" or "forkserver" start method'
+            )
+        self._user_ids.add(id(user))
+        return weakref.finalize(user, self._remove_user, id(user))
+
+    def _remove_user(self, user_id: int) -> None:
+        self._shutdown_end_time = time.monotonic() + _SHUTDOWN_SECONDS
+        self._user_ids.discard(user_id)
+
+    @contextlib.contextmanager
+    def track_call(self) -> Iterator[None]:
+        """Record that the current thread is inside gRPC."""
+        self._calling_thread_ids.add(threading.get_ident())
+        try:
+            yield
+        finally:
+            self._calling_thread_ids.discard(threading.get_ident())
+
+    def wait_for_shutdown(self) -> None:
+        """Run in the parent before a fork."""
+        if not self._user_ids:
+            time.sleep(max(0, self._shutdown_end_time - time.monotonic()))
+
+    def detect_threads(self) -> None:
+        """Run in the child after a fork, when any second thread was started by a library's fork handler."""
+        if self._user_ids and self._is_usable:
+            self._is_usable = False
+            with contextlib.suppress(OSError):
+                self._is_usable = not self._calling_thread_ids and len(os.listdir("/proc/self/task")) > 1
+
+
+grpc_runtime = _GrpcRuntime()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=grpc_runtime.wait_for_shutdown, after_in_child=grpc_runtime.detect_threads)
