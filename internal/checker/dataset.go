@@ -45,6 +45,9 @@ func newDataset(config Config) *Dataset {
 		d.firstRowIndex = mixBits(d.seed)
 	}
 	d.getProjection = sync.OnceValue(func() *projection { return newProjection(d.source, d.dimension) })
+	if config.HasAttributes {
+		d.getProjection() // It would otherwise delay the first writes.
+	}
 	return d
 }
 
