@@ -75,7 +75,9 @@ func TestDeletedRowsAndDroppedCollectionsLeaveTheObjectStore(t *testing.T) {
 	cluster.KillNodes("flush")
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), other.Name))
 	cluster.StartNodes("flush")
-	harness.WaitUntil(t, "only cluster.json and create-probe remain", func() bool { return len(listStoredObjects(t, cluster)) == 2 })
+	harness.WaitUntil(t, "only cluster.json, create-probe and an empty catalog remain", func() bool {
+		return len(listStoredObjects(t, cluster)) == 3 && isStored(`"collections": []`)
+	})
 }
 
 // VECLOG_TEST_HANDOFFS=92000 runs an hour of production's handoffs.

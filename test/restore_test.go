@@ -2,12 +2,10 @@ package test
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,15 +68,7 @@ func TestRestoreAfterLosingAllLogAndMetaDisks(t *testing.T) {
 	for _, arguments := range [][]string{{"restore", "--from", storeURL}, {"restore", "--from", storeURL, "--resume"}} {
 		_, err = cluster.RunCommand(arguments...)
 		require.NoError(t, err)
-		count, err := cluster.Client.Count(t.Context(), original.Name, client.WithStrongConsistency())
-		require.NoError(t, err)
-		require.EqualValues(t, len(model), count.RowCount)
-		result, err := cluster.Client.Get(t.Context(), original.Name, slices.Collect(maps.Keys(model)))
-		require.NoError(t, err)
-		require.Len(t, result.Rows, len(model))
-		for _, row := range result.Rows {
-			require.Equal(t, model[row.Key], row)
-		}
+		requireRows(t, cluster, original.Name, model)
 	}
 	_, err = cluster.RunCommand("restore", "--from", storeURL)
 	require.ErrorContains(t, err, fmt.Sprintf("already has %d rows", len(model)))

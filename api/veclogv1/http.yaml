@@ -20,6 +20,8 @@ http:
     - {selector: veclog.v1.Veclog.DescribeIndex, get: "/v1/collections/{collection}/index"}
     - {selector: veclog.v1.Veclog.DropIndex, delete: "/v1/collections/{collection}/index"}
     - {selector: veclog.v1.Veclog.DrainNode, post: "/v1/nodes/{node}/drain", body: "*"}
+    - {selector: veclog.v1.Veclog.GetRestoreState, get: "/v1/restores/{collection_id}"}
+    - {selector: veclog.v1.Veclog.SetRestoreState, post: "/v1/restores/{collection_id}", body: "*"}
     - {selector: veclog.v1.Veclog.ListShards, get: "/v1/collections/{collection}/shards"}
     - {selector: veclog.v1.Veclog.Explain, post: "/v1/collections/{collection}/explain", body: "*"}
     - {selector: veclog.v1.Veclog.GetStatus, get: /v1/status}

@@ -23,6 +23,192 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RestoreState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the data that is being loaded, in up to 256 bytes. It is empty until a restore begins, and then constant.
+	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// Once set, it stays set.
+	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreState) Reset() {
+	*x = RestoreState{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreState) ProtoMessage() {}
+
+func (x *RestoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
+func (*RestoreState) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RestoreState) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RestoreState) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+type GetRestoreStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  string                 `protobuf:"bytes,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRestoreStateRequest) Reset() {
+	*x = GetRestoreStateRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRestoreStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRestoreStateRequest) ProtoMessage() {}
+
+func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRestoreStateRequest.ProtoReflect.Descriptor instead.
+func (*GetRestoreStateRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetRestoreStateRequest) GetCollectionId() string {
+	if x != nil {
+		return x.CollectionId
+	}
+	return ""
+}
+
+type SetRestoreStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  string                 `protobuf:"bytes,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	State         *RestoreState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRestoreStateRequest) Reset() {
+	*x = SetRestoreStateRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRestoreStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRestoreStateRequest) ProtoMessage() {}
+
+func (x *SetRestoreStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRestoreStateRequest.ProtoReflect.Descriptor instead.
+func (*SetRestoreStateRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetRestoreStateRequest) GetCollectionId() string {
+	if x != nil {
+		return x.CollectionId
+	}
+	return ""
+}
+
+func (x *SetRestoreStateRequest) GetState() *RestoreState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+type SetRestoreStateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRestoreStateResponse) Reset() {
+	*x = SetRestoreStateResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRestoreStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRestoreStateResponse) ProtoMessage() {}
+
+func (x *SetRestoreStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRestoreStateResponse.ProtoReflect.Descriptor instead.
+func (*SetRestoreStateResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{3}
+}
+
 type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -34,7 +220,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +232,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[0]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +245,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{0}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -86,7 +272,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +284,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[1]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +297,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{1}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DrainNodeResponse) GetRemainingCount() uint32 {
@@ -137,7 +323,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +335,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[2]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +348,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{2}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Collection) GetName() string {
@@ -234,7 +420,7 @@ type CreateCollectionRequest struct {
 
 func (x *CreateCollectionRequest) Reset() {
 	*x = CreateCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +432,7 @@ func (x *CreateCollectionRequest) String() string {
 func (*CreateCollectionRequest) ProtoMessage() {}
 
 func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[3]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +445,7 @@ func (x *CreateCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCollectionRequest.ProtoReflect.Descriptor instead.
 func (*CreateCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{3}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateCollectionRequest) GetName() string {
@@ -312,7 +498,7 @@ type ListCollectionsRequest struct {
 
 func (x *ListCollectionsRequest) Reset() {
 	*x = ListCollectionsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +510,7 @@ func (x *ListCollectionsRequest) String() string {
 func (*ListCollectionsRequest) ProtoMessage() {}
 
 func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[4]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +523,7 @@ func (x *ListCollectionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsRequest.ProtoReflect.Descriptor instead.
 func (*ListCollectionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{4}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{8}
 }
 
 type ListCollectionsResponse struct {
@@ -349,7 +535,7 @@ type ListCollectionsResponse struct {
 
 func (x *ListCollectionsResponse) Reset() {
 	*x = ListCollectionsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +547,7 @@ func (x *ListCollectionsResponse) String() string {
 func (*ListCollectionsResponse) ProtoMessage() {}
 
 func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[5]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +560,7 @@ func (x *ListCollectionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCollectionsResponse.ProtoReflect.Descriptor instead.
 func (*ListCollectionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{5}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListCollectionsResponse) GetCollections() []*Collection {
@@ -395,7 +581,7 @@ type DescribeCollectionRequest struct {
 
 func (x *DescribeCollectionRequest) Reset() {
 	*x = DescribeCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +593,7 @@ func (x *DescribeCollectionRequest) String() string {
 func (*DescribeCollectionRequest) ProtoMessage() {}
 
 func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[6]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +606,7 @@ func (x *DescribeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DescribeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{6}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeCollectionRequest) GetName() string {
@@ -449,7 +635,7 @@ type DropCollectionRequest struct {
 
 func (x *DropCollectionRequest) Reset() {
 	*x = DropCollectionRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +647,7 @@ func (x *DropCollectionRequest) String() string {
 func (*DropCollectionRequest) ProtoMessage() {}
 
 func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[7]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +660,7 @@ func (x *DropCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionRequest.ProtoReflect.Descriptor instead.
 func (*DropCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{7}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DropCollectionRequest) GetName() string {
@@ -499,7 +685,7 @@ type DropCollectionResponse struct {
 
 func (x *DropCollectionResponse) Reset() {
 	*x = DropCollectionResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +697,7 @@ func (x *DropCollectionResponse) String() string {
 func (*DropCollectionResponse) ProtoMessage() {}
 
 func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[8]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +710,7 @@ func (x *DropCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCollectionResponse.ProtoReflect.Descriptor instead.
 func (*DropCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{8}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{12}
 }
 
 type Index struct {
@@ -547,7 +733,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +745,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[9]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +758,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{9}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Index) GetState() string {
@@ -630,7 +816,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +828,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[10]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +841,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{10}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateIndexRequest) GetCollection() string {
@@ -688,7 +874,7 @@ type DescribeIndexRequest struct {
 
 func (x *DescribeIndexRequest) Reset() {
 	*x = DescribeIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +886,7 @@ func (x *DescribeIndexRequest) String() string {
 func (*DescribeIndexRequest) ProtoMessage() {}
 
 func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[11]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +899,7 @@ func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{11}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeIndexRequest) GetCollection() string {
@@ -734,7 +920,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +932,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[12]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +945,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{12}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DropIndexRequest) GetCollection() string {
@@ -784,7 +970,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +982,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[13]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +995,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{13}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
 }
 
 type Row struct {
@@ -829,7 +1015,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +1027,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[14]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1040,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{14}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Row) GetKey() string {
@@ -902,7 +1088,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1100,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[15]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1113,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{15}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Producer) GetId() []byte {
@@ -971,7 +1157,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1169,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1182,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -1028,7 +1214,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1226,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1239,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
 }
 
 type InsertRequest struct {
@@ -1074,7 +1260,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1272,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1285,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -1160,7 +1346,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1358,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1371,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -1233,7 +1419,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1431,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1444,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -1287,7 +1473,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1485,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1498,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -1339,7 +1525,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1537,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1550,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -1389,7 +1575,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1587,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1600,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -1457,7 +1643,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1655,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1668,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -1514,7 +1700,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1712,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1725,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -1603,7 +1789,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1801,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1814,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -1714,7 +1900,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1912,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1925,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Hit) GetKey() string {
@@ -1783,7 +1969,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1981,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1994,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -1844,7 +2030,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2042,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2055,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -1911,7 +2097,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2109,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2122,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -1964,7 +2150,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2162,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2175,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -2023,7 +2209,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2221,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2234,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -2077,7 +2263,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2275,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2288,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -2144,7 +2330,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2342,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2355,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -2195,7 +2381,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2393,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2406,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -2239,7 +2425,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2437,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2450,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -2283,7 +2469,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2481,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2494,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -2335,7 +2521,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2533,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2546,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -2421,7 +2607,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2619,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2632,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -2466,7 +2652,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2664,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2677,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -2518,7 +2704,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2716,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2729,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -2581,7 +2767,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2779,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2792,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -2666,7 +2852,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2864,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,23 +2877,25 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 type GetStatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Failures found, as sentences. Empty for a healthy cluster.
-	Problems      []string            `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
-	Nodes         []*NodeStatus       `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Collections   []*CollectionStatus `protobuf:"bytes,4,rep,name=collections,proto3" json:"collections,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems    []string            `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
+	Nodes       []*NodeStatus       `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Collections []*CollectionStatus `protobuf:"bytes,4,rep,name=collections,proto3" json:"collections,omitempty"`
+	// Selects the formats that nodes write. It rises once every registered node supports a higher one.
+	FeatureVersion uint32 `protobuf:"varint,5,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2907,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2920,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2763,6 +2951,13 @@ func (x *GetStatusResponse) GetCollections() []*CollectionStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2771,6 +2966,8 @@ type NodeStatus struct {
 	Address string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// "up", "down", "draining" (marked by a drain, and something still depends on it) or "drained" (safe to stop).
 	State string `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
+	// The highest feature version that the node supported when it last started.
+	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// Why the node could not answer. If it is set, the fields below are zero.
 	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// Anonymous memory, which excludes mapped segment files.
@@ -2787,7 +2984,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2996,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +3009,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2848,6 +3045,13 @@ func (x *NodeStatus) GetState() string {
 		return x.State
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetError() string {
@@ -2905,7 +3109,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3121,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3134,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -2972,7 +3176,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3188,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3201,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -3024,7 +3228,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3240,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3253,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -3086,7 +3290,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3302,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3315,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3194,7 +3398,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3410,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3423,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -3261,7 +3465,17 @@ var File_api_veclogv1_veclog_proto protoreflect.FileDescriptor
 
 const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/veclogv1/veclog.proto\x12\tveclog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\">\n" +
+	"\x19api/veclogv1/veclog.proto\x12\tveclog.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"G\n" +
+	"\fRestoreState\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\"=\n" +
+	"\x16GetRestoreStateRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\tR\fcollectionId\"l\n" +
+	"\x16SetRestoreStateRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\tR\fcollectionId\x12-\n" +
+	"\x05state\x18\x02 \x01(\v2\x17.veclog.v1.RestoreStateR\x05state\"\x19\n" +
+	"\x17SetRestoreStateResponse\">\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"<\n" +
@@ -3493,20 +3707,22 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\frow_position\x18\x05 \x01(\x04R\vrowPosition\x12\x12\n" +
 	"\x04copy\x18\x06 \x01(\tR\x04copy\x12\x18\n" +
 	"\asegment\x18\a \x01(\tR\asegment\"\x12\n" +
-	"\x10GetStatusRequest\"\xba\x01\n" +
+	"\x10GetStatusRequest\"\xe3\x01\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12+\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x15.veclog.v1.NodeStatusR\x05nodes\x12=\n" +
-	"\vcollections\x18\x04 \x03(\v2\x1b.veclog.v1.CollectionStatusR\vcollections\"\xf0\x02\n" +
+	"\vcollections\x18\x04 \x03(\v2\x1b.veclog.v1.CollectionStatusR\vcollections\x12'\n" +
+	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\"\x99\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05state\x18\v \x01(\tR\x05state\x12\x14\n" +
+	"\x05state\x18\v \x01(\tR\x05state\x12'\n" +
+	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12!\n" +
 	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\x122\n" +
 	"\x15resident_memory_bytes\x18\a \x01(\x04R\x13residentMemoryBytes\x12,\n" +
@@ -3547,7 +3763,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\xa3\v\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\xcc\f\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
@@ -3569,7 +3785,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"ListShards\x12\x1c.veclog.v1.ListShardsRequest\x1a\x1d.veclog.v1.ListShardsResponse\x12@\n" +
 	"\aExplain\x12\x19.veclog.v1.ExplainRequest\x1a\x1a.veclog.v1.ExplainResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.veclog.v1.GetStatusRequest\x1a\x1c.veclog.v1.GetStatusResponse\x12F\n" +
-	"\tDrainNode\x12\x1b.veclog.v1.DrainNodeRequest\x1a\x1c.veclog.v1.DrainNodeResponseB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
+	"\tDrainNode\x12\x1b.veclog.v1.DrainNodeRequest\x1a\x1c.veclog.v1.DrainNodeResponse\x12M\n" +
+	"\x0fGetRestoreState\x12!.veclog.v1.GetRestoreStateRequest\x1a\x17.veclog.v1.RestoreState\x12X\n" +
+	"\x0fSetRestoreState\x12!.veclog.v1.SetRestoreStateRequest\x1a\".veclog.v1.SetRestoreStateResponseB1Z/github.com/gunnarsen-visual/veclog/api/veclogv1b\x06proto3"
 
 var (
 	file_api_veclogv1_veclog_proto_rawDescOnce sync.Once
@@ -3583,136 +3801,145 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
-	(*DrainNodeRequest)(nil),          // 0: veclog.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 1: veclog.v1.DrainNodeResponse
-	(*Collection)(nil),                // 2: veclog.v1.Collection
-	(*CreateCollectionRequest)(nil),   // 3: veclog.v1.CreateCollectionRequest
-	(*ListCollectionsRequest)(nil),    // 4: veclog.v1.ListCollectionsRequest
-	(*ListCollectionsResponse)(nil),   // 5: veclog.v1.ListCollectionsResponse
-	(*DescribeCollectionRequest)(nil), // 6: veclog.v1.DescribeCollectionRequest
-	(*DropCollectionRequest)(nil),     // 7: veclog.v1.DropCollectionRequest
-	(*DropCollectionResponse)(nil),    // 8: veclog.v1.DropCollectionResponse
-	(*Index)(nil),                     // 9: veclog.v1.Index
-	(*CreateIndexRequest)(nil),        // 10: veclog.v1.CreateIndexRequest
-	(*DescribeIndexRequest)(nil),      // 11: veclog.v1.DescribeIndexRequest
-	(*DropIndexRequest)(nil),          // 12: veclog.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),         // 13: veclog.v1.DropIndexResponse
-	(*Row)(nil),                       // 14: veclog.v1.Row
-	(*Producer)(nil),                  // 15: veclog.v1.Producer
-	(*CloseProducerRequest)(nil),      // 16: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),     // 17: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),             // 18: veclog.v1.InsertRequest
-	(*DeleteRequest)(nil),             // 19: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),             // 20: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),             // 21: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),        // 22: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),             // 23: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),       // 24: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),            // 25: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),             // 26: veclog.v1.SearchRequest
-	(*Hit)(nil),                       // 27: veclog.v1.Hit
-	(*SearchResponse)(nil),            // 28: veclog.v1.SearchResponse
-	(*GetRequest)(nil),                // 29: veclog.v1.GetRequest
-	(*GetResponse)(nil),               // 30: veclog.v1.GetResponse
-	(*CountRequest)(nil),              // 31: veclog.v1.CountRequest
-	(*CountResponse)(nil),             // 32: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),        // 33: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),       // 34: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),              // 35: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),             // 36: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),         // 37: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                     // 38: veclog.v1.Shard
-	(*ListShardsResponse)(nil),        // 39: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),            // 40: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 41: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                // 42: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),          // 43: veclog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 44: veclog.v1.GetStatusResponse
-	(*NodeStatus)(nil),                // 45: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),           // 46: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),             // 47: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),          // 48: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),               // 49: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),               // 50: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 51: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 52: google.protobuf.Struct
+	(*RestoreState)(nil),              // 0: veclog.v1.RestoreState
+	(*GetRestoreStateRequest)(nil),    // 1: veclog.v1.GetRestoreStateRequest
+	(*SetRestoreStateRequest)(nil),    // 2: veclog.v1.SetRestoreStateRequest
+	(*SetRestoreStateResponse)(nil),   // 3: veclog.v1.SetRestoreStateResponse
+	(*DrainNodeRequest)(nil),          // 4: veclog.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 5: veclog.v1.DrainNodeResponse
+	(*Collection)(nil),                // 6: veclog.v1.Collection
+	(*CreateCollectionRequest)(nil),   // 7: veclog.v1.CreateCollectionRequest
+	(*ListCollectionsRequest)(nil),    // 8: veclog.v1.ListCollectionsRequest
+	(*ListCollectionsResponse)(nil),   // 9: veclog.v1.ListCollectionsResponse
+	(*DescribeCollectionRequest)(nil), // 10: veclog.v1.DescribeCollectionRequest
+	(*DropCollectionRequest)(nil),     // 11: veclog.v1.DropCollectionRequest
+	(*DropCollectionResponse)(nil),    // 12: veclog.v1.DropCollectionResponse
+	(*Index)(nil),                     // 13: veclog.v1.Index
+	(*CreateIndexRequest)(nil),        // 14: veclog.v1.CreateIndexRequest
+	(*DescribeIndexRequest)(nil),      // 15: veclog.v1.DescribeIndexRequest
+	(*DropIndexRequest)(nil),          // 16: veclog.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),         // 17: veclog.v1.DropIndexResponse
+	(*Row)(nil),                       // 18: veclog.v1.Row
+	(*Producer)(nil),                  // 19: veclog.v1.Producer
+	(*CloseProducerRequest)(nil),      // 20: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),     // 21: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),             // 22: veclog.v1.InsertRequest
+	(*DeleteRequest)(nil),             // 23: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),             // 24: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),             // 25: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),        // 26: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),             // 27: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),       // 28: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),            // 29: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),             // 30: veclog.v1.SearchRequest
+	(*Hit)(nil),                       // 31: veclog.v1.Hit
+	(*SearchResponse)(nil),            // 32: veclog.v1.SearchResponse
+	(*GetRequest)(nil),                // 33: veclog.v1.GetRequest
+	(*GetResponse)(nil),               // 34: veclog.v1.GetResponse
+	(*CountRequest)(nil),              // 35: veclog.v1.CountRequest
+	(*CountResponse)(nil),             // 36: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),        // 37: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),       // 38: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),              // 39: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),             // 40: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),         // 41: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                     // 42: veclog.v1.Shard
+	(*ListShardsResponse)(nil),        // 43: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),            // 44: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 45: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                // 46: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),          // 47: veclog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 48: veclog.v1.GetStatusResponse
+	(*NodeStatus)(nil),                // 49: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 50: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 51: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 52: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 53: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 54: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 55: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 56: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	51, // 0: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	51, // 1: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	2,  // 2: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	52, // 3: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	52, // 4: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	14, // 5: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	15, // 6: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	15, // 7: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	20, // 8: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	23, // 9: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	25, // 10: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	21, // 11: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	50, // 12: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	52, // 13: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	52, // 14: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	27, // 15: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	14, // 16: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	14, // 17: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	38, // 18: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	49, // 19: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	42, // 20: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	45, // 21: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	48, // 22: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	46, // 23: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	47, // 24: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	47, // 25: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	2,  // 26: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	49, // 27: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	3,  // 28: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	4,  // 29: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	6,  // 30: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	7,  // 31: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	18, // 32: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	19, // 33: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	22, // 34: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	16, // 35: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	26, // 36: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	29, // 37: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	31, // 38: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	33, // 39: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	35, // 40: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	10, // 41: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	11, // 42: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	12, // 43: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	37, // 44: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	40, // 45: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	43, // 46: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	0,  // 47: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	2,  // 48: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	5,  // 49: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	2,  // 50: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	8,  // 51: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	21, // 52: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	21, // 53: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	24, // 54: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	17, // 55: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	28, // 56: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	30, // 57: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	32, // 58: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	34, // 59: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	36, // 60: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	9,  // 61: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	9,  // 62: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	13, // 63: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	39, // 64: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	41, // 65: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	44, // 66: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	1,  // 67: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	48, // [48:68] is the sub-list for method output_type
-	28, // [28:48] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	0,  // 0: veclog.v1.SetRestoreStateRequest.state:type_name -> veclog.v1.RestoreState
+	55, // 1: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	55, // 2: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	6,  // 3: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
+	56, // 4: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	56, // 5: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	18, // 6: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	19, // 7: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	19, // 8: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	24, // 9: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	27, // 10: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	29, // 11: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	25, // 12: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	54, // 13: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	56, // 14: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	56, // 15: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	31, // 16: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	18, // 17: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	18, // 18: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	42, // 19: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	53, // 20: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	46, // 21: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	49, // 22: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	52, // 23: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	50, // 24: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	51, // 25: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	51, // 26: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	6,  // 27: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	53, // 28: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	7,  // 29: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	8,  // 30: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	10, // 31: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	11, // 32: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	22, // 33: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	23, // 34: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	26, // 35: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	20, // 36: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	30, // 37: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	33, // 38: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	35, // 39: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	37, // 40: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	39, // 41: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	14, // 42: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	15, // 43: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	16, // 44: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	41, // 45: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	44, // 46: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	47, // 47: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	4,  // 48: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,  // 49: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	2,  // 50: veclog.v1.Veclog.SetRestoreState:input_type -> veclog.v1.SetRestoreStateRequest
+	6,  // 51: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	9,  // 52: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	6,  // 53: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	12, // 54: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	25, // 55: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	25, // 56: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	28, // 57: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	21, // 58: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	32, // 59: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	34, // 60: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	36, // 61: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	38, // 62: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	40, // 63: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	13, // 64: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	13, // 65: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	17, // 66: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	43, // 67: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	45, // 68: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	48, // 69: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	5,  // 70: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,  // 71: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	3,  // 72: veclog.v1.Veclog.SetRestoreState:output_type -> veclog.v1.SetRestoreStateResponse
+	51, // [51:73] is the sub-list for method output_type
+	29, // [29:51] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -3720,16 +3947,16 @@ func file_api_veclogv1_veclog_proto_init() {
 	if File_api_veclogv1_veclog_proto != nil {
 		return
 	}
-	file_api_veclogv1_veclog_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

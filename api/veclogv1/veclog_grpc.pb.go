@@ -39,6 +39,8 @@ const (
 	Veclog_Explain_FullMethodName            = "/veclog.v1.Veclog/Explain"
 	Veclog_GetStatus_FullMethodName          = "/veclog.v1.Veclog/GetStatus"
 	Veclog_DrainNode_FullMethodName          = "/veclog.v1.Veclog/DrainNode"
+	Veclog_GetRestoreState_FullMethodName    = "/veclog.v1.Veclog/GetRestoreState"
+	Veclog_SetRestoreState_FullMethodName    = "/veclog.v1.Veclog/SetRestoreState"
 )
 
 // VeclogClient is the client API for Veclog service.
@@ -89,6 +91,9 @@ type VeclogClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// Starts moving everything off a node and returns at once. Repeat it until remaining_count is zero.
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
+	// `veclog restore` stores its progress with these two calls.
+	GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
+	SetRestoreState(ctx context.Context, in *SetRestoreStateRequest, opts ...grpc.CallOption) (*SetRestoreStateResponse, error)
 }
 
 type veclogClient struct {
@@ -311,6 +316,26 @@ func (c *veclogClient) DrainNode(ctx context.Context, in *DrainNodeRequest, opts
 	return out, nil
 }
 
+func (c *veclogClient) GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreState)
+	err := c.cc.Invoke(ctx, Veclog_GetRestoreState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) SetRestoreState(ctx context.Context, in *SetRestoreStateRequest, opts ...grpc.CallOption) (*SetRestoreStateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetRestoreStateResponse)
+	err := c.cc.Invoke(ctx, Veclog_SetRestoreState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VeclogServer is the server API for Veclog service.
 // All implementations must embed UnimplementedVeclogServer
 // for forward compatibility.
@@ -359,6 +384,9 @@ type VeclogServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// Starts moving everything off a node and returns at once. Repeat it until remaining_count is zero.
 	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
+	// `veclog restore` stores its progress with these two calls.
+	GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
+	SetRestoreState(context.Context, *SetRestoreStateRequest) (*SetRestoreStateResponse, error)
 	mustEmbedUnimplementedVeclogServer()
 }
 
@@ -428,6 +456,12 @@ func (UnimplementedVeclogServer) GetStatus(context.Context, *GetStatusRequest) (
 }
 func (UnimplementedVeclogServer) DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainNode not implemented")
+}
+func (UnimplementedVeclogServer) GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRestoreState not implemented")
+}
+func (UnimplementedVeclogServer) SetRestoreState(context.Context, *SetRestoreStateRequest) (*SetRestoreStateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRestoreState not implemented")
 }
 func (UnimplementedVeclogServer) mustEmbedUnimplementedVeclogServer() {}
 func (UnimplementedVeclogServer) testEmbeddedByValue()                {}
@@ -792,6 +826,42 @@ func _Veclog_DrainNode_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_GetRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRestoreStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).GetRestoreState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_GetRestoreState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).GetRestoreState(ctx, req.(*GetRestoreStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_SetRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRestoreStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).SetRestoreState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_SetRestoreState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).SetRestoreState(ctx, req.(*SetRestoreStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Veclog_ServiceDesc is the grpc.ServiceDesc for Veclog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -870,6 +940,14 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DrainNode",
 			Handler:    _Veclog_DrainNode_Handler,
+		},
+		{
+			MethodName: "GetRestoreState",
+			Handler:    _Veclog_GetRestoreState_Handler,
+		},
+		{
+			MethodName: "SetRestoreState",
+			Handler:    _Veclog_SetRestoreState_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

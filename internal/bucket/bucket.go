@@ -1,5 +1,5 @@
 // Package bucket reads and writes the objects that make an object store self-describing: the
-// cluster's identity, the schemas and the segments. docs/formats/bucket.md specifies the layout.
+// cluster's identity, the schemas, the segments and the records of what is complete. docs/formats/bucket.md specifies the layout.
 package bucket
 
 import (
@@ -14,11 +14,18 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// recordsFormatVersion is that of catalogs and checkpoint records, and of the identity of a bucket that requires them.
+	recordsFormatVersion = 2
+)
 
 // ErrUnusable is wrapped by the errors that a retry cannot resolve: the bucket belongs to another
 // cluster, or one of its documents has an unknown format version.
 var ErrUnusable = errors.New("object store is unusable")
+
+// ErrDamaged is wrapped by the errors for a corrupt document, and for a gap between segments.
+var ErrDamaged = errors.New("damaged object store")
 
 // documentHeader is part of every JSON object in the bucket.
 type documentHeader struct {
@@ -58,14 +65,14 @@ func readDocument(ctx context.Context, store objectstore.Store, key string, valu
 		return err
 	}
 	if err := json.Unmarshal(data, value); err != nil {
-		return fmt.Errorf("%s is corrupt: %w", key, err)
+		return fmt.Errorf("%w: %s is corrupt: %w", ErrDamaged, key, err)
 	}
 	header := value.getHeader()
 	if actual := computeChecksum(replaceChecksum(data, header.Checksum, "")); header.Checksum != "" && actual != header.Checksum {
-		return fmt.Errorf("%s is corrupt: its checksum is %s, expected %s", key, actual, header.Checksum)
+		return fmt.Errorf("%w: %s is corrupt: its checksum is %s, expected %s", ErrDamaged, key, actual, header.Checksum)
 	}
-	if version := header.FormatVersion; version != formatVersion {
-		return fmt.Errorf("%w: %s has format_version %d, expected %d", ErrUnusable, key, version, formatVersion)
+	if version := header.FormatVersion; version < formatVersion || version > recordsFormatVersion {
+		return fmt.Errorf("%w: %s has format_version %d, expected %d or %d", ErrUnusable, key, version, formatVersion, recordsFormatVersion)
 	}
 	return nil
 }

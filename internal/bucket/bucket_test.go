@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
@@ -17,12 +18,12 @@ func TestNoFlippedBitChangesADocument(t *testing.T) {
 	require.NoError(t, WriteSchema(ctx, store, collection, 42))
 	expected, err := ReadSchema(ctx, store, collection.Id)
 	require.NoError(t, err)
-	intact, err := objectstore.ReadAll(ctx, store, getSchemaKey(collection.Id))
+	intact, err := objectstore.ReadAll(ctx, store, GetSchemaKey(collection.Id))
 	require.NoError(t, err)
 	for bit := range 8 * len(intact) {
 		damaged, damagedStore := bytes.Clone(intact), objectstore.NewMemory()
 		damaged[bit/8] ^= 1 << (bit % 8)
-		require.NoError(t, objectstore.CreateFromBytes(ctx, damagedStore, getSchemaKey(collection.Id), damaged))
+		require.NoError(t, objectstore.CreateFromBytes(ctx, damagedStore, GetSchemaKey(collection.Id), damaged))
 		actual, err := ReadSchema(ctx, damagedStore, collection.Id)
 		require.NotErrorIs(t, err, ErrUnusable, "bit %d: a flush node must retry a damaged read", bit)
 		if actual.Checksum = expected.Checksum; err == nil {
@@ -34,5 +35,5 @@ func TestNoFlippedBitChangesADocument(t *testing.T) {
 func TestDocumentWithoutChecksumIsAccepted(t *testing.T) {
 	store := objectstore.NewMemory()
 	require.NoError(t, objectstore.CreateFromBytes(t.Context(), store, identityKey, []byte(`{"format_version": 1, "cluster_id": "a", "bucket_id": "b"}`)))
-	require.NoError(t, Claim(t.Context(), store, "a", &memoryRegistry{bucketID: "b"}))
+	require.NoError(t, Claim(t.Context(), store, "a", feature.Latest, &memoryRegistry{bucketID: "b"}))
 }

@@ -6,13 +6,16 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
 
 const (
 	identityKey = "cluster.json"
-	probeKey    = "create-probe"
+	// upgradedIdentityKey holds the identity in recordsFormatVersion if identityKey, which is immutable, has an older one.
+	upgradedIdentityKey = "cluster-v2.json"
+	probeKey            = "create-probe"
 )
 
 // Identity pairs a bucket with one cluster.
@@ -39,8 +42,8 @@ func ReadIdentity(ctx context.Context, store objectstore.Store) (identity Identi
 // Claim pairs an unused bucket with a cluster that has none, or confirms an existing pairing.
 // Both directions matter: a flush node that wrote to a second bucket would commit segments that no
 // other node can read, and the log would then discard their rows.
-func Claim(ctx context.Context, store objectstore.Store, clusterID string, registry Registry) error {
-	identity, err := readOrCreateIdentity(ctx, store, clusterID, registry)
+func Claim(ctx context.Context, store objectstore.Store, clusterID string, version feature.Version, registry Registry) error {
+	identity, err := readOrCreateIdentity(ctx, store, clusterID, version, registry)
 	if err != nil {
 		return err
 	}
@@ -59,7 +62,7 @@ func Claim(ctx context.Context, store objectstore.Store, clusterID string, regis
 	return err
 }
 
-func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterID string, registry Registry) (Identity, error) {
+func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterID string, version feature.Version, registry Registry) (Identity, error) {
 	// The identity is written before the registration and the collections, so it is read after them.
 	registeredID, err := registry.GetBucketID(ctx)
 	if err != nil {
@@ -70,7 +73,7 @@ func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterI
 		return Identity{}, err
 	}
 	if registeredID == "" && len(collections) == 0 {
-		if err := createDocument(ctx, store, identityKey, Identity{documentHeader{FormatVersion: formatVersion}, clusterID, rand.Text()}); err != nil {
+		if err := createIdentity(ctx, store, clusterID, version); err != nil {
 			return Identity{}, err
 		}
 	}
@@ -84,6 +87,46 @@ func readOrCreateIdentity(ctx context.Context, store objectstore.Store, clusterI
 		return Identity{}, fmt.Errorf("%w: it is empty, but the cluster uses the one with bucket ID %s; all nodes must share one object store",
 			ErrUnusable, registeredID)
 	}
+}
+
+// createIdentity keeps an existing identity, and then writes nothing: the bucket may belong to another cluster.
+func createIdentity(ctx context.Context, store objectstore.Store, clusterID string, version feature.Version) error {
+	if _, err := store.GetSize(ctx, identityKey); !errors.Is(err, objectstore.ErrNotFound) {
+		return err
+	}
+	identity := Identity{documentHeader{FormatVersion: formatVersion}, clusterID, rand.Text()}
+	if version >= feature.Version2 {
+		identity.FormatVersion = recordsFormatVersion
+		if err := WriteCatalog(ctx, store, 0, nil); err != nil {
+			return err
+		}
+	}
+	return createDocument(ctx, store, identityKey, identity)
+}
+
+// RequiresRecords reports whether the bucket is marked as one that has a catalog and checkpoint records.
+func (i Identity) RequiresRecords(ctx context.Context, store objectstore.Store) (bool, error) {
+	if i.FormatVersion >= recordsFormatVersion {
+		return true, nil
+	}
+	_, err := store.GetSize(ctx, upgradedIdentityKey)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// MarkRecordsRequired makes RequiresRecords true for a bucket that has a catalog.
+func MarkRecordsRequired(ctx context.Context, store objectstore.Store) error {
+	identity, err := ReadIdentity(ctx, store)
+	if err != nil {
+		return err
+	}
+	if isMarked, err := identity.RequiresRecords(ctx, store); isMarked || err != nil {
+		return err
+	}
+	identity.documentHeader = documentHeader{FormatVersion: recordsFormatVersion}
+	return createDocument(ctx, store, upgradedIdentityKey, identity)
 }
 
 // verifyConditionalCreate refuses a server that ignores If-None-Match, as older S3 implementations do.

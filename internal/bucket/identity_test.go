@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
 
@@ -36,23 +37,25 @@ func requireRefusal(t *testing.T, err error, message string) {
 
 func TestClaimPairsOneBucketWithOneCluster(t *testing.T) {
 	ctx, store, registry := t.Context(), objectstore.NewMemory(), new(memoryRegistry)
-	require.NoError(t, Claim(ctx, store, "first", registry))
+	require.NoError(t, Claim(ctx, store, "first", feature.Latest, registry))
 	require.NoError(t, objectstore.CreateFromBytes(ctx, store, "collections/01/schema.json", nil))
-	require.NoError(t, Claim(ctx, store, "first", registry))
+	require.NoError(t, Claim(ctx, store, "first", feature.Latest, registry))
 
-	requireRefusal(t, Claim(ctx, store, "second", new(memoryRegistry)), "belongs to cluster first")
-	requireRefusal(t, Claim(ctx, objectstore.NewMemory(), "first", registry), "it is empty")
+	requireRefusal(t, Claim(ctx, store, "second", feature.Latest, new(memoryRegistry)), "belongs to cluster first")
+	requireRefusal(t, Claim(ctx, objectstore.NewMemory(), "first", feature.Latest, registry), "it is empty")
 
 	require.NoError(t, store.Delete(ctx, identityKey))
-	requireRefusal(t, Claim(ctx, store, "second", new(memoryRegistry)), "no cluster.json")
-	require.NoError(t, objectstore.CreateFromBytes(ctx, store, identityKey, []byte(`{"format_version": 2}`)))
-	requireRefusal(t, Claim(ctx, store, "first", registry), "format_version 2")
+	requireRefusal(t, Claim(ctx, store, "second", feature.Latest, new(memoryRegistry)), "no cluster.json")
+	require.NoError(t, objectstore.CreateFromBytes(ctx, store, identityKey, []byte(`{"format_version": 3}`)))
+	requireRefusal(t, Claim(ctx, store, "first", feature.Latest, registry), "format_version 3")
 }
 
 func TestConcurrentClaimsOfTwoEmptyBucketsHaveOneWinner(t *testing.T) {
 	registry := new(memoryRegistry)
-	registry.beforeRegister = func() { require.NoError(t, Claim(t.Context(), objectstore.NewMemory(), "cluster", registry)) }
-	requireRefusal(t, Claim(t.Context(), objectstore.NewMemory(), "cluster", registry), "all nodes must share one object store")
+	registry.beforeRegister = func() {
+		require.NoError(t, Claim(t.Context(), objectstore.NewMemory(), "cluster", feature.Latest, registry))
+	}
+	requireRefusal(t, Claim(t.Context(), objectstore.NewMemory(), "cluster", feature.Latest, registry), "all nodes must share one object store")
 }
 
 type overwritingStore struct{ objectstore.Store }
@@ -62,5 +65,5 @@ func (s overwritingStore) Create(ctx context.Context, key string, write func(io.
 }
 
 func TestClaimRefusesAStoreThatOverwrites(t *testing.T) {
-	requireRefusal(t, Claim(t.Context(), overwritingStore{objectstore.NewMemory()}, "cluster", new(memoryRegistry)), "despite If-None-Match")
+	requireRefusal(t, Claim(t.Context(), overwritingStore{objectstore.NewMemory()}, "cluster", feature.Latest, new(memoryRegistry)), "despite If-None-Match")
 }

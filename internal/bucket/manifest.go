@@ -41,7 +41,7 @@ func (s Shard) readManifestCopy(ctx context.Context, version uint64) (manifest.M
 
 // RecoverSegments returns, from the bucket alone, segments that tile the log through every position
 // that was ever committed: those of the highest manifest copy, then the chain of seals that reaches
-// furthest. It fails if any object shows that later rows are missing.
+// furthest. If an object shows that later rows are missing, it returns those segments and ErrDamaged.
 func (s Shard) RecoverSegments(ctx context.Context) ([]manifest.Segment, error) {
 	listing, err := s.ListObjects(ctx)
 	if err != nil {
@@ -61,12 +61,13 @@ func (s Shard) RecoverSegments(ctx context.Context) ([]manifest.Segment, error) 
 	if err != nil {
 		return nil, err
 	}
+	segments := append(base.Segments, chain...)
 	for _, id := range candidates {
 		if id.End > end {
-			return nil, fmt.Errorf("intact segments end at position %d, but %s is corrupt or follows a missing object", end, id.GetObjectKey(s.ID))
+			return segments, fmt.Errorf("%w: intact segments end at position %d, but %s is corrupt or follows a missing object", ErrDamaged, end, id.GetObjectKey(s.ID))
 		}
 	}
-	return append(base.Segments, chain...), nil
+	return segments, nil
 }
 
 // findLongestChain links candidates that hold every position of their range. That excludes a

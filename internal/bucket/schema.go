@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"strconv"
 
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
 
-func getSchemaKey(collectionID uint64) string {
+// GetSchemaKey returns the object key of a collection's schema.
+func GetSchemaKey(collectionID uint64) string {
 	return manifest.GetCollectionPrefix(collectionID) + "schema.json"
 }
 
@@ -32,10 +35,10 @@ type Schema struct {
 
 // WriteSchema stores the schema of a collection that existed at revision, unless it is already stored.
 func WriteSchema(ctx context.Context, store objectstore.Store, collection *metapb.Collection, revision int64) error {
-	if _, err := store.GetSize(ctx, getSchemaKey(collection.Id)); !errors.Is(err, objectstore.ErrNotFound) {
+	if _, err := store.GetSize(ctx, GetSchemaKey(collection.Id)); !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
-	return createDocument(ctx, store, getSchemaKey(collection.Id), Schema{
+	return createDocument(ctx, store, GetSchemaKey(collection.Id), Schema{
 		documentHeader: documentHeader{FormatVersion: formatVersion},
 		ID:             collection.Id, Name: collection.Name, Revision: revision,
 		Dimension: collection.Dimension, Metric: collection.Metric.String(),
@@ -45,25 +48,34 @@ func WriteSchema(ctx context.Context, store objectstore.Store, collection *metap
 
 // ReadSchema returns objectstore.ErrNotFound for a collection whose deletion has begun.
 func ReadSchema(ctx context.Context, store objectstore.Store, collectionID uint64) (schema Schema, err error) {
-	err = readDocument(ctx, store, getSchemaKey(collectionID), &schema)
+	err = readDocument(ctx, store, GetSchemaKey(collectionID), &schema)
 	return schema, err
 }
 
-// ListCollections returns the IDs of the collections that have objects.
+// ListCollections returns, in ascending order, the IDs of the collections that have objects or checkpoint records.
 func ListCollections(ctx context.Context, store objectstore.Store) (collectionIDs []uint64, err error) {
-	prefixes, err := store.List(ctx, manifest.CollectionsPrefix)
-	for _, prefix := range prefixes {
-		if id, _ := strconv.ParseUint(path.Base(prefix), 16, 64); prefix == manifest.GetCollectionPrefix(id) {
-			collectionIDs = append(collectionIDs, id)
+	for _, root := range []string{checkpointsPrefix, manifest.CollectionsPrefix} {
+		prefixes, err := store.List(ctx, root)
+		if err != nil {
+			return nil, err
+		}
+		for _, prefix := range prefixes {
+			if id, _ := strconv.ParseUint(path.Base(prefix), 16, 64); prefix == root+shard.FormatCollectionID(id)+"/" {
+				collectionIDs = append(collectionIDs, id)
+			}
 		}
 	}
-	return collectionIDs, err
+	slices.Sort(collectionIDs)
+	return slices.Compact(collectionIDs), nil
 }
 
-// DeleteCollection deletes the schema first, so that a restore skips a partly deleted collection.
+// DeleteCollection deletes the schema first, so that a restore never loads a partly deleted collection.
 func DeleteCollection(ctx context.Context, store objectstore.Store, collectionID uint64) error {
-	if err := store.Delete(ctx, getSchemaKey(collectionID)); err != nil {
+	if err := store.Delete(ctx, GetSchemaKey(collectionID)); err != nil {
 		return err
 	}
-	return store.DeleteAll(ctx, manifest.GetCollectionPrefix(collectionID))
+	if err := store.DeleteAll(ctx, manifest.GetCollectionPrefix(collectionID)); err != nil {
+		return err
+	}
+	return store.DeleteAll(ctx, GetCheckpointsPrefix(collectionID))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -31,13 +32,13 @@ func printStatus(ctx context.Context, c *client.Client, output *printer, _ []str
 	if err != nil {
 		return err
 	}
-	table := [][]any{{"NODE", "ROLE", "ZONE", "ADDRESS", "STATE", "MEMORY", "SEARCH KERNEL"}}
+	table := [][]any{{"NODE", "ROLE", "ZONE", "ADDRESS", "STATE", "MEMORY", "SEARCH KERNEL", "FEATURE VERSION"}}
 	for _, node := range status.Nodes {
 		memory := humanize.IBytes(node.MemoryBytes) + " of " + humanize.IBytes(node.MemoryLimitBytes)
 		if node.Error != "" {
 			memory = "-"
 		}
-		table = append(table, []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, node.State, memory, cmp.Or(node.SearchKernel, "-")})
+		table = append(table, []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, node.State, memory, cmp.Or(node.SearchKernel, "-"), node.FeatureVersion})
 	}
 	table = append(table, nil, []any{"COLLECTION", "SHARDS", "LIVE ROWS", "UNSEALED WRITES", "UNAPPLIED WRITES"})
 	for _, collection := range status.Collections {
@@ -49,7 +50,7 @@ func printStatus(ctx context.Context, c *client.Client, output *printer, _ []str
 		}
 		table = append(table, []any{collection.Collection.Name, len(collection.Shards), liveCount, unsealedCount, lagCount})
 	}
-	table = append(table, nil)
+	table = append(table, nil, []any{fmt.Sprintf("The cluster has feature version %d.", status.FeatureVersion)})
 	for _, problem := range status.Problems {
 		table = append(table, []any{"Problem: " + problem})
 	}

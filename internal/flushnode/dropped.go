@@ -25,16 +25,19 @@ func (n *flushNode) removeDroppedCollections(ctx context.Context) {
 }
 
 func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
-	dropped := n.runtime.Catalog.Snapshot().Dropped
-	if len(dropped) == 0 {
+	snapshot := n.runtime.Catalog.Snapshot()
+	if len(snapshot.Dropped) == 0 {
 		return nil
+	}
+	if err := n.records.unlistDroppedCollections(ctx, snapshot); err != nil {
+		return err
 	}
 	collectionIDs, err := bucket.ListCollections(ctx, n.environment.Store)
 	if err != nil {
 		return err
 	}
 	for _, id := range collectionIDs {
-		if dropped[id] {
+		if snapshot.Dropped[id] {
 			if err := bucket.DeleteCollection(ctx, n.environment.Store, id); err != nil {
 				return err
 			}

@@ -22,6 +22,8 @@ func (n *flushNode) registerMetrics() {
 	n.metrics.failures = n.runtime.Metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "failures_total", Help: "Failed attempts, by operation.",
 	}, []string{"operation"})
+	// The series exists from the start, so that its first failure is an increase.
+	n.metrics.failures.WithLabelValues(recordOperation)
 	n.metrics.readPauses = n.runtime.Metrics.NewCounter(prometheus.CounterOpts{
 		Name: metricPrefix + "read_pauses_total", Help: "Times that a shard stopped reading its log at a buffer limit.",
 	})

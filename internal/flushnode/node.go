@@ -45,6 +45,7 @@ type flushNode struct {
 	encodingBytes      *semaphore.Weighted
 	uploadPermits      *semaphore.Weighted
 	metrics            metrics
+	records            *recordKeeper
 	compactionConfig   shardowner.CompactionConfig
 	dropCleanupNeeded  wait.Signal
 	storageProbeNeeded wait.Signal
@@ -84,6 +85,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		workers:            map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
+	n.records = newRecordKeeper(n)
 	n.log.ConfigureSubscriptions(logclient.SubscriptionConfig{DeliveryInterval: deliveryInterval})
 	n.registerMetrics()
 	if err := n.claimBucket(ctx); err != nil {
@@ -102,7 +104,7 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	defer n.goroutines.Wait()
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
-	for _, run := range []func(context.Context){n.followPlacement, n.relieveMemoryPressure, n.removeDroppedCollections, n.monitorStorage} {
+	for _, run := range []func(context.Context){n.followPlacement, n.relieveMemoryPressure, n.removeDroppedCollections, n.monitorStorage, n.records.deleteSupersededRecords} {
 		n.goroutines.Go(func() { run(workContext) })
 	}
 	<-ctx.Done()
@@ -120,7 +122,8 @@ func (n *flushNode) serveShards(ctx context.Context) {
 
 func (n *flushNode) claimBucket(ctx context.Context) error {
 	return n.retryOperation(ctx, "claim_bucket", "", func(ctx context.Context) error {
-		return bucket.Claim(ctx, n.environment.Store, n.runtime.Catalog.Snapshot().ClusterID, n.runtime.Meta)
+		snapshot := n.runtime.Catalog.Snapshot()
+		return bucket.Claim(ctx, n.environment.Store, snapshot.ClusterID, snapshot.FeatureVersion, n.runtime.Meta)
 	})
 }
 

@@ -43,6 +43,9 @@ func (n *flushNode) startWorker(ctx context.Context, collection *ownedCollection
 		pollNeeded: wait.NewSignal(), flushAdvanced: make(chan struct{}),
 	}
 	collection.writers.Go(func() { w.runEpochs(ctx) })
+	if id.Index == 0 {
+		collection.writers.Go(func() { n.records.followCheckpoints(ctx, collection) })
+	}
 	return w
 }
 

@@ -43,6 +43,8 @@ var requiredPermissions = indexPermissions([]callPermission{
 	{security.Admin, veclogv1.Veclog_CreateIndex_FullMethodName, "POST /v1/collections/{collection=*}/index"},
 	{security.Admin, veclogv1.Veclog_DropIndex_FullMethodName, "DELETE /v1/collections/{collection=*}/index"},
 	{security.Admin, veclogv1.Veclog_DrainNode_FullMethodName, "POST /v1/nodes/{node=*}/drain"},
+	{security.Admin, veclogv1.Veclog_GetRestoreState_FullMethodName, "GET /v1/restores/{collection_id=*}"},
+	{security.Admin, veclogv1.Veclog_SetRestoreState_FullMethodName, "POST /v1/restores/{collection_id=*}"},
 })
 
 type callPermission struct {

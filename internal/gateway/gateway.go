@@ -75,6 +75,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	var searchStreams searchstream.Pool
 	api := newService(dependencies{
 		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, indexes: runtime.Catalog, log: log, logger: runtime.Logger,
+		restores: runtime.Meta, features: runtime.Catalog,
 		connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
 			return searchStreams.WrapConnection(connection), err

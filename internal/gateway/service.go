@@ -59,6 +59,9 @@ type dependencies struct {
 	log     logClient
 	connect func(nodeName string) (grpc.ClientConnInterface, error)
 	logger  *slog.Logger
+
+	restores restoreStore
+	features featureCatalog
 }
 
 // service implements the public API, independently of the transport.
@@ -107,6 +110,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count", "ExportShard")
 	addMethods(limiters.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "DrainNode", "Explain", "GetStatus")
 	addMethods(limiters.control, defaultTimeout, maxTimeout, "CreateIndex", "DescribeIndex", "DropIndex")
+	addMethods(limiters.control, defaultTimeout, maxTimeout, "GetRestoreState", "SetRestoreState")
 	addMethods(limiters.control, longTimeout, maxTimeout, "CreateCollection", "Flush")
 	return s
 }

@@ -64,6 +64,7 @@ func (s *service) flushCollection(ctx context.Context, request *veclogv1.FlushRe
 	if err != nil {
 		return nil, err
 	}
+	headsTime := time.Now()
 	heads, err := s.readHeads(ctx, target, target.allShards)
 	if err != nil {
 		return nil, err
@@ -76,6 +77,9 @@ func (s *service) flushCollection(ctx context.Context, request *veclogv1.FlushRe
 			manifestChecks.Do(func() { pending = s.removeFlushedShards(ctx, target, pending, heads) })
 		}
 		if len(pending) == 0 {
+			if err := s.recordCheckpoints(ctx, target, heads, headsTime); err != nil {
+				return nil, err
+			}
 			return &veclogv1.FlushResponse{Position: token.FromPositions(target.schema.Id, heads).Encode()}, nil
 		}
 		if err := s.collections.checkNotDropped(target); err != nil {

@@ -26,7 +26,9 @@ const inspectionTimeout = time.Second
 func (s *service) getStatus(ctx context.Context, _ *veclogv1.GetStatusRequest) (*veclogv1.GetStatusResponse, error) {
 	snapshot := s.catalog.Snapshot()
 	names := slices.Sorted(maps.Keys(snapshot.CollectionsByName))
-	response := &veclogv1.GetStatusResponse{ClusterId: snapshot.ClusterID, Collections: make([]*veclogv1.CollectionStatus, len(names))}
+	response := &veclogv1.GetStatusResponse{
+		ClusterId: snapshot.ClusterID, FeatureVersion: uint32(snapshot.FeatureVersion), Collections: make([]*veclogv1.CollectionStatus, len(names)),
+	}
 	var calls errgroup.Group
 	calls.Go(func() error {
 		ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)

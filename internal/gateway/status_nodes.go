@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
@@ -39,6 +40,7 @@ func (s *service) inspectNodes(ctx context.Context, nodes map[string]*metapb.Nod
 	for index, name := range slices.Sorted(maps.Keys(nodes)) {
 		report := &reports[index]
 		report.NodeStatus = &veclogv1.NodeStatus{Name: name, Role: nodes[name].Role, Zone: nodes[name].Zone, Address: nodes[name].Address}
+		report.FeatureVersion = uint32(metastore.GetSupportedFeatureVersion(nodes[name]))
 		calls.Go(func() { report.Error = status.Convert(s.inspectNode(ctx, report)).Message() })
 	}
 	calls.Wait()

@@ -120,7 +120,7 @@ func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint
 // buildDropOperations returns the write of a tombstone and the deletions that accompany it.
 func buildDropOperations(collectionID uint64) []clientv3.Op {
 	operations := []clientv3.Op{clientv3.OpPut(formatCollectionKey(tombstonePrefix, collectionID), "")}
-	for _, prefix := range []string{manifestPrefix, fencePrefix, freezePrefix, indexPrefix} {
+	for _, prefix := range []string{manifestPrefix, fencePrefix, freezePrefix, indexPrefix, recordedPrefix, restorePrefix} {
 		operations = append(operations, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
 	}
 	return operations

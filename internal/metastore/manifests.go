@@ -116,6 +116,11 @@ func (s *Store) WatchManifests(ctx context.Context, onManifest func(shard.ID, ma
 	s.followPrefix(ctx, manifestPrefix, manifestObserver{store: s, onManifest: onManifest})
 }
 
+// WatchCollectionManifests is WatchManifests for one collection.
+func (s *Store) WatchCollectionManifests(ctx context.Context, collectionID uint64, onManifest func(shard.ID, manifest.Manifest)) {
+	s.followPrefix(ctx, formatCollectionKey(manifestPrefix, collectionID), manifestObserver{store: s, onManifest: onManifest})
+}
+
 type manifestObserver struct {
 	store      *Store
 	onManifest func(shard.ID, manifest.Manifest)

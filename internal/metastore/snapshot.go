@@ -24,6 +24,8 @@ type Snapshot struct {
 	// Collections, CollectionsByName and Placements exclude dropped collections.
 	Collections       map[uint64]*metapb.Collection
 	CollectionsByName map[string]*metapb.Collection
+	// CollectionsRevision is the revision of the last creation or drop. Snapshots that agree on it have the same collections.
+	CollectionsRevision int64
 	// Placements lacks a new collection until the coordinator has placed it.
 	Placements map[uint64]*metapb.Placement
 	// Indexes holds the approximate index of each collection that has one.
@@ -120,7 +122,9 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 		return func(s *Snapshot) { s.Draining[name] = true }, nil
 	case collectionPrefix:
 		collection := &metapb.Collection{}
-		return func(s *Snapshot) { s.Collections[collection.Id] = collection }, collection.UnmarshalVT(value)
+		return func(s *Snapshot) {
+			s.Collections[collection.Id], s.CollectionsRevision = collection, max(s.CollectionsRevision, revision)
+		}, collection.UnmarshalVT(value)
 	case placementPrefix:
 		id, err := parseCollectionID(name)
 		if err != nil {
@@ -140,7 +144,9 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 		return func(s *Snapshot) { s.Frozen[id] = true }, err
 	case tombstonePrefix:
 		id, err := parseCollectionID(name)
-		return func(s *Snapshot) { s.Dropped[id], s.dropRevisions[id] = true, revision }, err
+		return func(s *Snapshot) {
+			s.Dropped[id], s.dropRevisions[id], s.CollectionsRevision = true, revision, max(s.CollectionsRevision, revision)
+		}, err
 	}
 	return ignoreEntry, nil
 }

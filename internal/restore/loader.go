@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -18,25 +20,28 @@ const (
 	keyTableLimit = 64 << 20
 )
 
-// shardLoader inserts the live rows of one shard. It writes each key once, so a retried or repeated
-// insert cannot replace a newer version.
+// shardLoader inserts the live rows of one shard. It writes each key once, also across resumed runs, so
+// it cannot replace a newer version, and the target's write count shows whether another client has deleted a row.
 type shardLoader struct {
 	config    Config
-	target    Result
+	target    *targetCollection
 	batch     []client.Row
 	batchSize int
 }
 
-func (l *shardLoader) loadShard(ctx context.Context, objects bucket.Shard) (rowCount int64, err error) {
-	segments, err := objects.RecoverSegments(ctx)
+// selectLiveRows reads only keys. A merge of all segments keeps exactly the live rows.
+func selectLiveRows(ctx context.Context, objects bucket.Shard, segments []manifest.Segment) (compaction.Selection, error) {
+	job := compaction.Job{Segments: segments, Window: compaction.Window{Limit: len(segments)}, MemoryLimit: keyTableLimit}
+	return job.SelectRows(ctx, objects)
+}
+
+func (l *shardLoader) loadShard(ctx context.Context, objects bucket.Shard, segments []manifest.Segment) (rowCount int64, err error) {
+	selection, err := selectLiveRows(ctx, objects, segments)
 	if err != nil {
 		return 0, err
 	}
-	// A merge of all segments keeps exactly the live rows.
-	job := compaction.Job{Segments: segments, Window: compaction.Window{Limit: len(segments)}, MemoryLimit: keyTableLimit}
-	selection, err := job.SelectRows(ctx, objects)
-	if err != nil {
-		return 0, err
+	if l.target.state.IsComplete {
+		return selection.RowCount(), nil
 	}
 	if err := selection.VisitRows(ctx, objects, func(_ uint64, row record.Row) error { return l.addRow(ctx, row) }); err != nil {
 		return 0, err
@@ -64,13 +69,41 @@ func (l *shardLoader) addRow(ctx context.Context, stored record.Row) error {
 
 // insertBatch waits out an overload of any length. The client paces the attempts.
 func (l *shardLoader) insertBatch(ctx context.Context) error {
+	rowCount, mayHoldRows := len(l.batch), l.target.writeCount > 0
 	for len(l.batch) > 0 {
-		if _, err := l.config.Target.Insert(ctx, l.target.Name, l.batch, client.WithExpectedID(l.target.ID)); err == nil {
-			l.config.OnProgress(len(l.batch))
+		err := l.insertRows(ctx, mayHoldRows)
+		if err == nil {
+			l.config.OnProgress(rowCount)
 			l.batch, l.batchSize = nil, 0
 		} else if !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {
 			return err
 		}
+		// A refused call may have written a part of the batch.
+		mayHoldRows = true
 	}
 	return nil
+}
+
+// insertRows writes the batch. With skipsExistingKeys it omits the keys that the target holds.
+func (l *shardLoader) insertRows(ctx context.Context, skipsExistingKeys bool) error {
+	schema := l.target.schema
+	if skipsExistingKeys {
+		keys := make([]string, len(l.batch))
+		for index, row := range l.batch {
+			keys[index] = row.Key
+		}
+		existing, err := l.config.Target.Get(ctx, schema.Name, keys, client.WithStrongConsistency())
+		if err != nil {
+			return err
+		}
+		existingKeys := map[string]bool{}
+		for _, row := range existing.Rows {
+			existingKeys[row.Key] = true
+		}
+		if l.batch = slices.DeleteFunc(l.batch, func(row client.Row) bool { return existingKeys[row.Key] }); len(l.batch) == 0 {
+			return nil
+		}
+	}
+	_, err := l.config.Target.Insert(ctx, schema.Name, l.batch, client.WithExpectedID(schema.ID))
+	return err
 }

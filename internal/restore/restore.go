@@ -1,37 +1,45 @@
 // Package restore loads the flushed rows of one cluster's object store into another cluster,
-// through the public API. It only reads the store.
+// through the public API. It only reads the store, and verifies all of it before the first write.
 package restore
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
-	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
+
+// maxReportedCount limits the gaps or shards that one message names.
+const maxReportedCount = 20
 
 // Config holds the parameters of Run.
 type Config struct {
 	Source objectstore.Store
 	Target *client.Client
-	// Resume permits target collections that have rows. Every row is written again.
+	// Collection, if not empty, selects one collection, which may be a dropped one. TargetName, if not empty, renames it.
+	Collection, TargetName string
+	// Resume continues the restores of the same data that an earlier run began, and skips those that it completed.
 	Resume bool
+	// AcceptDataLoss loads the intact segments of an incomplete source.
+	AcceptDataLoss bool
 	// Concurrency is the number of shards that load at once. It is positive.
 	Concurrency int
 	// OnProgress receives the number of rows of each acknowledged insert. Calls are concurrent.
 	OnProgress func(rowCount int)
-	// OnMissingSchema receives the ID of each collection that is skipped because it has objects but no schema.
-	OnMissingSchema func(collectionID uint64)
+}
+
+// Report is the outcome of a restore.
+type Report struct {
+	Collections []Result `json:"collections"`
+	// CompleteAsOf is the earliest time of Collections, or nil if one has none.
+	CompleteAsOf *time.Time `json:"complete_as_of"`
+	// Warnings names what is skipped or cannot be proven, and with Config.AcceptDataLoss every gap.
+	Warnings []string `json:"warnings"`
 }
 
 // Result describes one restored collection.
@@ -39,87 +47,82 @@ type Result struct {
 	Name     string `json:"name"`
 	ID       string `json:"id"`
 	RowCount int64  `json:"row_count"`
+	// Every write that the source acknowledged before CompleteAsOf is restored. It is nil if no time is proven.
+	CompleteAsOf *time.Time `json:"complete_as_of"`
 }
 
-// Run creates each collection of the source under a new ID, inserts its live rows and flushes them.
-func Run(ctx context.Context, config Config) ([]Result, error) {
-	schemas, err := readCurrentSchemas(ctx, config.Source, config.OnMissingSchema)
+// Run creates each selected collection of the source under a new ID, inserts its live rows and flushes them.
+func Run(ctx context.Context, config Config) (Report, error) {
+	plan, err := inspectSource(ctx, config)
 	if err != nil {
-		return nil, err
+		return Report{}, err
 	}
-	results := make([]Result, len(schemas))
-	// Every collection is checked before the first row is written.
-	for index, schema := range schemas {
-		if results[index], err = prepareCollection(ctx, config, schema); err != nil {
-			return nil, fmt.Errorf("collection %q: %w", schema.Name, err)
-		}
+	if len(plan.gaps) > 0 && !config.AcceptDataLoss {
+		return Report{}, newIncompleteError(plan.gaps)
 	}
-	for index, schema := range schemas {
-		if results[index].RowCount, err = loadCollection(ctx, config, schema, results[index]); err != nil {
-			return nil, fmt.Errorf("collection %q is incomplete; after resolving this error, repeat the command with --resume: %w", schema.Name, err)
-		}
-	}
-	return results, nil
-}
-
-// readCurrentSchemas returns the latest collection of each name, in name order.
-func readCurrentSchemas(ctx context.Context, source objectstore.Store, onMissingSchema func(collectionID uint64)) (schemas []bucket.Schema, err error) {
-	if _, err := bucket.ReadIdentity(ctx, source); err != nil {
-		return nil, fmt.Errorf("the source is not a readable veclog object store: %w", err)
-	}
-	collectionIDs, err := bucket.ListCollections(ctx, source)
+	targets, err := prepareTargets(ctx, config, plan.collections)
 	if err != nil {
-		return nil, err
+		return Report{}, err
 	}
-	for _, id := range collectionIDs {
-		switch schema, err := bucket.ReadSchema(ctx, source, id); {
-		case err == nil:
-			schemas = append(schemas, schema)
-		case errors.Is(err, objectstore.ErrNotFound):
-			onMissingSchema(id)
-		default:
-			return nil, err
+	report := Report{Collections: []Result{}, Warnings: append([]string{}, plan.warnings...)}
+	for _, gap := range plan.gaps {
+		report.Warnings = append(report.Warnings, "Accepted loss: "+gap)
+	}
+	for _, target := range targets {
+		result := Result{Name: target.schema.Name, ID: target.schema.ID}
+		if result.RowCount, err = loadCollection(ctx, config, target); err != nil {
+			return Report{}, fmt.Errorf("collection %q is incomplete; after resolving this error, repeat the command with --resume: %w", result.Name, err)
 		}
+		if target.state.IsComplete {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q was restored by an earlier run and is left unchanged.", result.Name))
+		}
+		if millis := target.source.record.CompleteUnixMillis; millis != 0 && len(plan.gaps) == 0 {
+			result.CompleteAsOf = new(time.UnixMilli(millis).UTC())
+		}
+		report.Collections = append(report.Collections, result)
 	}
-	slices.SortFunc(schemas, func(left, right bucket.Schema) int {
-		return cmp.Or(cmp.Compare(left.Name, right.Name), cmp.Compare(right.Revision, left.Revision))
-	})
-	return slices.CompactFunc(schemas, func(left, right bucket.Schema) bool { return left.Name == right.Name }), nil
+	report.CompleteAsOf = findEarliestTime(report.Collections)
+	return report, nil
 }
 
-func prepareCollection(ctx context.Context, config Config, schema bucket.Schema) (Result, error) {
-	created, err := config.Target.CreateCollection(ctx, client.Collection{
-		Name: schema.Name, Dimension: int(schema.Dimension), Metric: client.Metric(strings.ToLower(strings.TrimPrefix(schema.Metric, "METRIC_"))),
-		ShardCount: int(schema.ShardCount), SealInterval: time.Duration(schema.SealIntervalNanos), LogGroupCount: int(schema.LogGroupCount),
-	})
-	if err != nil {
-		return Result{}, err
+func newIncompleteError(gaps []string) error {
+	lines := slices.Clone(gaps[:min(len(gaps), maxReportedCount)])
+	if len(gaps) > len(lines) {
+		lines = append(lines, fmt.Sprintf("and %d more", len(gaps)-len(lines)))
 	}
-	existing, err := config.Target.Count(ctx, schema.Name, client.WithStrongConsistency())
-	if err == nil && existing.RowCount > 0 && !config.Resume {
-		err = fmt.Errorf("the target already has %d rows, which a restore could overwrite; pass --resume to complete an interrupted restore", existing.RowCount)
-	}
-	return Result{Name: created.Name, ID: created.ID}, err
+	return fmt.Errorf("the source is incomplete, so nothing was written:\n  %s\n"+
+		"Complete the copy, select an intact collection with --collection, or load what is left with --accept-data-loss", strings.Join(lines, "\n  "))
 }
 
-func loadCollection(ctx context.Context, config Config, schema bucket.Schema, target Result) (int64, error) {
-	var totalRowCount atomic.Int64
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(config.Concurrency)
-	for index := range schema.ShardCount {
-		group.Go(func() error {
-			objects := bucket.Shard{Store: config.Source, ID: shard.ID{Collection: schema.ID, Index: index}, Dimension: int(schema.Dimension)}
-			rowCount, err := (&shardLoader{config: config, target: target}).loadShard(groupContext, objects)
-			if err != nil {
-				return fmt.Errorf("shard %s: %w", objects.ID, err)
-			}
-			totalRowCount.Add(rowCount)
+func findEarliestTime(results []Result) (earliest *time.Time) {
+	for _, result := range results {
+		if result.CompleteAsOf == nil {
 			return nil
-		})
+		}
+		if earliest == nil || result.CompleteAsOf.Before(*earliest) {
+			earliest = result.CompleteAsOf
+		}
 	}
-	if err := group.Wait(); err != nil {
+	return earliest
+}
+
+// loadCollection returns the number of live rows of the source. It writes nothing to a completely restored target.
+func loadCollection(ctx context.Context, config Config, target *targetCollection) (int64, error) {
+	var totalRowCount atomic.Int64
+	err := runConcurrently(ctx, len(target.source.segments), config.Concurrency, func(ctx context.Context, index int) error {
+		objects := target.source.getShard(config.Source, index)
+		rowCount, err := (&shardLoader{config: config, target: target}).loadShard(ctx, objects, target.source.segments[index])
+		if err != nil {
+			return fmt.Errorf("shard %s: %w", objects.ID, err)
+		}
+		totalRowCount.Add(rowCount)
+		return nil
+	})
+	if err != nil || target.state.IsComplete {
+		return totalRowCount.Load(), err
+	}
+	if _, err := config.Target.Flush(ctx, target.schema.Name); err != nil {
 		return 0, err
 	}
-	_, err := config.Target.Flush(ctx, schema.Name)
-	return totalRowCount.Load(), err
+	return totalRowCount.Load(), config.Target.SetRestoreState(ctx, target.schema.ID, client.RestoreState{Source: target.source.getFingerprint(), IsComplete: true})
 }

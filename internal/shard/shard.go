@@ -3,6 +3,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,4 +46,9 @@ func RouteKey(key string, shardCount uint32) uint32 {
 // GetLogGroup returns the index of the Raft group that replicates the log of shard shardIndex.
 func GetLogGroup(shardIndex, logGroupCount uint32) uint32 {
 	return shardIndex % logGroupCount
+}
+
+// CoversPositions reports whether positions is at or past required in every shard. Both are indexed by shard.
+func CoversPositions(positions, required []uint64) bool {
+	return slices.EqualFunc(positions, required, func(position, minimum uint64) bool { return position >= minimum })
 }

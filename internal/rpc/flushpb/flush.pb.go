@@ -127,6 +127,104 @@ func (x *SealResponse) GetSealedShards() []uint32 {
 	return nil
 }
 
+type RecordCheckpointsRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// For every shard, a position that its committed checkpoint has reached.
+	Checkpoints []uint64 `protobuf:"varint,2,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// The positions cover every write that was acknowledged before this time.
+	CompleteUnixMs int64 `protobuf:"varint,3,opt,name=complete_unix_ms,json=completeUnixMs,proto3" json:"complete_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecordCheckpointsRequest) Reset() {
+	*x = RecordCheckpointsRequest{}
+	mi := &file_internal_rpc_flushpb_flush_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCheckpointsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCheckpointsRequest) ProtoMessage() {}
+
+func (x *RecordCheckpointsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_flushpb_flush_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCheckpointsRequest.ProtoReflect.Descriptor instead.
+func (*RecordCheckpointsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_flushpb_flush_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecordCheckpointsRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *RecordCheckpointsRequest) GetCheckpoints() []uint64 {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *RecordCheckpointsRequest) GetCompleteUnixMs() int64 {
+	if x != nil {
+		return x.CompleteUnixMs
+	}
+	return 0
+}
+
+type RecordCheckpointsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordCheckpointsResponse) Reset() {
+	*x = RecordCheckpointsResponse{}
+	mi := &file_internal_rpc_flushpb_flush_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordCheckpointsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordCheckpointsResponse) ProtoMessage() {}
+
+func (x *RecordCheckpointsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_flushpb_flush_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordCheckpointsResponse.ProtoReflect.Descriptor instead.
+func (*RecordCheckpointsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_flushpb_flush_proto_rawDescGZIP(), []int{3}
+}
+
 var File_internal_rpc_flushpb_flush_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_flushpb_flush_proto_rawDesc = "" +
@@ -137,9 +235,15 @@ const file_internal_rpc_flushpb_flush_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1c\n" +
 	"\tpositions\x18\x03 \x03(\x04R\tpositions\"3\n" +
 	"\fSealResponse\x12#\n" +
-	"\rsealed_shards\x18\x01 \x03(\rR\fsealedShards2F\n" +
+	"\rsealed_shards\x18\x01 \x03(\rR\fsealedShards\"\x8b\x01\n" +
+	"\x18RecordCheckpointsRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12 \n" +
+	"\vcheckpoints\x18\x02 \x03(\x04R\vcheckpoints\x12(\n" +
+	"\x10complete_unix_ms\x18\x03 \x01(\x03R\x0ecompleteUnixMs\"\x1b\n" +
+	"\x19RecordCheckpointsResponse2\xac\x01\n" +
 	"\x05Flush\x12=\n" +
-	"\x04Seal\x12\x19.veclog.flush.SealRequest\x1a\x1a.veclog.flush.SealResponseB9Z7github.com/gunnarsen-visual/veclog/internal/rpc/flushpbb\x06proto3"
+	"\x04Seal\x12\x19.veclog.flush.SealRequest\x1a\x1a.veclog.flush.SealResponse\x12d\n" +
+	"\x11RecordCheckpoints\x12&.veclog.flush.RecordCheckpointsRequest\x1a'.veclog.flush.RecordCheckpointsResponseB9Z7github.com/gunnarsen-visual/veclog/internal/rpc/flushpbb\x06proto3"
 
 var (
 	file_internal_rpc_flushpb_flush_proto_rawDescOnce sync.Once
@@ -153,16 +257,20 @@ func file_internal_rpc_flushpb_flush_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_flushpb_flush_proto_rawDescData
 }
 
-var file_internal_rpc_flushpb_flush_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_rpc_flushpb_flush_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_rpc_flushpb_flush_proto_goTypes = []any{
-	(*SealRequest)(nil),  // 0: veclog.flush.SealRequest
-	(*SealResponse)(nil), // 1: veclog.flush.SealResponse
+	(*SealRequest)(nil),               // 0: veclog.flush.SealRequest
+	(*SealResponse)(nil),              // 1: veclog.flush.SealResponse
+	(*RecordCheckpointsRequest)(nil),  // 2: veclog.flush.RecordCheckpointsRequest
+	(*RecordCheckpointsResponse)(nil), // 3: veclog.flush.RecordCheckpointsResponse
 }
 var file_internal_rpc_flushpb_flush_proto_depIdxs = []int32{
 	0, // 0: veclog.flush.Flush.Seal:input_type -> veclog.flush.SealRequest
-	1, // 1: veclog.flush.Flush.Seal:output_type -> veclog.flush.SealResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 1: veclog.flush.Flush.RecordCheckpoints:input_type -> veclog.flush.RecordCheckpointsRequest
+	1, // 2: veclog.flush.Flush.Seal:output_type -> veclog.flush.SealResponse
+	3, // 3: veclog.flush.Flush.RecordCheckpoints:output_type -> veclog.flush.RecordCheckpointsResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -179,7 +287,7 @@ func file_internal_rpc_flushpb_flush_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_flushpb_flush_proto_rawDesc), len(file_internal_rpc_flushpb_flush_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Flush_Seal_FullMethodName = "/veclog.flush.Flush/Seal"
+	Flush_Seal_FullMethodName              = "/veclog.flush.Flush/Seal"
+	Flush_RecordCheckpoints_FullMethodName = "/veclog.flush.Flush/RecordCheckpoints"
 )
 
 // FlushClient is the client API for Flush service.
@@ -31,6 +32,8 @@ type FlushClient interface {
 	// Seals the shards without waiting for their seal interval. It returns when each shard has either
 	// committed a checkpoint at or past its position or turned out not to be owned by this node.
 	Seal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
+	// Stores a checkpoint record in the bucket. Any flush node can. It requires feature version 2.
+	RecordCheckpoints(ctx context.Context, in *RecordCheckpointsRequest, opts ...grpc.CallOption) (*RecordCheckpointsResponse, error)
 }
 
 type flushClient struct {
@@ -51,6 +54,16 @@ func (c *flushClient) Seal(ctx context.Context, in *SealRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *flushClient) RecordCheckpoints(ctx context.Context, in *RecordCheckpointsRequest, opts ...grpc.CallOption) (*RecordCheckpointsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordCheckpointsResponse)
+	err := c.cc.Invoke(ctx, Flush_RecordCheckpoints_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FlushServer is the server API for Flush service.
 // All implementations must embed UnimplementedFlushServer
 // for forward compatibility.
@@ -60,6 +73,8 @@ type FlushServer interface {
 	// Seals the shards without waiting for their seal interval. It returns when each shard has either
 	// committed a checkpoint at or past its position or turned out not to be owned by this node.
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
+	// Stores a checkpoint record in the bucket. Any flush node can. It requires feature version 2.
+	RecordCheckpoints(context.Context, *RecordCheckpointsRequest) (*RecordCheckpointsResponse, error)
 	mustEmbedUnimplementedFlushServer()
 }
 
@@ -72,6 +87,9 @@ type UnimplementedFlushServer struct{}
 
 func (UnimplementedFlushServer) Seal(context.Context, *SealRequest) (*SealResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Seal not implemented")
+}
+func (UnimplementedFlushServer) RecordCheckpoints(context.Context, *RecordCheckpointsRequest) (*RecordCheckpointsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordCheckpoints not implemented")
 }
 func (UnimplementedFlushServer) mustEmbedUnimplementedFlushServer() {}
 func (UnimplementedFlushServer) testEmbeddedByValue()               {}
@@ -112,6 +130,24 @@ func _Flush_Seal_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Flush_RecordCheckpoints_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordCheckpointsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FlushServer).RecordCheckpoints(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Flush_RecordCheckpoints_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FlushServer).RecordCheckpoints(ctx, req.(*RecordCheckpointsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Flush_ServiceDesc is the grpc.ServiceDesc for Flush service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +158,10 @@ var Flush_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Seal",
 			Handler:    _Flush_Seal_Handler,
+		},
+		{
+			MethodName: "RecordCheckpoints",
+			Handler:    _Flush_RecordCheckpoints_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

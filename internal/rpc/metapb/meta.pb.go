@@ -590,6 +590,104 @@ func (x *Move) GetTarget() string {
 	return ""
 }
 
+// RecordedCheckpoints repeats a checkpoint record of the bucket, for a gateway that reaches no flush node.
+type RecordedCheckpoints struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoints   []uint64               `protobuf:"varint,1,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedCheckpoints) Reset() {
+	*x = RecordedCheckpoints{}
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedCheckpoints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedCheckpoints) ProtoMessage() {}
+
+func (x *RecordedCheckpoints) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedCheckpoints.ProtoReflect.Descriptor instead.
+func (*RecordedCheckpoints) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordedCheckpoints) GetCheckpoints() []uint64 {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+// RestoreState tells `veclog restore --resume` what it may continue.
+type RestoreState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	IsComplete    bool                   `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreState) Reset() {
+	*x = RestoreState{}
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreState) ProtoMessage() {}
+
+func (x *RestoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
+func (*RestoreState) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RestoreState) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RestoreState) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_internal_rpc_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
@@ -636,7 +734,13 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"query_move\x18\x04 \x01(\v2\x11.veclog.meta.MoveR\tqueryMove\"6\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
-	"\x06target\x18\x02 \x01(\tR\x06target*R\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\"7\n" +
+	"\x13RecordedCheckpoints\x12 \n" +
+	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints\"G\n" +
+	"\fRestoreState\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete*R\n" +
 	"\x06Metric\x12\x16\n" +
 	"\x12METRIC_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMETRIC_L2\x10\x01\x12\x11\n" +
@@ -657,16 +761,18 @@ func file_internal_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_rpc_metapb_meta_proto_goTypes = []any{
-	(Metric)(0),            // 0: veclog.meta.Metric
-	(*Cluster)(nil),        // 1: veclog.meta.Cluster
-	(*Node)(nil),           // 2: veclog.meta.Node
-	(*Collection)(nil),     // 3: veclog.meta.Collection
-	(*Placement)(nil),      // 4: veclog.meta.Placement
-	(*GroupPlacement)(nil), // 5: veclog.meta.GroupPlacement
-	(*ShardPlacement)(nil), // 6: veclog.meta.ShardPlacement
-	(*Move)(nil),           // 7: veclog.meta.Move
+	(Metric)(0),                 // 0: veclog.meta.Metric
+	(*Cluster)(nil),             // 1: veclog.meta.Cluster
+	(*Node)(nil),                // 2: veclog.meta.Node
+	(*Collection)(nil),          // 3: veclog.meta.Collection
+	(*Placement)(nil),           // 4: veclog.meta.Placement
+	(*GroupPlacement)(nil),      // 5: veclog.meta.GroupPlacement
+	(*ShardPlacement)(nil),      // 6: veclog.meta.ShardPlacement
+	(*Move)(nil),                // 7: veclog.meta.Move
+	(*RecordedCheckpoints)(nil), // 8: veclog.meta.RecordedCheckpoints
+	(*RestoreState)(nil),        // 9: veclog.meta.RestoreState
 }
 var file_internal_rpc_metapb_meta_proto_depIdxs = []int32{
 	0, // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
@@ -692,7 +798,7 @@ func file_internal_rpc_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_metapb_meta_proto_rawDesc), len(file_internal_rpc_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,32 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class RestoreState(_message.Message):
+    __slots__ = ("source", "is_complete")
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    IS_COMPLETE_FIELD_NUMBER: _ClassVar[int]
+    source: str
+    is_complete: bool
+    def __init__(self, source: _Optional[str] = ..., is_complete: bool = ...) -> None: ...
+
+class GetRestoreStateRequest(_message.Message):
+    __slots__ = ("collection_id",)
+    COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    collection_id: str
+    def __init__(self, collection_id: _Optional[str] = ...) -> None: ...
+
+class SetRestoreStateRequest(_message.Message):
+    __slots__ = ("collection_id", "state")
+    COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    collection_id: str
+    state: RestoreState
+    def __init__(self, collection_id: _Optional[str] = ..., state: _Optional[_Union[RestoreState, _Mapping]] = ...) -> None: ...
+
+class SetRestoreStateResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class DrainNodeRequest(_message.Message):
     __slots__ = ("node", "cancel")
     NODE_FIELD_NUMBER: _ClassVar[int]
@@ -438,24 +464,27 @@ class GetStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetStatusResponse(_message.Message):
-    __slots__ = ("cluster_id", "problems", "nodes", "collections")
+    __slots__ = ("cluster_id", "problems", "nodes", "collections", "feature_version")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     PROBLEMS_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    FEATURE_VERSION_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     problems: _containers.RepeatedScalarFieldContainer[str]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeStatus]
     collections: _containers.RepeatedCompositeFieldContainer[CollectionStatus]
-    def __init__(self, cluster_id: _Optional[str] = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., collections: _Optional[_Iterable[_Union[CollectionStatus, _Mapping]]] = ...) -> None: ...
+    feature_version: int
+    def __init__(self, cluster_id: _Optional[str] = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., collections: _Optional[_Iterable[_Union[CollectionStatus, _Mapping]]] = ..., feature_version: _Optional[int] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("name", "role", "zone", "address", "state", "error", "memory_bytes", "resident_memory_bytes", "memory_limit_bytes", "search_kernel", "counters")
+    __slots__ = ("name", "role", "zone", "address", "state", "feature_version", "error", "memory_bytes", "resident_memory_bytes", "memory_limit_bytes", "search_kernel", "counters")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
+    FEATURE_VERSION_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
     RESIDENT_MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -467,13 +496,14 @@ class NodeStatus(_message.Message):
     zone: str
     address: str
     state: str
+    feature_version: int
     error: str
     memory_bytes: int
     resident_memory_bytes: int
     memory_limit_bytes: int
     search_kernel: str
     counters: GatewayCounters
-    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., zone: _Optional[str] = ..., address: _Optional[str] = ..., state: _Optional[str] = ..., error: _Optional[str] = ..., memory_bytes: _Optional[int] = ..., resident_memory_bytes: _Optional[int] = ..., memory_limit_bytes: _Optional[int] = ..., search_kernel: _Optional[str] = ..., counters: _Optional[_Union[GatewayCounters, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., zone: _Optional[str] = ..., address: _Optional[str] = ..., state: _Optional[str] = ..., feature_version: _Optional[int] = ..., error: _Optional[str] = ..., memory_bytes: _Optional[int] = ..., resident_memory_bytes: _Optional[int] = ..., memory_limit_bytes: _Optional[int] = ..., search_kernel: _Optional[str] = ..., counters: _Optional[_Union[GatewayCounters, _Mapping]] = ...) -> None: ...
 
 class GatewayCounters(_message.Message):
     __slots__ = ("acknowledged_row_count", "refused_row_count", "insert_latency", "search_latency")
