@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
@@ -41,25 +40,6 @@ func (t *target) waitUntilIndexReady(ctx context.Context) error {
 		fmt.Fprintf(t.progress, "waiting for the index: %s, %.0f%% %s\n", index.State, 100*index.Progress, index.Error)
 		if err := errors.Join(err, t.cluster.checkHealth(), sleepUntil(ctx, time.Now().Add(sampleInterval))); err != nil {
 			return fmt.Errorf("wait until the index is ready: %w", err)
-		}
-	}
-}
-
-// recreateIndexRandomly drops and creates the index at random times, so that other faults coincide with trainings.
-func (r *faultRunner) recreateIndexRandomly(ctx context.Context, random *rand.Rand) error {
-	const maxFaultDurationsBetween = 8
-	for {
-		next := time.Now().Add(r.config.FaultStart + time.Duration(random.Int64N(maxFaultDurationsBetween*int64(r.config.FaultDuration))))
-		if next.After(r.getEndTime()) {
-			return nil
-		}
-		if err := sleepUntil(ctx, next); err != nil {
-			return err
-		}
-		if err := r.recordFault(ctx, "recreate", "index", 0, func(ctx context.Context, _ func() error) error {
-			return errors.Join(r.client.DropIndex(ctx, r.collection), r.createIndex(ctx))
-		}); err != nil {
-			return err
 		}
 	}
 }

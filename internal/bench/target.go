@@ -22,12 +22,12 @@ const setupTimeout = 2 * time.Minute
 
 // target is a preloaded collection on a running cluster.
 type target struct {
-	cluster    *cluster
-	client     *client.Client
-	collection string
-	session    *load.Session
-	keys       *keyChooser
-	progress   io.Writer
+	cluster                  *cluster
+	client                   *client.Client
+	collection, collectionID string
+	session                  *load.Session
+	keys                     *keyChooser
+	progress                 io.Writer
 
 	preloadDuration time.Duration
 	trialCount      uint64
@@ -96,10 +96,11 @@ func (c *Config) getModelConfig() checker.Config {
 func (t *target) createCollection(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	_, err := t.client.CreateCollection(ctx, client.Collection{
+	created, err := t.client.CreateCollection(ctx, client.Collection{
 		Name: t.collection, Dimension: config.Dimension, Metric: client.Metric(config.Metric),
 		ShardCount: config.ShardCount, LogGroupCount: config.LogGroupCount, SealInterval: config.SealInterval,
 	})
+	t.collectionID = created.ID
 	return err
 }
 
