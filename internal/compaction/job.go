@@ -4,14 +4,10 @@ package compaction
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/bits-and-blooms/bitset"
 
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 )
@@ -34,18 +30,6 @@ type Job struct {
 // GetInputs returns the segments to merge.
 func (j Job) GetInputs() []manifest.Segment { return j.Segments[j.First:j.Limit] }
 
-// DamagedSegmentError reports that a segment is absent or corrupt.
-type DamagedSegmentError struct {
-	Segment manifest.SegmentID
-	Err     error
-}
-
-func (e *DamagedSegmentError) Error() string {
-	return fmt.Sprintf("%s: %v", e.Segment.GetName(), e.Err)
-}
-
-func (e *DamagedSegmentError) Unwrap() error { return e.Err }
-
 // Selection is the set of input rows that a job keeps.
 type Selection struct {
 	inputs []manifest.Segment
@@ -55,15 +39,15 @@ type Selection struct {
 
 // SelectRows keeps the last input row of each key, unless it is known to be superseded, or is a
 // tombstone and no earlier segment holds its key. It reads only keys.
-func (j Job) SelectRows(ctx context.Context, objects bucket.Shard) (Selection, error) {
+func (j Job) SelectRows(ctx context.Context, store Store) (Selection, error) {
 	selection := Selection{inputs: j.GetInputs(), rows: bitset.New(uint(SumRowCounts(j.GetInputs())))}
 	table := newKeyTable(j.MemoryLimit, selection.inputs)
 	for table.advancePartition() {
-		if err := table.loadPartition(ctx, objects, visitKeysWithoutSizes); err != nil {
+		if err := table.loadPartition(ctx, store, visitKeysWithoutSizes); err != nil {
 			return Selection{}, err
 		}
 		if j.Exhaustive {
-			if err := j.markKeysOfOtherSegments(ctx, objects, table); err != nil {
+			if err := j.markKeysOfOtherSegments(ctx, store, table); err != nil {
 				return Selection{}, err
 			}
 		}
@@ -77,48 +61,41 @@ func (j Job) SelectRows(ctx context.Context, objects bucket.Shard) (Selection, e
 	return selection, nil
 }
 
-func (j Job) markKeysOfOtherSegments(ctx context.Context, objects bucket.Shard, table *keyTable) error {
-	err := table.markKeys(ctx, objects, j.Segments[j.Limit:], func(entry *keyEntry) { entry.inLaterSegment = true })
+func (j Job) markKeysOfOtherSegments(ctx context.Context, store Store, table *keyTable) error {
+	err := table.markKeys(ctx, store, j.Segments[j.Limit:], func(entry *keyEntry) { entry.inLaterSegment = true })
 	if err != nil || !table.hasCurrentTombstone() {
 		return err
 	}
-	return table.markKeys(ctx, objects, j.Segments[:j.First], func(entry *keyEntry) { entry.inEarlierSegment = true })
+	return table.markKeys(ctx, store, j.Segments[:j.First], func(entry *keyEntry) { entry.inEarlierSegment = true })
 }
 
 // RowCount returns the number of selected rows.
 func (s Selection) RowCount() int64 { return int64(s.rows.Count()) }
 
 // VisitRows streams the selected rows in position order. A row is valid only during its call.
-func (s Selection) VisitRows(ctx context.Context, objects bucket.Shard, visit func(position uint64, row record.Row) error) error {
-	var rowNumber uint
-	return visitSegments(ctx, objects, s.inputs, func(_ int, reader *segment.StreamReader) error {
-		return reader.VisitBatches(func(batch *segment.Batch) error {
-			for row, position := range batch.Positions {
-				if s.rows.Test(rowNumber) {
-					if err := visit(position, batch.GetRow(row)); err != nil {
-						return err
-					}
-				}
-				rowNumber++
-			}
-			return nil
-		})
-	})
-}
-
-func visitSegments(ctx context.Context, objects bucket.Shard, segments []manifest.Segment, visit func(int, *segment.StreamReader) error) error {
-	for index, entry := range segments {
-		reader, err := objects.OpenSegment(ctx, entry)
-		if err == nil {
-			err = visit(index, reader)
-		}
-		if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) {
-			return &DamagedSegmentError{entry.SegmentID, err}
-		} else if err != nil {
-			return err
+func (s Selection) VisitRows(ctx context.Context, store Store, visit func(position uint64, row record.Row) error) error {
+	// An input without a selected row is not read.
+	var inputs []manifest.Segment
+	var rowNumbers []uint
+	var end uint
+	for _, entry := range s.inputs {
+		start := end
+		end += uint(entry.RowCount)
+		if next, found := s.rows.NextSet(start); found && next < end {
+			inputs, rowNumbers = append(inputs, entry), append(rowNumbers, start)
 		}
 	}
-	return nil
+	return store.visitBatches(ctx, inputs, func(index int, batch *segment.Batch) error {
+		for row, position := range batch.Positions {
+			if s.rows.Test(rowNumbers[index]) {
+				if err := visit(position, batch.GetRow(row)); err != nil {
+					return err
+				}
+			}
+			rowNumbers[index]++
+		}
+		return nil
+	})
 }
 
 // SumSizes returns the total size of segments in bytes.

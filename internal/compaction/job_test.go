@@ -24,8 +24,12 @@ func buildRow(key string, deleted bool) record.Row {
 	return record.Row{Key: []byte(key), Vector: make([]byte, 4)}
 }
 
-func storeSeals(t require.TestingT, seals ...[]record.Row) (objects bucket.Shard, m manifest.Manifest) {
-	objects = bucket.Shard{Store: objectstore.NewMemory(), Dimension: 1}
+func storeSeals(t require.TestingT, seals ...[]record.Row) (objects Store, m manifest.Manifest) {
+	objects = NewStore(bucket.Shard{Store: objectstore.NewMemory(), Dimension: 1})
+	return objects, appendSeals(t, objects, seals...)
+}
+
+func appendSeals(t require.TestingT, objects Store, seals ...[]record.Row) (m manifest.Manifest) {
 	for _, rows := range seals {
 		id := manifest.SegmentID{Start: m.Checkpoint, End: m.Checkpoint + uint64(len(rows))}
 		entry, err := objects.CreateSegment(context.Background(), id, func(writer *segment.Writer) error {
@@ -37,7 +41,7 @@ func storeSeals(t require.TestingT, seals ...[]record.Row) (objects bucket.Shard
 		require.NoError(t, err)
 		m = m.AppendSeal(entry)
 	}
-	return objects, m
+	return m
 }
 
 func TestSelectionMatchesNaiveRules(t *testing.T) {
@@ -46,7 +50,12 @@ func TestSelectionMatchesNaiveRules(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		seals := rapid.SliceOfN(rapid.SliceOfN(rowGenerator, 1, 20), 1, 6).Draw(t, "seals")
-		objects, m := storeSeals(t, seals...)
+		// The smaller disks hold no key file or only some.
+		objects := newCountingStore(1, rapid.SampledFrom([]int64{0, 3000, 1 << 20}).Draw(t, "key_disk_size")).Store
+		m := appendSeals(t, objects, seals...)
+		if rapid.Bool().Draw(t, "is_new_owner") {
+			objects.Keys.RemoveSegments(func(manifest.SegmentID) bool { return true })
+		}
 		job := Job{Segments: m.Segments, Exhaustive: rapid.Bool().Draw(t, "exhaustive"), MemoryLimit: rapid.Int64Range(100, 5000).Draw(t, "memory")}
 		job.First = rapid.IntRange(0, len(seals)-1).Draw(t, "first")
 		job.Limit = rapid.IntRange(job.First+1, len(seals)).Draw(t, "limit")

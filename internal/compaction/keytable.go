@@ -9,7 +9,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 )
@@ -89,20 +88,20 @@ func (t *keyTable) findEntry(key []byte) (entry *keyEntry, slot uint64) {
 	}
 }
 
-// keyVisitor is visitKeysWithoutSizes or (*segment.StreamReader).VisitRowSizes.
-type keyVisitor func(reader *segment.StreamReader, visit func(columns *segment.KeyColumns, sizes []int32) error) error
+// keyVisitor is visitKeysWithoutSizes or (*segment.KeyReader).VisitRowSizes.
+type keyVisitor func(reader *segment.KeyReader, visit func(columns *segment.KeyColumns, sizes []int32) error) error
 
-func visitKeysWithoutSizes(reader *segment.StreamReader, visit func(*segment.KeyColumns, []int32) error) error {
+func visitKeysWithoutSizes(reader *segment.KeyReader, visit func(*segment.KeyColumns, []int32) error) error {
 	return reader.VisitKeys(func(columns *segment.KeyColumns) error { return visit(columns, nil) })
 }
 
 // loadPartition reads the keys of the current partition, and halves it until they fit in memory.
-func (t *keyTable) loadPartition(ctx context.Context, objects bucket.Shard, visitKeys keyVisitor) error {
+func (t *keyTable) loadPartition(ctx context.Context, store Store, visitKeys keyVisitor) error {
 	for {
 		clear(t.indexes)
 		t.entries, t.keys = t.entries[:0], t.keys[:0]
 		var rowNumber uint
-		err := visitSegments(ctx, objects, t.inputs, func(inputIndex int, reader *segment.StreamReader) error {
+		err := store.visitKeys(ctx, t.inputs, func(inputIndex int, reader *segment.KeyReader) error {
 			return visitKeys(reader, func(columns *segment.KeyColumns, sizes []int32) error {
 				t.addRows(columns, sizes, int32(inputIndex), rowNumber)
 				rowNumber += uint(columns.RowCount())
@@ -146,7 +145,7 @@ func (t *keyTable) addRows(columns *segment.KeyColumns, sizes []int32, inputInde
 }
 
 // markKeys calls mark on the entry of each key that segments hold.
-func (t *keyTable) markKeys(ctx context.Context, objects bucket.Shard, segments []manifest.Segment, mark func(*keyEntry)) error {
+func (t *keyTable) markKeys(ctx context.Context, store Store, segments []manifest.Segment, mark func(*keyEntry)) error {
 	markBatch := func(columns *segment.KeyColumns) error {
 		for row := range columns.RowCount() {
 			if key := columns.GetKey(row); t.isInPartition(key) {
@@ -157,7 +156,7 @@ func (t *keyTable) markKeys(ctx context.Context, objects bucket.Shard, segments 
 		}
 		return nil
 	}
-	return visitSegments(ctx, objects, segments, func(_ int, reader *segment.StreamReader) error { return reader.VisitKeys(markBatch) })
+	return store.visitKeys(ctx, segments, func(_ int, reader *segment.KeyReader) error { return reader.VisitKeys(markBatch) })
 }
 
 func (t *keyTable) hasCurrentTombstone() bool {

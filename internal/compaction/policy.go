@@ -10,6 +10,9 @@ const (
 	// MaxOutputSize keeps an output below the 5 GB limit of one S3 PUT.
 	MaxOutputSize = 4 << 30
 	maxInputCount = 64
+	// An idle shard keeps at most maxSmallRunLength adjacent segments below smallSegmentSize.
+	smallSegmentSize  = 1 << 20
+	maxSmallRunLength = 4
 )
 
 // CountExcessSegments returns by how many segments exceed targetCount. Segments too large to merge
@@ -37,19 +40,38 @@ func SelectMerge(segments []manifest.Segment, maxSize int64) (best Window, found
 		sizeLogSizes[index] = float64(entry.Size) * math.Log(float64(entry.Size))
 	}
 	var bestEntropy float64
+	// The entropy of n sizes is at most log(n), so only windows of at least minCount segments can be better.
+	minCount := 0
 	for first := range segments {
 		size, sizeLogSize := segments[first].Size, sizeLogSizes[first]
 		for last := first + 1; last < min(len(segments), first+maxInputCount); last++ {
 			if size += segments[last].Size; size > maxSize {
 				break
 			}
-			sizeLogSize += sizeLogSizes[last]
+			if sizeLogSize += sizeLogSizes[last]; last+1-first < minCount {
+				continue
+			}
 			if entropy := math.Log(float64(size)) - sizeLogSize/float64(size); !found || entropy > bestEntropy {
-				best, bestEntropy, found = Window{first, last + 1}, entropy, true
+				best, bestEntropy, minCount, found = Window{first, last + 1}, entropy, int(math.Exp(entropy))+1, true
 			}
 		}
 	}
 	return best, found
+}
+
+// FindSmallRun returns the first run of small segments that an idle shard should shorten. Larger segments
+// stay as they are, so the end of a bulk load does not rewrite its rows.
+func FindSmallRun(segments []manifest.Segment) (run Window, found bool) {
+	for index, entry := range segments {
+		if entry.Size < smallSegmentSize {
+			run.Limit = index + 1
+		} else if run.Limit-run.First > maxSmallRunLength {
+			break
+		} else {
+			run = Window{index + 1, index + 1}
+		}
+	}
+	return run, run.Limit-run.First > maxSmallRunLength
 }
 
 // Range is the log range (Start, End].

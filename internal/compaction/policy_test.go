@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 )
@@ -110,4 +111,49 @@ func TestEntropyPolicyWritesLeastWithin32Segments(t *testing.T) {
 func TestPolicyRemainsEfficientBeyondTheTargetSize(t *testing.T) {
 	require.LessOrEqual(t, simulateGrowth(buildEntropyPolicy(24), "constant", 2*modelShardSize).maxSegmentCount, 28)
 	require.Less(t, simulateGrowth(buildEntropyPolicy(24), "constant", 10*modelShardSize).writeAmplification, 8.0)
+}
+
+func TestSelectMergeFindsTheHighestEntropy(t *testing.T) {
+	computeEntropy := func(segments []manifest.Segment) (entropy float64) {
+		for _, entry := range segments {
+			share := float64(entry.Size) / float64(SumSizes(segments))
+			entropy -= share * math.Log(share)
+		}
+		return entropy
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		segments := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) manifest.Segment {
+			return manifest.Segment{Size: rapid.Int64Range(1000, 1<<30).Draw(t, "size")}
+		}), 2, 30).Draw(t, "segments")
+		window, found := SelectMerge(segments, MaxOutputSize)
+		require.True(t, found)
+		for first := range segments {
+			for limit := first + 2; limit <= len(segments) && SumSizes(segments[first:limit]) <= MaxOutputSize; limit++ {
+				require.Less(t, computeEntropy(segments[first:limit]), computeEntropy(segments[window.First:window.Limit])+1e-9)
+			}
+		}
+	})
+}
+
+func TestFindSmallRunSkipsLargeSegments(t *testing.T) {
+	for layout, expected := range map[string]Window{"": {}, "ssss": {}, "sssss": {0, 5}, "ssssLssssLs": {}, "LsLssssssLsssss": {3, 9}} {
+		var segments []manifest.Segment
+		for _, size := range layout {
+			segments = append(segments, manifest.Segment{Size: map[rune]int64{'s': smallSegmentSize - 1, 'L': smallSegmentSize}[size]})
+		}
+		if run, found := FindSmallRun(segments); found || expected != (Window{}) {
+			require.Equal(t, expected, run, layout)
+			require.True(t, found, layout)
+		}
+	}
+}
+
+func BenchmarkSelectMerge(b *testing.B) {
+	segments := make([]manifest.Segment, 79)
+	for index := range segments {
+		segments[index].Size = peakSealSize + int64(index*7919%1000)
+	}
+	for b.Loop() {
+		SelectMerge(segments, MaxOutputSize)
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 )
@@ -38,10 +37,10 @@ func NeedsSpaceEstimate(m manifest.Manifest, statistics manifest.Statistics) boo
 }
 
 // EstimateSpace reads the keys of m once. If they exceed memoryLimit, it extrapolates from a sample of keys.
-func EstimateSpace(ctx context.Context, objects bucket.Shard, m manifest.Manifest, memoryLimit int64) (SpaceEstimate, error) {
+func EstimateSpace(ctx context.Context, store Store, m manifest.Manifest, memoryLimit int64) (SpaceEstimate, error) {
 	table := newKeyTable(memoryLimit, m.Segments)
 	table.advancePartition()
-	if err := table.loadPartition(ctx, objects, (*segment.StreamReader).VisitRowSizes); err != nil {
+	if err := table.loadPartition(ctx, store, (*segment.KeyReader).VisitRowSizes); err != nil {
 		return SpaceEstimate{}, err
 	}
 	scale := hashSpaceSize / float64(table.partitionEnd)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/node"
@@ -22,6 +21,7 @@ type Config struct {
 	UploadConcurrency     int
 	TargetSegmentCount    int
 	CompactionConcurrency int
+	KeyCacheSize          node.ByteSize
 	PurgeDelay            time.Duration
 	GarbageGracePeriod    time.Duration
 	HandoverTimeout       time.Duration
@@ -32,7 +32,7 @@ func DefaultConfig() Config {
 	return Config{
 		BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64, HandoverTimeout: 2 * time.Second,
 		TargetSegmentCount: shardowner.DefaultTargetSegmentCount, CompactionConcurrency: shardowner.DefaultJobPermitCount,
-		PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute,
+		KeyCacheSize: 4 << 30, PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute,
 	}
 }
 
@@ -45,6 +45,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.HandoverTimeout, "handover-timeout", c.HandoverTimeout, "time limit for sealing the buffers after SIGTERM; the next owners replay the rest from the log")
 	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a shard above which some are merged; most shards start up to a quarter earlier")
 	flags.IntVar(&c.CompactionConcurrency, "compaction-concurrency", c.CompactionConcurrency, "maximum number of concurrent small compaction jobs; as many large ones, and one urgent one, run beside them")
+	flags.Var(&c.KeyCacheSize, "key-cache-size", "space in the data directory for the keys of segments, which compaction otherwise reads from the object store")
 	flags.DurationVar(&c.PurgeDelay, "purge-delay", c.PurgeDelay, "time from the seal of a delete to the rewrite of the segments that hold the deleted row")
 	flags.DurationVar(&c.GarbageGracePeriod, "gc-grace-period", c.GarbageGracePeriod, "minimum time for which a replaced segment stays in the object store")
 }
@@ -78,13 +79,13 @@ func (c *Config) applyMemoryLimit(memoryLimit node.ByteSize) {
 }
 
 // buildCompactionConfig gives the key tables of all concurrent jobs at most an eighth of memoryLimit.
-func (c *Config) buildCompactionConfig(memoryLimit node.ByteSize) shardowner.CompactionConfig {
-	permitCount := int64(c.CompactionConcurrency)
+func (c *Config) buildCompactionConfig(memoryLimit node.ByteSize, dataDirectory string) shardowner.CompactionConfig {
+	permitCount := c.CompactionConcurrency
 	return shardowner.CompactionConfig{
-		TargetSegmentCount: c.TargetSegmentCount, PurgeDelay: c.PurgeDelay,
-		MemoryLimit:     min(shardowner.DefaultCompactionMemory, int64(memoryLimit)/8/(2*permitCount+1)),
-		SmallJobPermits: semaphore.NewWeighted(permitCount), LargeJobPermits: semaphore.NewWeighted(permitCount),
-		UrgentJobPermits: semaphore.NewWeighted(1),
+		TargetSegmentCount: c.TargetSegmentCount, PurgeDelay: c.PurgeDelay, KeyDisk: newKeyDisk(dataDirectory, int64(c.KeyCacheSize)),
+		MemoryLimit:     min(shardowner.DefaultCompactionMemory, int64(memoryLimit)/8/int64(2*permitCount+1)),
+		SmallJobPermits: shardowner.NewPermits(permitCount), LargeJobPermits: shardowner.NewPermits(permitCount),
+		UrgentJobPermits: shardowner.NewPermits(1),
 	}
 }
 

@@ -170,6 +170,8 @@ func (d *epochDriver) releaseResources() {
 		d.subscription.Close()
 	}
 	d.actions.Wait()
+	// Once w.machine is nil, no other goroutine calls the machine.
+	defer d.machine.Close()
 	w := d.worker
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

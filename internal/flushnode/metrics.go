@@ -39,6 +39,7 @@ func (n *flushNode) registerMetrics() {
 
 	n.registerGauge("buffer_bytes", "Memory held by write buffers.", n.budget.usage.Load)
 	n.registerGauge("buffer_limit_bytes", "Limit of the memory held by write buffers.", func() int64 { return n.budget.limit })
+	n.registerGauge("key_cache_bytes", "Disk space held by the cached keys of segments.", n.compactionConfig.KeyDisk.GetSize)
 	n.registerGauge("shards", "Shards assigned to this node.", func() int64 { return int64(len(n.listWorkers())) })
 	n.registerGauge("segments", "Segments in the manifests of this node's shards.", func() int64 { return n.summarizeManifests().segmentCount })
 	n.registerGauge("segment_bytes", "Size of the segments in the manifests of this node's shards.", func() int64 { return n.summarizeManifests().size })

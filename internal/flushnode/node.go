@@ -32,6 +32,8 @@ const (
 	deliveryInterval = 20 * time.Millisecond
 	// gcPercent is low because the heap is mostly write buffers, which hold no pointers and cost nothing to mark.
 	gcPercent = 25
+	// maxOpenSegmentCount is the number of inputs that a compaction job requests at once.
+	maxOpenSegmentCount = 16
 	// maxEncodingBytes limits the segment batches that concurrent uploads build beside their write buffers.
 	maxEncodingBytes = 32 * segment.TargetBatchSize
 )
@@ -74,11 +76,11 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	n := &flushNode{
 		config: config, runtime: runtime, log: logclient.New(runtime),
-		environment:        shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults},
+		environment:        shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults, MaxOpenCount: maxOpenSegmentCount},
 		budget:             newMemoryBudget(int64(config.BufferLimit)),
 		encodingBytes:      semaphore.NewWeighted(maxEncodingBytes),
 		uploadPermits:      semaphore.NewWeighted(int64(config.UploadConcurrency)),
-		compactionConfig:   config.buildCompactionConfig(runtime.MemoryLimit),
+		compactionConfig:   config.buildCompactionConfig(runtime.MemoryLimit, runtime.DataDirectory),
 		dropCleanupNeeded:  wait.NewSignal(),
 		storageProbeNeeded: wait.NewSignal(),
 		failureLog:         rate.NewLimiter(1, 10),

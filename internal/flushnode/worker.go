@@ -87,6 +87,7 @@ func (w *shardWorker) buildMachineConfig() shardowner.Config {
 	return shardowner.Config{
 		Shard: w.id, ShardCount: schema.ShardCount, Dimension: int(schema.Dimension),
 		SealInterval: time.Duration(schema.SealIntervalNs), SealSize: int64(config.SealSize), Compaction: w.node.compactionConfig,
+		Wake:              w.pollNeeded.Notify,
 		GetFeatureVersion: func() feature.Version { return w.node.runtime.Catalog.Snapshot().FeatureVersion },
 		Garbage:           shardowner.GarbageConfig{GracePeriod: config.GarbageGracePeriod, IdleInterval: config.getIdleCollectionInterval()},
 	}

@@ -120,8 +120,33 @@ func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) 
 }
 
 func (s *s3Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	stallTimer := time.AfterFunc(s3RequestTimeout, cancel)
+	defer stallTimer.Stop()
 	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.root+key, minio.GetObjectOptions{})
-	return body, convertS3Error(err)
+	if err != nil {
+		cancel()
+		return nil, convertS3Error(err)
+	}
+	return &s3Body{body, stallTimer, cancel}, nil
+}
+
+// s3Body fails a Read that receives nothing for s3RequestTimeout. The whole download has no time limit.
+type s3Body struct {
+	body       io.ReadCloser
+	stallTimer *time.Timer
+	cancel     context.CancelFunc
+}
+
+func (b *s3Body) Read(buffer []byte) (int, error) {
+	b.stallTimer.Reset(s3RequestTimeout)
+	defer b.stallTimer.Stop()
+	return b.body.Read(buffer)
+}
+
+func (b *s3Body) Close() error {
+	defer b.cancel()
+	return b.body.Close()
 }
 
 func (s *s3Store) ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error {

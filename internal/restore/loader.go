@@ -32,7 +32,7 @@ type shardLoader struct {
 // selectLiveRows reads only keys. A merge of all segments keeps exactly the live rows.
 func selectLiveRows(ctx context.Context, objects bucket.Shard, segments []manifest.Segment) (compaction.Selection, error) {
 	job := compaction.Job{Segments: segments, Window: compaction.Window{Limit: len(segments)}, MemoryLimit: keyTableLimit}
-	return job.SelectRows(ctx, objects)
+	return job.SelectRows(ctx, compaction.NewStore(objects))
 }
 
 func (l *shardLoader) loadShard(ctx context.Context, objects bucket.Shard, segments []manifest.Segment) (rowCount int64, err error) {
@@ -43,7 +43,7 @@ func (l *shardLoader) loadShard(ctx context.Context, objects bucket.Shard, segme
 	if l.target.state.IsComplete {
 		return selection.RowCount(), nil
 	}
-	if err := selection.VisitRows(ctx, objects, func(_ uint64, row record.Row) error { return l.addRow(ctx, row) }); err != nil {
+	if err := selection.VisitRows(ctx, compaction.NewStore(objects), func(_ uint64, row record.Row) error { return l.addRow(ctx, row) }); err != nil {
 		return 0, err
 	}
 	return selection.RowCount(), l.insertBatch(ctx)

@@ -92,6 +92,10 @@ func (b *Batch) appendRow(position uint64, row record.Row, dimension int) {
 	b.attributes.appendValue(row.Attributes)
 }
 
+func (c *KeyColumns) getKeyBuffers() [][]byte {
+	return [][]byte{arrow.GetBytes(c.keys.offsets), c.keys.data, arrow.GetBytes(c.Positions), c.deleted}
+}
+
 func (b *Batch) getLayout() batchLayout {
 	return batchLayout{b.format, int64(b.RowCount()), int64(len(b.keys.data)), int64(len(b.Vectors)), int64(len(b.attributes.data))}
 }

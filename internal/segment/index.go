@@ -91,9 +91,9 @@ func encodeIndex(header Header, f format, entries []indexEntry) ([]byte, error) 
 // index is a validated index: its batches are disjoint, aligned and inside the file.
 type index struct {
 	Metadata
-	format         format
-	entries        []indexEntry
-	checksumOffset int64
+	format                      format
+	entries                     []indexEntry
+	indexOffset, checksumOffset int64
 }
 
 func (x *index) getLayout(e indexEntry) batchLayout {
@@ -125,7 +125,7 @@ func readIndex(slice sliceFunc, fileSize int64) (index, error) {
 	if err := compareChecksum("index", xxhash.Sum64(data), binary.LittleEndian.Uint64(checksums)); err != nil {
 		return index{}, err
 	}
-	result := index{format: stored.Format, entries: make([]indexEntry, stored.BatchCount), checksumOffset: footerOffset - checksumSize}
+	result := index{format: stored.Format, entries: make([]indexEntry, stored.BatchCount), indexOffset: indexOffset, checksumOffset: footerOffset - checksumSize}
 	result.Header = Header{shard.ID{Collection: stored.Collection, Index: stored.ShardIndex}, int(stored.Dimension), stored.Start, stored.End}
 	result.Size, result.Checksum = fileSize, binary.LittleEndian.Uint64(checksums[checksumSize:])
 	if err := result.validate(); err != nil {

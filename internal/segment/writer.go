@@ -32,6 +32,7 @@ type Writer struct {
 	format         format
 	targetBodySize int64
 	output         hashingWriter
+	keyOutput      io.Writer
 	schema         *arrow.Schema
 	arrowWriter    *ipc.FileWriter
 	batch          *Batch
@@ -45,7 +46,7 @@ type Writer struct {
 // NewWriter returns a writer of one segment, in the latest format that version allows.
 // It makes several small writes per batch, so output should be buffered.
 func NewWriter(output io.Writer, header Header, version feature.Version) *Writer {
-	w := &Writer{header: header, format: selectFormat(version), targetBodySize: TargetBatchSize, lastPosition: header.Start}
+	w := &Writer{header: header, format: selectFormat(version), keyOutput: io.Discard, targetBodySize: TargetBatchSize, lastPosition: header.Start}
 	if w.err = header.validate(); w.err != nil {
 		return w
 	}
@@ -101,23 +102,28 @@ func (w *Writer) writeBatch() error {
 		BodyOffset: uint64(w.output.size - layout.getBodySize()),
 		RowCount:   uint32(layout.rowCount), KeyBytes: uint32(layout.keyBytes), AttributeBytes: uint32(layout.attributeBytes),
 		OmittedVectorCount: uint32(batch.RowCount() - len(batch.Vectors)/w.header.Dimension),
-		KeyChecksum:        hashBuffers(arrow.GetBytes(batch.keys.offsets), batch.keys.data, arrow.GetBytes(batch.Positions), batch.deleted),
+		KeyChecksum:        hashBuffers(batch.getKeyBuffers()...),
 		ValueChecksum:      hashBuffers(arrow.GetBytes(batch.vectorOffsets), arrow.GetBytes(batch.Vectors), arrow.GetBytes(batch.attributes.offsets), batch.attributes.data),
 	})
+	w.writeKeySection(w.entries[len(w.entries)-1])
 	batch.reset(w.format)
 	return nil
 }
 
-// hashBuffers hashes buffers as they lie in a batch body, each padded with zeros.
 func hashBuffers(buffers ...[]byte) uint64 {
-	var padding [alignment]byte
 	digest := xxhash.New()
+	writeBuffers(digest, buffers...)
+	return digest.Sum64()
+}
+
+// writeBuffers writes buffers as they lie in a batch body, each padded with zeros. It ignores errors.
+func writeBuffers(output io.Writer, buffers ...[]byte) {
+	var padding [alignment]byte
 	for _, buffer := range buffers {
 		size := int64(len(buffer))
-		_, _ = digest.Write(buffer)
-		_, _ = digest.Write(padding[:padSize(size)-size])
+		_, _ = output.Write(buffer)
+		_, _ = output.Write(padding[:padSize(size)-size])
 	}
-	return digest.Sum64()
 }
 
 // Close completes the segment and returns its manifest entry as a seal. It does not close the output.
@@ -137,6 +143,7 @@ func (w *Writer) Close() (manifest.Segment, error) {
 	if _, err := w.output.destination.Write(tail); err != nil {
 		return manifest.Segment{}, err
 	}
+	_, _ = w.keyOutput.Write(tail)
 	return Metadata{w.header, w.rowCount, w.output.size + int64(len(tail)), checksum}.Describe(), nil
 }
 

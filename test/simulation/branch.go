@@ -31,6 +31,7 @@ var (
 	branchSpaceEstimate  = registerBranch("flush: live space is estimated")
 	branchAbandonedMerge = registerBranch("flush: compaction job is abandoned")
 	branchTailMerge      = registerBranch("flush: segments are merged beside another job")
+	branchCachedKeys     = registerBranch("flush: keys are read from the local cache")
 	branchEmptySegment   = registerBranch("flush: compaction drops every row")
 	branchTruncatedOwner = registerBranch("flush: log is truncated past a deposed owner")
 	branchRenamedSeal    = registerBranch("flush: seal is renamed after a corrupt conflict")

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -128,6 +129,7 @@ func (c *cluster) drawParameters() parameters {
 			Compaction: shardowner.CompactionConfig{
 				TargetSegmentCount: drawChoice(c.random, 2, 4, 8),
 				PurgeDelay:         drawChoice(c.random, 20*time.Second, 2*time.Minute),
+				KeyDisk:            &compaction.KeyDisk{MaxSize: drawChoice[int64](c.random, 0, 8<<10, 1<<30), MaxFileCount: 1000, CreateFile: c.createKeyFile},
 				MemoryLimit:        drawChoice[int64](c.random, 2<<10, 1<<20, 1<<20),
 			},
 			Garbage: shardowner.GarbageConfig{GracePeriod: drawChoice(c.random, 0, 20*time.Second), IdleInterval: time.Minute},

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/compaction/compactiontest"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
@@ -97,9 +99,23 @@ func (s remoteStore) List(ctx context.Context, prefix string) (keys []string, er
 	return keys, err
 }
 
-func (s remoteStore) injectBitFlip(data []byte) {
-	if len(data) > 0 && s.drawFault(s.parameters.bitFlipRate) {
-		data[s.random.IntN(len(data))] ^= 1 << s.random.IntN(8)
-		s.recordBranch(branchCorruptRead)
+func (c *cluster) injectBitFlip(data []byte) {
+	if len(data) > 0 && c.drawFault(c.parameters.bitFlipRate) {
+		data[c.random.IntN(len(data))] ^= 1 << c.random.IntN(8)
+		c.recordBranch(branchCorruptRead)
 	}
+}
+
+// keyFile is a file on a flush node's local disk.
+type keyFile struct {
+	compactiontest.MemoryFile
+	cluster *cluster
+}
+
+func (c *cluster) createKeyFile() (compaction.File, error) { return &keyFile{cluster: c}, nil }
+
+func (f *keyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.cluster.injectBitFlip(f.Bytes())
+	f.cluster.recordBranch(branchCachedKeys)
+	return f.MemoryFile.ReadAt(buffer, offset)
 }

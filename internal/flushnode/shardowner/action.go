@@ -5,9 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -72,8 +71,14 @@ type Environment struct {
 	Store     objectstore.Store
 	Committer Committer
 	// Faults may be nil.
-	Faults   *faults.Injector
-	Counters Counters
+	Faults *faults.Injector
+	// MaxOpenCount is that of compaction.Store.
+	MaxOpenCount int
+	Counters     Counters
+}
+
+func (e *Environment) getSegmentStore(objects bucket.Shard, keys *compaction.KeyCache) compaction.Store {
+	return compaction.Store{Objects: objects, Keys: keys, MaxOpenCount: e.MaxOpenCount}
 }
 
 // Counters accumulate the work of executed actions.
@@ -100,7 +105,7 @@ type Action struct {
 	running        bool
 	retryTime      time.Time
 	// permits, if not nil, has granted one permit that Complete releases.
-	permits *semaphore.Weighted
+	permits *Permits
 }
 
 type operation interface {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 )
 
@@ -13,6 +14,9 @@ type commit struct {
 	next    manifest.Manifest
 	hasSeal bool
 	merge   *merge
+	keys    *compaction.KeyCache
+	// settledSequence is that of a garbageBasis with next.
+	settledSequence uint64
 }
 
 func (m *Machine) planCommit(now time.Time) {
@@ -34,7 +38,7 @@ func (m *Machine) planCommit(now time.Time) {
 	}
 	next.Version, next.Statistics = m.manifest.Version+1, m.compaction.statistics
 	m.commitRequested = false
-	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, merge: merge})
+	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, merge: merge, keys: m.keys, settledSequence: m.getSettledSequence()})
 }
 
 func (c *commit) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
@@ -58,14 +62,15 @@ func (c *commit) execute(ctx context.Context, environment *Environment, objects 
 	}
 	if c.merge != nil {
 		environment.Counters.Compactions.Add(1)
+		c.keys.RemoveSegments(garbageBasis{c.next, c.settledSequence}.isGarbage)
 	}
 	return nil
 }
 
-func (c *commit) applyResult(m *Machine, _ time.Time) {
+func (c *commit) applyResult(m *Machine, now time.Time) {
 	m.manifest = c.next
 	if c.hasSeal {
-		m.sealing.uncommitted, m.sealing.pendingSequence = nil, 0
+		m.sealing.uncommitted, m.sealing.pendingSequence, m.compaction.lastSealTime = nil, 0, now
 	}
 	if c.merge != nil {
 		m.compaction.removeMerge(c.merge)

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 )
@@ -18,8 +16,9 @@ const (
 	// keyScanRowSize approximates the bytes per row that a scan of keys reads.
 	keyScanRowSize = 48
 	// urgentExcess is the number of excess segments from which merging them precedes every other job.
-	urgentExcess     = 3
-	permitRetryDelay = 200 * time.Millisecond
+	urgentExcess = 3
+	// idleDelay is the time without a write after which a shard merges its small segments.
+	idleDelay        = 30 * time.Second
 	damageRetryDelay = time.Minute
 	// DefaultCompactionMemory is the default of CompactionConfig.MemoryLimit.
 	DefaultCompactionMemory = 64 << 20
@@ -39,9 +38,11 @@ type CompactionConfig struct {
 	MemoryLimit int64
 	// The permits limit concurrent jobs across shards. They are separate so that merges of gigabytes
 	// cannot delay the small ones that bound the segment count. Nil means no limit.
-	SmallJobPermits, LargeJobPermits *semaphore.Weighted
+	SmallJobPermits, LargeJobPermits *Permits
 	// UrgentJobPermits, if not nil, are a reserve for the large merges of shards with urgentExcess segments.
-	UrgentJobPermits *semaphore.Weighted
+	UrgentJobPermits *Permits
+	// KeyDisk, if not nil, caches the keys of the shard's segments.
+	KeyDisk *compaction.KeyDisk
 }
 
 // compactionState tracks at most two jobs, each from its start to the commit of its output: any one job, and
@@ -64,6 +65,9 @@ type compactionState struct {
 	// lastDeleteEnd is the end of this epoch's last seal that holds a delete.
 	lastDeleteEnd uint64
 
+	// lastSealTime is that of the last commit of a seal, or the start of the epoch.
+	lastSealTime time.Time
+
 	failureCount int
 	retryTime    time.Time
 	// Until damageRetryTime, jobs read no segment that ends at or before damagedEnd.
@@ -83,20 +87,34 @@ func (m *Machine) planCompaction(now time.Time) {
 	if running := m.slots[compactionSlot]; running != nil {
 		if isUrgent {
 			tailStart := max(running.operation.(compactionJob).getReadEnd(), c.damagedEnd)
-			m.tryMerge(now, CompactTail, findSegmentAfter(m.manifest.Segments, tailStart), smallJobSize)
+			m.tryMerge(CompactTail, findSegmentAfter(m.manifest.Segments, tailStart), smallJobSize)
 		}
 		return
 	}
 	m.planPurge(now)
 	if !m.isDue(now, c.damageRetryTime) {
-		m.planMergeAfterDamage(now)
+		m.planMergeAfterDamage()
 		return
 	}
-	if isUrgent && (m.tryMerge(now, Compact, 0, compaction.MaxOutputSize) || m.tryMerge(now, Compact, 0, smallJobSize)) {
+	if isUrgent && (m.tryMerge(Compact, 0, compaction.MaxOutputSize) || m.tryMerge(Compact, 0, smallJobSize)) {
 		return
 	}
-	if !m.tryReclaimSpace(now) && compaction.CountExcessSegments(m.manifest.Segments, m.getMergeThreshold()) > 0 {
-		m.tryMerge(now, Compact, 0, compaction.MaxOutputSize)
+	switch {
+	case m.tryReclaimSpace():
+	case compaction.CountExcessSegments(m.manifest.Segments, m.getMergeThreshold()) > 0:
+		m.tryMerge(Compact, 0, compaction.MaxOutputSize)
+	default:
+		m.planIdleMerge(now)
+	}
+}
+
+// planIdleMerge merges small segments once no later seal can be expected to join them.
+func (m *Machine) planIdleMerge(now time.Time) {
+	if m.sealing.buffer.end > m.manifest.Checkpoint {
+		return
+	}
+	if run, found := compaction.FindSmallRun(m.manifest.Segments); found && m.isDue(now, m.compaction.lastSealTime.Add(idleDelay)) {
+		m.tryMergeWithin(Compact, run, smallJobSize)
 	}
 }
 
@@ -114,37 +132,41 @@ func findSegmentAfter(segments []manifest.Segment, position uint64) int {
 }
 
 // planMergeAfterDamage keeps the number of segments after a damaged one bounded.
-func (m *Machine) planMergeAfterDamage(now time.Time) {
+func (m *Machine) planMergeAfterDamage() {
 	segments, targetCount := m.manifest.Segments, m.config.Compaction.TargetSegmentCount
 	first := findSegmentAfter(segments, m.compaction.damagedEnd)
 	if compaction.CountExcessSegments(segments[first:], max(targetCount-first, targetCount/3)) > 0 {
-		m.tryMerge(now, Compact, first, compaction.MaxOutputSize)
+		m.tryMerge(Compact, first, compaction.MaxOutputSize)
 	}
 }
 
 // tryMerge starts the best merge among the segments from index first, if there is one and a permit is free.
-func (m *Machine) tryMerge(now time.Time, kind Kind, first int, maxSize int64) bool {
-	window, found := compaction.SelectMerge(m.manifest.Segments[first:], maxSize)
-	return found && m.tryJob(now, kind, compaction.Window{First: first + window.First, Limit: first + window.Limit}, false)
+func (m *Machine) tryMerge(kind Kind, first int, maxSize int64) bool {
+	return m.tryMergeWithin(kind, compaction.Window{First: first, Limit: len(m.manifest.Segments)}, maxSize)
 }
 
-func (m *Machine) tryReclaimSpace(now time.Time) bool {
+func (m *Machine) tryMergeWithin(kind Kind, bounds compaction.Window, maxSize int64) bool {
+	window, found := compaction.SelectMerge(m.manifest.Segments[bounds.First:bounds.Limit], maxSize)
+	return found && m.tryJob(kind, compaction.Window{First: bounds.First + window.First, Limit: bounds.First + window.Limit}, false)
+}
+
+func (m *Machine) tryReclaimSpace() bool {
 	c := &m.compaction
 	if len(c.rewrites) > 0 {
-		return m.tryJob(now, Compact, compaction.SelectRewrite(m.manifest.Segments, c.rewrites[0], smallJobSize/2), true)
+		return m.tryJob(Compact, compaction.SelectRewrite(m.manifest.Segments, c.rewrites[0], smallJobSize/2), true)
 	}
 	return c.estimatedVersion != m.manifest.Version && compaction.NeedsSpaceEstimate(m.manifest, c.statistics) &&
-		m.tryStartWithPermit(now, Estimate, &spaceEstimation{manifest: m.manifest, memoryLimit: m.getJobMemoryLimit()}, m.getKeyScanSize())
+		m.tryStartWithPermit(Estimate, &spaceEstimation{manifest: m.manifest, memoryLimit: m.getJobMemoryLimit(), keys: m.keys}, m.getKeyScanSize())
 }
 
-func (m *Machine) tryJob(now time.Time, kind Kind, window compaction.Window, exhaustive bool) bool {
-	operation := &merge{job: compaction.Job{Segments: m.manifest.Segments, Window: window, Exhaustive: exhaustive, MemoryLimit: m.getJobMemoryLimit()}}
+func (m *Machine) tryJob(kind Kind, window compaction.Window, exhaustive bool) bool {
+	operation := &merge{keys: m.keys, job: compaction.Job{Segments: m.manifest.Segments, Window: window, Exhaustive: exhaustive, MemoryLimit: m.getJobMemoryLimit()}}
 	inputs := operation.job.GetInputs()
 	size := compaction.SumSizes(inputs)
 	if exhaustive {
 		size += m.getKeyScanSize()
 	}
-	if !m.tryStartWithPermit(now, kind, operation, size) {
+	if !m.tryStartWithPermit(kind, operation, size) {
 		return false
 	}
 	operation.id = m.allocateSegmentID(inputs[0].Start, inputs[len(inputs)-1].End)
@@ -160,21 +182,19 @@ func (m *Machine) getKeyScanSize() int64 {
 	return keyScanRowSize * compaction.SumRowCounts(m.manifest.Segments)
 }
 
-// tryStartWithPermit never queues for a permit, so the shard can take a smaller job meanwhile, and a
+// tryStartWithPermit never blocks, so the shard can take a smaller job while it waits for a permit, and a
 // job is always planned from the current manifest.
-func (m *Machine) tryStartWithPermit(now time.Time, kind Kind, operation operation, size int64) bool {
+func (m *Machine) tryStartWithPermit(kind Kind, operation operation, size int64) bool {
 	config := m.config.Compaction
 	permits := config.SmallJobPermits
 	if size > smallJobSize {
 		permits = config.LargeJobPermits
 	}
-	if permits != nil && !permits.TryAcquire(1) {
-		excess := compaction.CountExcessSegments(m.manifest.Segments, config.TargetSegmentCount)
+	excess := compaction.CountExcessSegments(m.manifest.Segments, config.TargetSegmentCount)
+	if !m.tryAcquirePermit(permits, excess) {
 		job, isMerge := operation.(*merge)
 		mayUseReserve := size > smallJobSize && excess >= urgentExcess && isMerge && !job.job.Exhaustive
-		if permits = config.UrgentJobPermits; !mayUseReserve || permits == nil || !permits.TryAcquire(1) {
-			// A shard with more segments asks more often, and so tends to get the next permit.
-			m.lowerDeadline(now.Add(permitRetryDelay >> min(max(excess, 0), 4)))
+		if permits = config.UrgentJobPermits; !mayUseReserve || permits == nil || !m.tryAcquirePermit(permits, excess) {
 			return false
 		}
 	}

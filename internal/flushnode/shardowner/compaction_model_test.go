@@ -1,16 +1,13 @@
 package shardowner
 
 import (
-	"cmp"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -30,14 +27,13 @@ type nodeModel struct {
 	jobBytesPerSecond float64
 	shards            []*shardModel
 	second            int
-	random            *rand.Rand
+	// due holds the shards that need a poll.
+	due []*shardModel
 }
 
 type shardModel struct {
-	machine        *Machine
-	jobs           []modelJob
-	pollTime       time.Time
-	nextRetryDelay float64
+	machine *Machine
+	jobs    []modelJob
 	// hazard is the sum over all overwrites of the chance that one supersedes a given live row.
 	hazard, liveRowCount float64
 	// seals[position] describes the log through a past checkpoint.
@@ -83,14 +79,16 @@ func (r modelResult) String() string {
 }
 
 func newNodeModel(shardCount int, rowSize int64, jobBytesPerSecond float64) *nodeModel {
-	n := &nodeModel{rowSize: rowSize, jobBytesPerSecond: jobBytesPerSecond, random: rand.New(rand.NewPCG(1, 2))}
+	n := &nodeModel{rowSize: rowSize, jobBytesPerSecond: jobBytesPerSecond}
 	config := Config{ShardCount: uint32(shardCount), GetFeatureVersion: getLatestFeatureVersion, SealInterval: modelSealSeconds * time.Second, Compaction: CompactionConfig{
-		TargetSegmentCount: DefaultTargetSegmentCount, PurgeDelay: 24 * time.Hour, UrgentJobPermits: semaphore.NewWeighted(1),
-		SmallJobPermits: semaphore.NewWeighted(DefaultJobPermitCount), LargeJobPermits: semaphore.NewWeighted(DefaultJobPermitCount),
+		TargetSegmentCount: DefaultTargetSegmentCount, PurgeDelay: 24 * time.Hour, UrgentJobPermits: NewPermits(1),
+		SmallJobPermits: NewPermits(DefaultJobPermitCount), LargeJobPermits: NewPermits(DefaultJobPermitCount),
 	}}
 	for index := range shardCount {
 		config.Shard = shard.ID{Collection: 1, Index: uint32(index)}
-		n.shards = append(n.shards, &shardModel{machine: New(config, manifest.Manifest{Epoch: 1}, n.getTime()), seals: map[uint64]sealPrefix{}})
+		s := &shardModel{seals: map[uint64]sealPrefix{}}
+		config.Wake = func() { n.due = append(n.due, s) }
+		s.machine, n.shards = New(config, manifest.Manifest{Epoch: 1}, n.getTime()), append(n.shards, s)
 	}
 	return n
 }
@@ -132,15 +130,11 @@ func (s *shardModel) countLiveRows(entry manifest.Segment, position uint64) int6
 func (n *nodeModel) runSecond(phase modelPhase, result *modelResult) {
 	n.second++
 	now := n.getTime()
-	// A waiting shard is polled only after a job has ended, at a random phase of its retries, which saves most of the run time.
-	var due, waiting []*shardModel
-	endedCount := 0
 	for index, s := range n.shards {
 		jobCount := len(s.jobs)
 		s.jobs = slices.DeleteFunc(s.jobs, func(job modelJob) bool {
 			if result.mergedBytes += job.bytesPerSecond; job.endSecond == n.second {
 				s.machine.Complete(now, job.action, nil)
-				endedCount++
 			}
 			return job.endSecond == n.second
 		})
@@ -149,17 +143,12 @@ func (n *nodeModel) runSecond(phase modelPhase, result *modelResult) {
 			s.addSeal(phase, n.rowSize)
 			result.spaceRatio = max(result.spaceRatio, float64(compaction.SumRowCounts(s.machine.manifest.Segments))/s.liveRowCount)
 		}
-		if deadline := s.machine.GetDeadline(); isSealDue || len(s.jobs) < jobCount {
-			due = append(due, s)
-		} else if !deadline.IsZero() && !deadline.After(now) {
-			s.nextRetryDelay = n.random.Float64() * deadline.Sub(s.pollTime).Seconds()
-			waiting = append(waiting, s)
+		if deadline := s.machine.GetDeadline(); isSealDue || len(s.jobs) < jobCount || !deadline.IsZero() && !deadline.After(now) {
+			n.due = append(n.due, s)
 		}
 	}
-	if endedCount > 0 {
-		slices.SortFunc(waiting, func(x, y *shardModel) int { return cmp.Compare(x.nextRetryDelay, y.nextRetryDelay) })
-	}
-	for _, s := range append(waiting[:min(len(waiting), 2*endedCount)], due...) {
+	for ; len(n.due) > 0; n.due = n.due[1:] {
+		s := n.due[0]
 		n.pollShard(s)
 		result.maxSegmentCount = max(result.maxSegmentCount, len(s.machine.manifest.Segments))
 	}
@@ -167,7 +156,6 @@ func (n *nodeModel) runSecond(phase modelPhase, result *modelResult) {
 
 func (n *nodeModel) pollShard(s *shardModel) {
 	now := n.getTime()
-	s.pollTime = now
 	for actions := s.machine.Poll(now); len(actions) > 0; actions = s.machine.Poll(now) {
 		for _, action := range actions {
 			if readBytes, writtenBytes := n.executeAction(s, action); readBytes == 0 {

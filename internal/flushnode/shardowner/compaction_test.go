@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/compaction/compactiontest"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 )
@@ -18,6 +19,10 @@ import (
 func newCompactingFixture(t testing.TB, targetSegmentCount int) *fixture {
 	f := newFixture(t)
 	f.config.Compaction = CompactionConfig{TargetSegmentCount: targetSegmentCount, PurgeDelay: 24 * time.Hour}
+	f.config.Compaction.KeyDisk = &compaction.KeyDisk{MaxSize: 1 << 30, MaxFileCount: 1000, CreateFile: func() (compaction.File, error) {
+		f.keyFiles = append(f.keyFiles, new(compactiontest.MemoryFile))
+		return f.keyFiles[len(f.keyFiles)-1], nil
+	}}
 	f.config.Garbage = GarbageConfig{GracePeriod: time.Minute, IdleInterval: time.Hour}
 	return f
 }
@@ -37,7 +42,7 @@ func (f *fixture) isTextStored(text string) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(f.keyFiles, func(file *compactiontest.MemoryFile) bool { return bytes.Contains(file.Bytes(), []byte(text)) })
 }
 
 func (f *fixture) requireNoGarbage() {
@@ -99,6 +104,7 @@ func TestDeletedRowLeavesAnIdleShardAcrossATakeover(t *testing.T) {
 	f.advanceClock(m, 23*time.Hour)
 	require.True(t, f.isTextStored("taken-down"))
 
+	m.Close()
 	m = f.fenceShard()
 	f.advanceClock(m, time.Hour+2*time.Minute)
 	require.False(t, f.isTextStored("taken-down"))
@@ -134,18 +140,73 @@ func TestReplacedSegmentsStayForTheGracePeriod(t *testing.T) {
 	require.Positive(t, f.environment.Counters.DeletedObjects.Load())
 }
 
-func TestShardWaitsForAPermit(t *testing.T) {
-	f, permits := newCompactingFixture(t, 1), semaphore.NewWeighted(1)
-	f.config.Compaction.SmallJobPermits = permits
-	m := f.fenceShard()
-	require.True(t, permits.TryAcquire(1))
-	f.sealKeys(m, "a")
-	f.sealKeys(m, "b")
-	require.Len(t, f.committed.Segments, 2)
-	permits.Release(1)
-	f.advanceClock(m, permitRetryDelay)
-	require.Len(t, f.committed.Segments, 1)
-	require.True(t, permits.TryAcquire(1))
+func TestPermitGoesToTheShardWithMostSegments(t *testing.T) {
+	permits := NewPermits(0)
+	var woken []int
+	var fixtures []*fixture
+	var machines []*Machine
+	for index, segmentCount := range []int{2, 3, 2, 2} {
+		f := newCompactingFixture(t, 1)
+		f.config.Compaction.SmallJobPermits, f.config.Wake = permits, func() { woken = append(woken, index) }
+		f.config.Garbage = GarbageConfig{}
+		m := f.fenceShard()
+		for key := range segmentCount {
+			f.sealKeys(m, fmt.Sprint(key))
+		}
+		require.Len(t, f.committed.Segments, segmentCount)
+		require.Zero(t, m.GetDeadline(), "a waiting shard needs no poll")
+		fixtures, machines = append(fixtures, f), append(machines, m)
+	}
+	machines[2].Close()
+	permits.release()
+	require.Equal(t, []int{1}, woken)
+	fixtures[1].runUntilIdle(machines[1])
+	require.Len(t, fixtures[1].committed.Segments, 1)
+	require.Equal(t, []int{1, 0}, woken)
+	machines[0].Close()
+	require.Equal(t, []int{1, 0, 3}, woken, "a permit that is not taken is passed on")
+	fixtures[3].runUntilIdle(machines[3])
+	require.Len(t, fixtures[3].committed.Segments, 1)
+	require.Equal(t, 1, permits.freeCount)
+}
+
+// With -v this prints the write cost in journal/small-segments.md.
+func TestSmallSegmentsOfAnIdleShardAreMerged(t *testing.T) {
+	for name, test := range map[string]struct {
+		sealCount, sealRowCount int
+		sealPeriod              time.Duration
+		maxSegmentCount         int
+		maxWriteAmplification   float64
+	}{
+		"18 flushes of one row":   {18, 1, time.Second, 1, 2},
+		"one row a minute":        {1440, 1, time.Minute, 8, 12},
+		"30 rows a minute":        {200, 30, time.Minute, 26, 5},
+		"18 seals of a bulk load": {18, 400, time.Second, 18, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newCompactingFixture(t, DefaultTargetSegmentCount)
+			f.config.Dimension, f.config.SealSize = 768, 64<<20
+			m := f.fenceShard()
+			for range test.sealCount {
+				keys := make([]string, test.sealRowCount)
+				for index := range keys {
+					keys[index] = fmt.Sprint(len(f.rows) + index)
+				}
+				upload := f.startUpload(m, keys...)
+				m.Complete(f.now, upload, f.executeAction(upload))
+				f.advanceClock(m, test.sealPeriod)
+			}
+			counters := &f.environment.Counters
+			require.True(t, test.sealPeriod > idleDelay || counters.Compactions.Load() == 0, "a busy shard merges only above its target count")
+			f.advanceClock(m, idleDelay)
+			f.requireCheckpoint(uint64(len(f.rows)))
+			writeAmplification := 1 + float64(counters.CompactedBytes.Load())/float64(counters.UploadedBytes.Load())
+			t.Logf("%d segments after %d merges, write amplification %.2f", len(f.committed.Segments), counters.Compactions.Load(), writeAmplification)
+			require.LessOrEqual(t, len(f.committed.Segments), test.maxSegmentCount)
+			require.LessOrEqual(t, writeAmplification, test.maxWriteAmplification)
+		})
+	}
 }
 
 func TestLaterSegmentsAreMergedDuringASlowJob(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/compaction/compactiontest"
 	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
@@ -33,7 +34,8 @@ type fixture struct {
 	// records maps the position before a record to the record.
 	records map[uint64]record.Record
 	// rows[i] has position i+1.
-	rows []record.Row
+	rows     []record.Row
+	keyFiles []*compactiontest.MemoryFile
 }
 
 func getLatestFeatureVersion() feature.Version { return feature.Latest }
@@ -178,6 +180,6 @@ func (f *fixture) corruptObject(key string) {
 	data, err := objectstore.ReadAll(f.Context(), f.environment.Store, key)
 	require.NoError(f, err)
 	require.NoError(f, f.environment.Store.Delete(f.Context(), key))
-	clear(data[len(data)/2:])
+	clear(data[len(data)/4:])
 	require.NoError(f, objectstore.CreateFromBytes(f.Context(), f.environment.Store, key, data))
 }

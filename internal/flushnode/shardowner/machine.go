@@ -9,14 +9,16 @@
 //			// Eventually: machine.Complete(now, action, action.Execute(ctx, environment))
 //		}
 //		// Once GetReadPosition reports ready: subscribe, and pass each record to Append.
-//		// Wait for an event or for GetDeadline.
+//		// Wait for an event, for Config.Wake or for GetDeadline.
 //	}
+//	machine.Close()
 package shardowner
 
 import (
 	"errors"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
@@ -32,7 +34,9 @@ type Config struct {
 	// GetFeatureVersion returns the cluster's feature version, which may rise during the epoch.
 	GetFeatureVersion func() feature.Version
 	// SealSize is the size in bytes, of the buffer or of its segment, at which the shard seals without waiting for SealInterval.
-	SealSize   int64
+	SealSize int64
+	// Wake asks the driver for a call of Poll. Any goroutine calls it, so it must not block. It is needed only with Permits.
+	Wake       func()
 	Compaction CompactionConfig
 	Garbage    GarbageConfig
 }
@@ -51,16 +55,24 @@ type Machine struct {
 	compaction      compactionState
 	garbage         garbageState
 	// slots holds the running or retrying action of each slot, or nil.
-	slots    [slotCount]*Action
-	deadline time.Time
+	slots          [slotCount]*Action
+	deadline       time.Time
+	permitRequests []*permitRequest
+	keys           *compaction.KeyCache
 }
 
 // New returns the machine of the epoch that fenced the shard and then read current.
 func New(config Config, current manifest.Manifest, now time.Time) *Machine {
-	m := &Machine{config: config, manifest: current, sealing: newSealingState(config, now)}
-	m.compaction.statistics = current.Statistics
+	m := &Machine{config: config, manifest: current, sealing: newSealingState(config, now), keys: compaction.NewKeyCache(config.Compaction.KeyDisk)}
+	m.compaction.statistics, m.compaction.lastSealTime = current.Statistics, now
 	m.startAction(Adopt, &adoption{checkpoint: current.Checkpoint})
 	return m
+}
+
+// Close releases what the machine shares with other shards. It requires that no action is running.
+func (m *Machine) Close() {
+	m.cancelObsoleteRequests()
+	m.keys.RemoveSegments(func(manifest.SegmentID) bool { return true })
 }
 
 // GetManifest returns the last manifest known to be committed.
@@ -72,6 +84,7 @@ func (m *Machine) IsFenced() bool { return m.fenced }
 // Poll returns the actions that are due. The driver calls it after each event and at GetDeadline.
 func (m *Machine) Poll(now time.Time) []*Action {
 	m.deadline = time.Time{}
+	defer m.cancelObsoleteRequests()
 	if m.fenced {
 		return nil
 	}
@@ -98,7 +111,7 @@ func (m *Machine) GetDeadline() time.Time { return m.deadline }
 func (m *Machine) Complete(now time.Time, action *Action, err error) {
 	action.running = false
 	if action.permits != nil {
-		action.permits.Release(1)
+		action.permits.release()
 	}
 	switch {
 	case m.fenced:

@@ -19,8 +19,9 @@ type compactionJob interface {
 
 // merge runs a compaction job.
 type merge struct {
-	job compaction.Job
-	id  manifest.SegmentID
+	job  compaction.Job
+	id   manifest.SegmentID
+	keys *compaction.KeyCache
 
 	result manifest.Segment
 	// skipped is set, instead of result, if the job would have copied its only input unchanged.
@@ -37,7 +38,8 @@ func (o *merge) getReadEnd() uint64 {
 }
 
 func (o *merge) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
-	selection, err := o.job.SelectRows(ctx, objects)
+	store := environment.getSegmentStore(objects, o.keys)
+	selection, err := o.job.SelectRows(ctx, store)
 	if err != nil {
 		return environment.Counters.countDamage(err)
 	}
@@ -45,8 +47,8 @@ func (o *merge) execute(ctx context.Context, environment *Environment, objects b
 	if o.skipped = len(inputs) == 1 && selection.RowCount() == inputs[0].RowCount; o.skipped {
 		return nil
 	}
-	o.result, err = objects.CreateSegment(ctx, o.id, func(writer *segment.Writer) error {
-		return selection.VisitRows(ctx, objects, writer.Append)
+	o.result, err = store.CreateSegment(ctx, o.id, func(writer *segment.Writer) error {
+		return selection.VisitRows(ctx, store, writer.Append)
 	})
 	environment.Counters.CompactedBytes.Add(o.result.Size)
 	return environment.Counters.countDamage(err)
@@ -71,13 +73,14 @@ func (o *merge) applyResult(m *Machine, _ time.Time) {
 type spaceEstimation struct {
 	manifest    manifest.Manifest
 	memoryLimit int64
+	keys        *compaction.KeyCache
 	result      compaction.SpaceEstimate
 }
 
 func (o *spaceEstimation) getReadEnd() uint64 { return o.manifest.Checkpoint }
 
 func (o *spaceEstimation) execute(ctx context.Context, environment *Environment, objects bucket.Shard) (err error) {
-	o.result, err = compaction.EstimateSpace(ctx, objects, o.manifest, o.memoryLimit)
+	o.result, err = compaction.EstimateSpace(ctx, environment.getSegmentStore(objects, o.keys), o.manifest, o.memoryLimit)
 	return environment.Counters.countDamage(err)
 }
 

@@ -99,6 +99,9 @@ func TestRandomSchedulesKeepTheBucketRestorable(t *testing.T) {
 			for range 3000 {
 				s.runStep()
 			}
+			for _, m := range s.machines {
+				m.Close()
+			}
 			s.advanceClock(s.fenceShard(), 11*time.Minute)
 			s.requireCheckpoint(uint64(len(s.rows)))
 			s.requireNoGarbage()

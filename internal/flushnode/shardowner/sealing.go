@@ -101,7 +101,7 @@ func (m *Machine) canSeal() bool {
 func (m *Machine) planSeal(now time.Time) {
 	s := &m.sealing
 	if m.canSeal() && (m.IsFull() || s.isRequestBuffered() || m.isDue(now, s.sealTime)) {
-		action := m.startAction(Upload, &upload{id: manifest.SegmentID{Start: s.buffer.start, End: s.buffer.end}, buffer: s.buffer})
+		action := m.startAction(Upload, &upload{id: manifest.SegmentID{Start: s.buffer.start, End: s.buffer.end}, buffer: s.buffer, keys: m.keys})
 		action.Size, s.uploadingSize = s.buffer.getSealSize(), s.buffer.size
 		s.startBuffer(s.buffer.end)
 	}

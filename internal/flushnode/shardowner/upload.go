@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
@@ -15,6 +16,7 @@ import (
 type upload struct {
 	id     manifest.SegmentID
 	buffer writeBuffer
+	keys   *compaction.KeyCache
 
 	result manifest.Segment
 	// conflictIsCorrupt is set, instead of result, if a corrupt object has the name.
@@ -25,7 +27,7 @@ func (u *upload) execute(ctx context.Context, environment *Environment, objects 
 	if err := environment.Faults.Inject(ctx, FaultBeforeUpload, objects.ID.String()); err != nil {
 		return err
 	}
-	u.result, err = objects.CreateSegment(ctx, u.id, u.buffer.writeRows)
+	u.result, err = environment.getSegmentStore(objects, u.keys).CreateSegment(ctx, u.id, u.buffer.writeRows)
 	environment.Counters.UploadedRows.Add(u.result.RowCount)
 	environment.Counters.UploadedBytes.Add(u.result.Size)
 	if errors.Is(err, objectstore.ErrExists) {
@@ -45,7 +47,7 @@ func (u *upload) applyResult(m *Machine, _ time.Time) {
 		// remove an intact replacement that its successor has committed.
 		id := m.allocateSegmentID(u.id.Start, u.id.End)
 		m.sealing.pendingSequence = id.Sequence
-		m.startAction(Upload, &upload{id: id, buffer: u.buffer}).Size = u.buffer.getSealSize()
+		m.startAction(Upload, &upload{id: id, buffer: u.buffer, keys: u.keys}).Size = u.buffer.getSealSize()
 		return
 	}
 	m.sealing.uncommitted, m.sealing.uploadingSize = &uploadedSeal{u.result, u.buffer.hasDeletes}, 0
