@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 )
 
 // codeBuffer holds the codes of at least sketchRowCount rows of any dimension.
@@ -58,7 +60,7 @@ func writeLines[Line any](writer io.Writer, vectors []float32, dimension int, ge
 	for chunk := range slices.Chunk(vectors, len(buffer)/getSize(sketchRowCount)*sketchRowCount*dimension) {
 		codes := buffer[:getSize(len(chunk)/dimension)]
 		clear(codes)
-		encode(castSlice[Line](codes), chunk)
+		encode(cast.Slice[Line](codes), chunk)
 		if _, err := writer.Write(codes); err != nil {
 			return err
 		}
@@ -78,7 +80,7 @@ func OpenBlock(space Space, vectors []float32, codes []byte) *Block {
 // while searches read its earlier rows. codes has the GetCodeSize of the capacity, and any content.
 func NewBlock(space Space, storage []float32, codes []byte) *Block {
 	panelsSize := space.getPanelsSize(len(storage) / space.Dimension)
-	block := &Block{space: space, storage: storage, panels: castSlice[panelLine](codes[:panelsSize]), sketches: castSlice[sketchLine](codes[panelsSize:])}
+	block := &Block{space: space, storage: storage, panels: cast.Slice[panelLine](codes[:panelsSize]), sketches: cast.Slice[sketchLine](codes[panelsSize:])}
 	block.finalRowCount.Store(int64(len(storage) / space.Dimension))
 	return block
 }
@@ -109,7 +111,7 @@ func (b *Block) encodeRows(quantizedEnd, sketchedEnd int) {
 func (b *Block) extendSketches(start, end int) {
 	centerIndex := b.space.Centers.getCenters().getLatestIndex()
 	if start > 0 {
-		centerIndex = int(castPointer[sketchHeader](&b.sketches[0]).centerIndex)
+		centerIndex = int(cast.Pointer[sketchHeader](&b.sketches[0]).centerIndex)
 	}
 	b.space.newSketchEncoder(centerIndex).encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension])
 }

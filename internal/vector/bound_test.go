@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 )
 
 func forEachTestRow(trialCount int, visit func(space Space, row []float32)) {
@@ -38,7 +40,7 @@ func TestCodesKeepRowInTheWorstDirections(t *testing.T) {
 			quantized := quantize(row, codes, 1, new([]float32))
 			quantizationError, negated := slices.Clone(row), slices.Clone(row)
 			for index := range row {
-				quantizationError[index] -= quantized.scale * float32(castSlice[int8](codes)[index]-codeOffset)
+				quantizationError[index] -= quantized.scale * float32(cast.Slice[int8](codes)[index]-codeOffset)
 				negated[index] *= -1
 			}
 			requireFoundAtExactDistance(t, buildFullBlock(space, row), quantizationError, row, negated)
@@ -73,7 +75,7 @@ func TestSketchKeepsRowInTheWorstDirections(t *testing.T) {
 			for index := range residual {
 				residual[index] -= center[index]
 			}
-			levelStep := space.getLevelStep() * math.Sqrt(computeWideSquaredNorm(residual))
+			levelStep := space.getLevelStep() * math.Sqrt(ComputeWideSquaredNorm(residual))
 			queries := [][]float32{row}
 			for _, changedStepCount := range []int{space.getPrefixStepCount(), space.getSketchStepCount()} {
 				for _, quantizedWeight := range []float64{1, 0.95, 0.9, 0.8, 0.6} {
@@ -84,7 +86,7 @@ func TestSketchKeepsRowInTheWorstDirections(t *testing.T) {
 							query[index] -= float32(quantizedWeight * (level - sketchLevelOffset) * levelStep)
 						}
 					}
-					normalizeVector(query, math.Sqrt(computeWideSquaredNorm(row)))
+					normalizeVector(query, math.Sqrt(ComputeWideSquaredNorm(row)))
 					queries = append(queries, query)
 				}
 			}
@@ -169,7 +171,7 @@ func TestPrefixAloneDiscardsDistantRows(t *testing.T) {
 		sources, queryVectors := generateDataSet(space, "gaussian", 1024, 1)
 		for panel := range slices.Chunk(sources[0].Block.sketches, space.getSketchLineCount(sketchRowCount)) {
 			// The whole sketch of a row with this slack discards nothing.
-			copy(castSlice[int16](castPointer[sketchHeader](&panel[0]).slacks[:]), slices.Repeat([]int16{math.MaxInt16}, sketchRowCount))
+			copy(cast.Slice[int16](cast.Pointer[sketchHeader](&panel[0]).slacks[:]), slices.Repeat([]int16{math.MaxInt16}, sketchRowCount))
 		}
 		var queries []Query
 		for vector := range slices.Chunk(queryVectors[:(quadSize+1)*space.Dimension], space.Dimension) {

@@ -55,7 +55,7 @@ func (t *CenterTracker) addSample(row []float32) {
 	if t == nil {
 		return
 	}
-	scale := 1 / math.Sqrt(computeWideSquaredNorm(row))
+	scale := 1 / math.Sqrt(ComputeWideSquaredNorm(row))
 	if math.IsInf(scale, 1) {
 		return
 	}
@@ -80,8 +80,8 @@ func (t *CenterTracker) endWindowLocked() {
 		mean[index] = float32(sum / float64(t.sampleCount))
 		shift[index] -= mean[index]
 	}
-	variance := 1 - computeWideSquaredNorm(mean)
-	if computeWideSquaredNorm(shift) > variance*(minCenterShift+3/float64(t.sampleCount)) {
+	variance := 1 - ComputeWideSquaredNorm(mean)
+	if ComputeWideSquaredNorm(shift) > variance*(minCenterShift+3/float64(t.sampleCount)) {
 		t.centers = append(t.centers, mean)
 	}
 	clear(t.sums)

@@ -2,7 +2,11 @@
 
 package vector
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
+)
 
 func detectSIMDKernels() []kernel {
 	var kernels []kernel
@@ -17,12 +21,12 @@ func detectSIMDKernels() []kernel {
 
 // addSpanAVX2 is addSpanAVX512 on each half of the panel in turn.
 func addSpanAVX2(lines []panelLine, span *querySpan, previous, dots *panelDots) {
-	input, output := castPointer[[quadSize][2][2][8]int32](previous), castPointer[[quadSize][2][2][8]int32](dots)
+	input, output := cast.Pointer[[quadSize][2][2][8]int32](previous), cast.Pointer[[quadSize][2][2][8]int32](dots)
 	for half := range 2 {
 		low0, low1 := archsimd.BroadcastUint32x8(span.initialLanes[0]).AsInt16x16(), archsimd.BroadcastUint32x8(span.initialLanes[1]).AsInt16x16()
 		low2, low3 := archsimd.BroadcastUint32x8(span.initialLanes[2]).AsInt16x16(), archsimd.BroadcastUint32x8(span.initialLanes[3]).AsInt16x16()
 		high0, high1, high2, high3 := low0, low1, low2, low3
-		line, codes := castPointer[[4][32]uint8](&lines[0][half*PanelRowCount/2]), castPointer[[quadSize]float32](&span.steps[0])
+		line, codes := cast.Pointer[[4][32]uint8](&lines[0][half*PanelRowCount/2]), cast.Pointer[[quadSize]float32](&span.steps[0])
 		for step := range lines {
 			low, high := archsimd.LoadUint8x32(&line[0]), archsimd.LoadUint8x32(&line[1])
 			query0, query1 := archsimd.BroadcastFloat32x8(codes[0]).AsInt8x32(), archsimd.BroadcastFloat32x8(codes[1]).AsInt8x32()
@@ -48,7 +52,7 @@ func addSpanAVX2(lines []panelLine, span *querySpan, previous, dots *panelDots) 
 }
 
 func applyBoundAVX2(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
-	terms, quarters := castPointer[[termLineCount][4][8]float32](termLines), castPointer[[quadSize][4][8]int32](dots)
+	terms, quarters := cast.Pointer[[termLineCount][4][8]float32](termLines), cast.Pointer[[quadSize][4][8]int32](dots)
 	for index := range quadSize {
 		query, queryDots := &queries[index], &quarters[index]
 		scale, weight, cutoff := archsimd.BroadcastFloat32x8(query.scale), archsimd.BroadcastFloat32x8(query.weight), archsimd.BroadcastFloat32x8(query.cutoff)
@@ -73,7 +77,7 @@ func packLowBytes(words archsimd.Int32x8) (first, second uint32) {
 
 // quantizeAVX2 is quantizePortable, two steps at a time.
 func quantizeAVX2(vector []float32, codes []uint32, stride int) quantization {
-	stepPairs := castSlice[[2 * stepSize]float32](vector)
+	stepPairs := cast.Slice[[2 * stepSize]float32](vector)
 	var maxSquare, squaredNorm, squaredError archsimd.Float32x8
 	var maxLane archsimd.Float32x4
 	for start := 0; start < len(stepPairs); start += spanSteps / 2 {

@@ -2,7 +2,11 @@
 
 package vector
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
+)
 
 // addSpanAVX512 keeps eight accumulators in registers: two halves of a panel times four queries.
 //
@@ -14,7 +18,7 @@ func addSpanAVX512(lines []panelLine, span *querySpan, previous, dots *panelDots
 	low0, low1 := archsimd.BroadcastUint32x16(span.initialLanes[0]).AsInt16x32(), archsimd.BroadcastUint32x16(span.initialLanes[1]).AsInt16x32()
 	low2, low3 := archsimd.BroadcastUint32x16(span.initialLanes[2]).AsInt16x32(), archsimd.BroadcastUint32x16(span.initialLanes[3]).AsInt16x32()
 	high0, high1, high2, high3 := low0, low1, low2, low3
-	line, codes := castPointer[[2][64]uint8](&lines[0]), castPointer[[quadSize]float32](&span.steps[0])
+	line, codes := cast.Pointer[[2][64]uint8](&lines[0]), cast.Pointer[[quadSize]float32](&span.steps[0])
 	for step := range lines {
 		low, high := archsimd.LoadUint8x64(&line[0]), archsimd.LoadUint8x64(&line[1])
 		query0, query1 := archsimd.BroadcastFloat32x16(codes[0]).AsInt8x64(), archsimd.BroadcastFloat32x16(codes[1]).AsInt8x64()
@@ -26,7 +30,7 @@ func addSpanAVX512(lines []panelLine, span *querySpan, previous, dots *panelDots
 		low3, high3 = low3.Add(low.DotProductPairsSaturated(query3)), high3.Add(high.DotProductPairsSaturated(query3))
 		line, codes = advancePointer(line), advancePointer(codes)
 	}
-	ones, input, output := archsimd.BroadcastInt16x32(1), castPointer[[8][16]int32](previous), castPointer[[8][16]int32](dots)
+	ones, input, output := archsimd.BroadcastInt16x32(1), cast.Pointer[[8][16]int32](previous), cast.Pointer[[8][16]int32](dots)
 	widen := func(lanes archsimd.Int16x32, index int) {
 		lanes.DotProductPairs(ones).Add(archsimd.LoadInt32x16(&input[index])).Store(&output[index])
 	}
@@ -42,7 +46,7 @@ func addSpanAVX512(lines []panelLine, span *querySpan, previous, dots *panelDots
 }
 
 func applyBoundAVX512(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
-	terms, halves := castPointer[[termLineCount][2][16]float32](termLines), castPointer[[quadSize][2][16]int32](dots)
+	terms, halves := cast.Pointer[[termLineCount][2][16]float32](termLines), cast.Pointer[[quadSize][2][16]int32](dots)
 	lowScale, highScale := archsimd.LoadFloat32x16(&terms[scaleLine][0]), archsimd.LoadFloat32x16(&terms[scaleLine][1])
 	lowSlack, highSlack := archsimd.LoadFloat32x16(&terms[slackLine][0]), archsimd.LoadFloat32x16(&terms[slackLine][1])
 	lowBias, highBias := archsimd.LoadFloat32x16(&terms[biasLine][0]), archsimd.LoadFloat32x16(&terms[biasLine][1])

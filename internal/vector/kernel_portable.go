@@ -1,5 +1,7 @@
 package vector
 
+import "github.com/gunnarsen-visual/veclog/internal/cast"
+
 // packedLaneBias adds 2^15 to each 16-bit field, so that no final sum is negative and borrows from its neighbor.
 const packedLaneBias = 0x8000_8000_8000_8000
 
@@ -7,7 +9,7 @@ const packedLaneBias = 0x8000_8000_8000_8000
 // multiplication computes four products.
 func addSpanPortable(lines []panelLine, span *querySpan, previous, dots *panelDots) {
 	const evenFields = 0x0000_ffff_0000_ffff
-	codes := castSlice[uint8](lines)
+	codes := cast.Slice[uint8](lines)
 	var lanes [2][PanelRowCount]uint64
 	for row := 0; row < PanelRowCount; row += 4 {
 		for lane := range lanes {
@@ -45,7 +47,7 @@ func sumPackedLane(codes []uint8, lane *packedLane, sums *[4]uint64) {
 }
 
 func applyBoundPortable(dots *panelDots, termLines *[termLineCount]panelLine, queries *quadTerms, masks *quadMasks, panel int) (discardedRows uint32) {
-	terms := castPointer[[termLineCount][PanelRowCount]float32](termLines)
+	terms := cast.Pointer[[termLineCount][PanelRowCount]float32](termLines)
 	for index, query := range queries {
 		if masks[index].getPanelMasks()[panel] == 0 {
 			continue

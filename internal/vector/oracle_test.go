@@ -72,7 +72,7 @@ func newPerturbation(scale float64) distribution {
 
 // normalizeVector leaves a zero vector unchanged.
 func normalizeVector(vector []float32, norm float64) {
-	scale := norm / max(math.Sqrt(computeWideSquaredNorm(vector)), math.SmallestNonzeroFloat32)
+	scale := norm / max(math.Sqrt(ComputeWideSquaredNorm(vector)), math.SmallestNonzeroFloat32)
 	for index, value := range vector {
 		vector[index] = float32(float64(value) * scale)
 	}
@@ -122,7 +122,7 @@ var distributions = map[string]distribution{
 	// The same plus a common component, so that unrelated vectors have a cosine similarity of 0.5.
 	"offset_clusters": func(random *rand.Rand, center, vector []float32) {
 		fillClusterMember(random, vector, 1024)
-		normalizeVector(vector, math.Sqrt(computeWideSquaredNorm(center)))
+		normalizeVector(vector, math.Sqrt(ComputeWideSquaredNorm(center)))
 		for index := range vector {
 			vector[index] += center[index]
 		}
@@ -134,7 +134,7 @@ var distributions = map[string]distribution{
 		for index := range vector {
 			vector[index] /= computeSqrt(float32(index + 1))
 		}
-		normalizeVector(vector, math.Sqrt(computeWideSquaredNorm(center)))
+		normalizeVector(vector, math.Sqrt(ComputeWideSquaredNorm(center)))
 		for index := range vector {
 			vector[index] += center[index]
 		}

@@ -1,6 +1,10 @@
 package vector
 
-import "math"
+import (
+	"math"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
+)
 
 // PanelRowCount is the number of rows that are quantized and bounded together. One uint32 masks them.
 const PanelRowCount = 32
@@ -35,7 +39,7 @@ func (s Space) encodePanels(panels []panelLine, vectors []float32) {
 	var padded []float32
 	for row := range len(vectors) / s.Dimension {
 		panel, column := panels[row/PanelRowCount*lineCount:][:lineCount], row%PanelRowCount
-		quantized := quantize(vectors[row*s.Dimension:][:s.Dimension], castSlice[uint32](panel)[column:], PanelRowCount, &padded)
+		quantized := quantize(vectors[row*s.Dimension:][:s.Dimension], cast.Slice[uint32](panel)[column:], PanelRowCount, &padded)
 		scale, slack, bias := s.computeRowTerms(quantized)
 		terms := panel[lineCount-termLineCount:]
 		terms[scaleLine][column] = math.Float32bits(scale)

@@ -1,5 +1,7 @@
 package vector
 
+import "github.com/gunnarsen-visual/veclog/internal/cast"
+
 // quadSize is the number of queries that a kernel bounds in one pass over a panel.
 const quadSize = 4
 
@@ -37,10 +39,10 @@ func (s Space) newQueryQuad(collectors []collector) queryQuad {
 	for query := range collectors {
 		quantized := quantize(collectors[query].Vector, codes, 1, &padded)
 		quad.terms[query].scale, quad.terms[query].weight = s.computeQueryTerms(quantized, collectors[query].squaredNorm)
-		for index, offsetCode := range castSlice[int8](codes) {
+		for index, offsetCode := range cast.Slice[int8](codes) {
 			span, component, code := &quad.spans[index/spanSize], index%stepSize, offsetCode-codeOffset
 			span.steps[index%spanSize/stepSize][query][component] = code
-			castPointer[[2]int16](&span.initialLanes[query])[component/2] -= codeOffset * int16(code)
+			cast.Pointer[[2]int16](&span.initialLanes[query])[component/2] -= codeOffset * int16(code)
 		}
 	}
 	quad.packLanes()

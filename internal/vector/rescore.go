@@ -1,6 +1,10 @@
 package vector
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
+)
 
 // maxCandidateCount is large enough to overlap cache misses, and small enough to keep thresholds current.
 const maxCandidateCount = 32
@@ -57,7 +61,7 @@ func (w *worker) prefetchRows(candidates []candidate) {
 			*element, starts = *element|bit, append(starts, candidate.row*dimension)
 		}
 	}
-	storage, loadedBits := castSlice[uint32](w.block.storage), uint32(0)
+	storage, loadedBits := cast.Slice[uint32](w.block.storage), uint32(0)
 	for component := 0; component < dimension+componentsPerLine-1 && len(starts) > 0; component += componentsPerLine {
 		column := storage[min(component, dimension-1):]
 		for _, start := range starts {

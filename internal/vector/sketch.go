@@ -3,6 +3,8 @@ package vector
 import (
 	"math"
 	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 )
 
 // The residual of a vector x is x/|x| - center. A row can be a hit only if its direction is near the query's, and
@@ -134,7 +136,7 @@ type quadDeficits struct {
 func (d *quadDeficits) setInitial(query int, deficit int16) {
 	word := uint64(uint16(deficit)) * 0x0001_0001_0001_0001
 	for half := range d.initial[query] {
-		*castPointer[[8]uint64](&d.initial[query][half]) = [8]uint64{word, word, word, word, word, word, word, word}
+		*cast.Pointer[[8]uint64](&d.initial[query][half]) = [8]uint64{word, word, word, word, word, word, word, word}
 	}
 }
 
@@ -172,9 +174,9 @@ func (s Space) getDeficitUnit() float64 {
 }
 
 func (s Space) summarizeSketches(panels []sketchLine) sketchSummary {
-	summary, lineCount := castPointer[sketchHeader](&panels[0]).sketchSummary, s.getSketchLineCount(sketchRowCount)
+	summary, lineCount := cast.Pointer[sketchHeader](&panels[0]).sketchSummary, s.getSketchLineCount(sketchRowCount)
 	for index := lineCount; index < len(panels); index += lineCount {
-		header := castPointer[sketchHeader](&panels[index])
+		header := cast.Pointer[sketchHeader](&panels[index])
 		summary.norms.includeRange(header.norms)
 		summary.residualNorms.includeRange(header.residualNorms)
 		summary.includePrefix(header.maxPrefixSlack, header.maxSuffixNorm)

@@ -7,6 +7,8 @@ import (
 	"simd/archsimd"
 	"slices"
 	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 )
 
 func detectSketchKernels() []*sketchKernel {
@@ -36,19 +38,19 @@ type lineHalves = [2][32]uint8
 type halfDeficits = [3][16]int16
 
 func selectHalf(deficits *[2][32]int16, half int) *halfDeficits {
-	return castPointer[halfDeficits](&deficits[0][half&1*16])
+	return cast.Pointer[halfDeficits](&deficits[0][half&1*16])
 }
 
 // applySketchBoundAVX2 is applySketchBoundAVX512 on each half of a panel in turn.
 func applySketchBoundAVX2(panels []sketchLine, tables quadTables, deficits *quadDeficits, masks *quadMasks) {
-	stepCount, halfMasks := len(tables[0]), castPointer[[quadSize][2 * len(tileMask{})]uint32](masks)
+	stepCount, halfMasks := len(tables[0]), cast.Pointer[[quadSize][2 * len(tileMask{})]uint32](masks)
 	lineCount := sketchHeaderLineCount + stepCount
 nextHalf:
 	for half := 0; half/2*lineCount < len(panels); half++ {
 		lines, previous := panels[half/2*lineCount:], &deficits.initial
-		steps := castPointer[[3][32]uint8](&lines[sketchHeaderLineCount][half&1*32])
-		table0, table1 := castPointer[[2]lineHalves](&tables[0][0]), castPointer[[2]lineHalves](&tables[1][0])
-		table2, table3 := castPointer[[2]lineHalves](&tables[2][0]), castPointer[[2]lineHalves](&tables[3][0])
+		steps := cast.Pointer[[3][32]uint8](&lines[sketchHeaderLineCount][half&1*32])
+		table0, table1 := cast.Pointer[[2]lineHalves](&tables[0][0]), cast.Pointer[[2]lineHalves](&tables[1][0])
+		table2, table3 := cast.Pointer[[2]lineHalves](&tables[2][0]), cast.Pointer[[2]lineHalves](&tables[3][0])
 		advancePointers := func() {
 			steps = (*[3][32]uint8)(unsafe.Add(unsafe.Pointer(steps), unsafe.Sizeof(stepPair{})))
 			table0, table1, table2, table3 = advancePointer(table0), advancePointer(table1), advancePointer(table2), advancePointer(table3)
@@ -84,7 +86,7 @@ nextHalf:
 			sum0, sum1, sum2, sum3, previous = zero, zero, zero, zero, partial
 			advancePointers()
 		}
-		slacks := selectHalf(&castPointer[sketchHeader](&lines[0]).slacks, half)
+		slacks := selectHalf(&cast.Pointer[sketchHeader](&lines[0]).slacks, half)
 		halfMasks[0][half] &^= compareHalfSlacks(sum0, selectHalf(&previous[0], 0), slacks)
 		halfMasks[1][half] &^= compareHalfSlacks(sum1, selectHalf(&previous[1], 0), slacks)
 		halfMasks[2][half] &^= compareHalfSlacks(sum2, selectHalf(&previous[2], 0), slacks)
@@ -94,10 +96,10 @@ nextHalf:
 }
 
 func applyLoneSketchBoundAVX2(panels, tables []sketchLine, deficits *quadDeficits, mask *tileMask) {
-	nibbleTables, partial, limit := castSlice[lineHalves](tables), &deficits.partial[0], deficits.prefixLimits[0]
+	nibbleTables, partial, limit := cast.Slice[lineHalves](tables), &deficits.partial[0], deficits.prefixLimits[0]
 	nibbleMask, nibbleShift := archsimd.BroadcastUint8x32(0xf), archsimd.BroadcastUint16x16(1<<12)
 	for panel := 0; len(panels) > 0; panel, panels = panel+1, panels[sketchHeaderLineCount+len(tables):] {
-		steps, previous := castSlice[lineHalves](panels[sketchHeaderLineCount:])[:len(nibbleTables)], &deficits.initial[0]
+		steps, previous := cast.Slice[lineHalves](panels[sketchHeaderLineCount:])[:len(nibbleTables)], &deficits.initial[0]
 		for step := 0; ; previous = partial {
 			var first, second archsimd.Uint8x32
 			for end := min(step+spanStepsAVX2, len(steps)); step < end; step++ {
@@ -107,7 +109,7 @@ func applyLoneSketchBoundAVX2(panels, tables []sketchLine, deficits *quadDeficit
 				second = second.AddSaturated(lookUpNibbles(&nibbleTables[step], secondLow, secondHigh))
 			}
 			if step == len(steps) {
-				slacks := &castPointer[sketchHeader](&panels[0]).slacks
+				slacks := &cast.Pointer[sketchHeader](&panels[0]).slacks
 				mask[panel] &^= uint64(compareHalfSlacks(first, selectHalf(previous, 0), selectHalf(slacks, 0))) |
 					uint64(compareHalfSlacks(second, selectHalf(previous, 1), selectHalf(slacks, 1)))<<32
 				break

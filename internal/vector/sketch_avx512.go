@@ -5,6 +5,8 @@ package vector
 import (
 	"math"
 	"simd/archsimd"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 )
 
 // A step has three levels, which index a table of 64 entries. The even columns hold the first half of the rows.
@@ -21,9 +23,9 @@ func applySketchBoundAVX512(panels []sketchLine, tables quadTables, deficits *qu
 	stepCount := len(tables[0])
 nextPanel:
 	for panel := 0; len(panels) > 0; panel, panels = panel+1, panels[sketchHeaderLineCount+stepCount:] {
-		steps, previous := castPointer[stepPair](&panels[sketchHeaderLineCount]), &deficits.initial
-		table0, table1 := castPointer[stepPair](&tables[0][0]), castPointer[stepPair](&tables[1][0])
-		table2, table3 := castPointer[stepPair](&tables[2][0]), castPointer[stepPair](&tables[3][0])
+		steps, previous := cast.Pointer[stepPair](&panels[sketchHeaderLineCount]), &deficits.initial
+		table0, table1 := cast.Pointer[stepPair](&tables[0][0]), cast.Pointer[stepPair](&tables[1][0])
+		table2, table3 := cast.Pointer[stepPair](&tables[2][0]), cast.Pointer[stepPair](&tables[3][0])
 		var sum0, sum1, sum2, sum3, zero archsimd.Uint8x64
 		for spanEnd := min(spanStepsAVX512, stepCount); ; spanEnd = min(spanEnd+spanStepsAVX512, stepCount) {
 			for last := &panels[sketchHeaderLineCount+spanEnd-2]; ; {
@@ -51,7 +53,7 @@ nextPanel:
 			sum0, sum1, sum2, sum3, previous = zero, zero, zero, zero, partial
 			steps, table0, table1, table2, table3 = advancePointer(steps), advancePointer(table0), advancePointer(table1), advancePointer(table2), advancePointer(table3)
 		}
-		header := castPointer[sketchHeader](&panels[0])
+		header := cast.Pointer[sketchHeader](&panels[0])
 		masks[0][panel] &^= header.compareSlacks(addSpanSums(sum0, &previous[0]))
 		masks[1][panel] &^= header.compareSlacks(addSpanSums(sum1, &previous[1]))
 		masks[2][panel] &^= header.compareSlacks(addSpanSums(sum2, &previous[2]))
@@ -62,16 +64,16 @@ nextPanel:
 
 // applyLoneSketchBoundAVX512 has fewer instructions per cache line, so the CPU overlaps more cache misses.
 func applyLoneSketchBoundAVX512(panels, tables []sketchLine, deficits *quadDeficits, mask *tileMask) {
-	tablePairs := castSlice[stepPair](tables)
+	tablePairs := cast.Slice[stepPair](tables)
 	for panel := 0; len(panels) > 0; panel, panels = panel+1, panels[sketchHeaderLineCount+len(tables):] {
-		steps, previous := castSlice[stepPair](panels[sketchHeaderLineCount:])[:len(tablePairs)], &deficits.initial[0]
+		steps, previous := cast.Slice[stepPair](panels[sketchHeaderLineCount:])[:len(tablePairs)], &deficits.initial[0]
 		for pair := 0; ; previous = &deficits.partial[0] {
 			var sum archsimd.Uint8x64
 			for end := min(pair+spanStepsAVX512/2, len(steps)); pair < end; pair++ {
 				sum = sum.AddSaturated(lookUpDeficits(&tablePairs[pair], archsimd.LoadUint8x64(&steps[pair][0]), archsimd.LoadUint8x64(&steps[pair][1])))
 			}
 			if pair == len(steps) {
-				mask[panel] &^= castPointer[sketchHeader](&panels[0]).compareSlacks(addSpanSums(sum, previous))
+				mask[panel] &^= cast.Pointer[sketchHeader](&panels[0]).compareSlacks(addSpanSums(sum, previous))
 				break
 			}
 			if endSpan(sum, previous, &deficits.partial[0]); 2*pair == deficits.prefixStepCount && exceedsLimit(&deficits.partial[0], deficits.prefixLimits[0]) {

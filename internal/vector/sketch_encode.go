@@ -1,6 +1,10 @@
 package vector
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
+)
 
 // sketchEncoder holds the padded vectors with which a block's rows are sketched.
 type sketchEncoder struct {
@@ -17,17 +21,17 @@ func (s Space) newSketchEncoder(centerIndex int) *sketchEncoder {
 	newVector := func() []componentGroup { return make([]componentGroup, groupCount) }
 	stepCount, prefixStepCount := s.getSketchStepCount(), s.getPrefixStepCount()
 	newMask := func(startStep, endStep int) []componentGroup {
-		mask := castSlice[float32](newVector())
+		mask := cast.Slice[float32](newVector())
 		for offset := 0; offset < s.Dimension; offset += stepCount {
 			for index := offset + startStep; index < min(offset+endStep, s.Dimension); index++ {
 				mask[index] = 1
 			}
 		}
-		return castSlice[componentGroup](mask)
+		return cast.Slice[componentGroup](mask)
 	}
 	return &sketchEncoder{
 		Space: s, centerIndex: centerIndex, residual: newVector(),
-		center:   castSlice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, groupCount*componentGroupSize)),
+		center:   cast.Slice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, groupCount*componentGroupSize)),
 		fullMask: newMask(0, stepCount), prefixMask: newMask(0, prefixStepCount), suffixMask: newMask(prefixStepCount, stepCount),
 		levels: make([]uint8, stepCount*maxSketchStepSize+componentGroupSize),
 	}
@@ -39,11 +43,11 @@ func (e *sketchEncoder) encodeSketches(panels []sketchLine, vectors []float32) {
 	hasPrefix := e.getPrefixStepCount() > 0
 	for ; len(vectors) > 0; panels = panels[sketchHeaderLineCount+stepCount:] {
 		e.Centers.addSample(vectors[:e.Dimension])
-		header := castPointer[sketchHeader](&panels[0])
+		header := cast.Pointer[sketchHeader](&panels[0])
 		*header = sketchHeader{sketchSummary: sketchSummary{norms: emptyNormRange, residualNorms: emptyNormRange, centerIndex: int32(e.centerIndex)}}
 		for row := range min(sketchRowCount, len(vectors)/e.Dimension) {
-			vectors = vectors[copy(castSlice[float32](e.residual)[:e.Dimension], vectors):]
-			clear(castSlice[float32](e.residual)[e.Dimension:])
+			vectors = vectors[copy(cast.Slice[float32](e.residual)[:e.Dimension], vectors):]
+			clear(cast.Slice[float32](e.residual)[e.Dimension:])
 			norm, residualNorm := kernel.subtractCenter(e.residual, e.center)
 			scale, suffixNorm := 1/max(residualNorm, minSketchNorm), float32(0)
 			if hasPrefix {

@@ -5,6 +5,8 @@ package vector
 import (
 	"math"
 	"simd/archsimd"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 )
 
 func loadGroup(group *componentGroup) (first, second archsimd.Float32x8) {
@@ -36,8 +38,8 @@ func subtractCenterAVX2(vector, center []componentGroup) (norm, residualNorm flo
 }
 
 func quantizeSketchAVX2(residual []componentGroup, scale float32, levels []uint8) {
-	octets := castSlice[octet](residual)
-	output := castSlice[[2]uint32](levels)[:len(octets)]
+	octets := cast.Slice[octet](residual)
+	output := cast.Slice[[2]uint32](levels)[:len(octets)]
 	var minLevel archsimd.Float32x8
 	scales, maxLevel, offset := archsimd.BroadcastFloat32x8(scale), archsimd.BroadcastFloat32x8(maxSketchLevel), archsimd.BroadcastFloat32x8(sketchLevelOffset)
 	for index := range octets {
@@ -71,7 +73,7 @@ type tableLayout []struct {
 func newTableLayout(stepSize, tableComponentCount int) tableLayout {
 	layout, partSize := make(tableLayout, stepSize), sketchRowCount*tableComponentCount/stepSize
 	for component := range layout {
-		above, below := castSlice[float32](layout[component].levelsAbove[:]), castSlice[float32](layout[component].levelsBelow[:])
+		above, below := cast.Slice[float32](layout[component].levelsAbove[:]), cast.Slice[float32](layout[component].levelsBelow[:])
 		for index := range partSize {
 			entry, level := component/tableComponentCount*partSize+index, float32(index>>(component%tableComponentCount*2)&maxSketchLevel)
 			above[entry], below[entry] = maxSketchLevel-level, level
@@ -84,7 +86,7 @@ func (l tableLayout) fillTables(weights []float32, tables []sketchLine) {
 	var zero archsimd.Float32x8
 	maxDeficit := archsimd.BroadcastFloat32x8(math.MaxUint8)
 	for step := range tables {
-		output := castPointer[[sketchRowCount / len(octet{})][2]uint32](&tables[step])
+		output := cast.Pointer[[sketchRowCount / len(octet{})][2]uint32](&tables[step])
 		for index := range output {
 			deficits := zero
 			for component := range l {

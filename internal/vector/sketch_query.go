@@ -23,7 +23,7 @@ func (s Space) newQuerySketch(vector []float32, norm float64, centers centerList
 	for index, value := range vector {
 		weights[index] = float32(float64(value)/norm) - weights[index]
 	}
-	residualNorm := max(math.Sqrt(computeWideSquaredNorm(weights)), minSketchNorm)
+	residualNorm := max(math.Sqrt(ComputeWideSquaredNorm(weights)), minSketchNorm)
 	sketch, prefixStepCount := querySketch{tables: tables, residualNorm: residualNorm}, s.getPrefixStepCount()
 	for components := range slices.Chunk(weights, len(tables)) {
 		prefix, suffix := components[:prefixStepCount], components[prefixStepCount:]
@@ -31,8 +31,8 @@ func (s Space) newQuerySketch(vector []float32, norm float64, centers centerList
 		maxSuffixCosine := sumMagnitudes(suffix) * maxLevelValue
 		sketch.maxCosine += sumMagnitudes(prefix)*maxLevelValue + maxSuffixCosine
 		sketch.maxSuffixCosine += maxSuffixCosine
-		sketch.prefixNorm += computeWideSquaredNorm(prefix)
-		sketch.suffixNorm += computeWideSquaredNorm(suffix)
+		sketch.prefixNorm += ComputeWideSquaredNorm(prefix)
+		sketch.suffixNorm += ComputeWideSquaredNorm(suffix)
 	}
 	sketch.prefixNorm, sketch.suffixNorm = math.Sqrt(sketch.prefixNorm)/residualNorm, math.Sqrt(sketch.suffixNorm)/residualNorm
 	scale := float32(s.getLevelStep() / s.getDeficitUnit() / residualNorm)

@@ -4,6 +4,8 @@ package vector
 import (
 	"fmt"
 	"math"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 )
 
 // Metric selects a distance function. The values equal those of metapb.Metric.
@@ -39,7 +41,7 @@ func (s Space) Validate(vector []float32) error {
 	if len(vector) != s.Dimension {
 		return fmt.Errorf("dimension is %d, expected %d", len(vector), s.Dimension)
 	}
-	squaredNorm := computeWideSquaredNorm(vector)
+	squaredNorm := ComputeWideSquaredNorm(vector)
 	if squaredNorm <= maxSquaredNorm {
 		if s.Metric == Cosine && squaredNorm < minCosineSquaredNorm {
 			return fmt.Errorf("norm is %g; the cosine metric requires a nonzero vector with a norm of at least %g",
@@ -55,8 +57,8 @@ func (s Space) Validate(vector []float32) error {
 	return fmt.Errorf("norm is %.4g, which overflows float32 distances; the maximum is %.4g", math.Sqrt(squaredNorm), math.Sqrt(maxSquaredNorm))
 }
 
-// computeWideSquaredNorm sums in float64, which cannot overflow on finite input.
-func computeWideSquaredNorm(vector []float32) float64 {
+// ComputeWideSquaredNorm sums in float64, which cannot overflow on finite input.
+func ComputeWideSquaredNorm(vector []float32) float64 {
 	var sum0, sum1, sum2, sum3 float64
 	for ; len(vector) >= 4; vector = vector[4:] {
 		sum0 += float64(vector[0]) * float64(vector[0])
@@ -71,7 +73,7 @@ func computeWideSquaredNorm(vector []float32) float64 {
 }
 
 // AsBytes reinterprets values as little-endian bytes without copying.
-func AsBytes(values []float32) []byte { return castSlice[byte](values) }
+func AsBytes(values []float32) []byte { return cast.Slice[byte](values) }
 
 // AsFloats reinterprets little-endian bytes at any alignment without copying.
-func AsFloats(data []byte) []float32 { return castSlice[float32](data) }
+func AsFloats(data []byte) []float32 { return cast.Slice[float32](data) }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 )
 
 const (
@@ -35,7 +37,7 @@ type tileMask [MaxTileRowCount / sketchRowCount]uint64
 type quadMasks [quadSize]tileMask
 
 func (m *tileMask) getPanelMasks() *[MaxTileRowCount / PanelRowCount]uint32 {
-	return castPointer[[MaxTileRowCount / PanelRowCount]uint32](m)
+	return cast.Pointer[[MaxTileRowCount / PanelRowCount]uint32](m)
 }
 
 // retainRows clears the bits of a panel that are not in rows, and returns those that it changed.
@@ -47,7 +49,7 @@ func (m *tileMask) retainRows(panel int, rows uint32) (discardedRows uint32) {
 }
 
 func (m *quadMasks) getPanelUnion(panel int) uint32 {
-	masks := castPointer[[quadSize][MaxTileRowCount / PanelRowCount]uint32](m)
+	masks := cast.Pointer[[quadSize][MaxTileRowCount / PanelRowCount]uint32](m)
 	return masks[0][panel] | masks[1][panel] | masks[2][panel] | masks[3][panel]
 }
 

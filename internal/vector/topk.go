@@ -65,7 +65,7 @@ func (b *sketchBackoff) recordResult(tileIndex int, isEffective bool) {
 }
 
 func (c *collector) initialize(query Query, sources []Source) {
-	c.Query, c.sources, c.squaredNorm = query, sources, computeWideSquaredNorm(query.Vector)
+	c.Query, c.sources, c.squaredNorm = query, sources, ComputeWideSquaredNorm(query.Vector)
 	var squaredNorm float32
 	for _, value := range query.Vector {
 		squaredNorm += float32(value * value)

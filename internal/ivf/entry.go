@@ -1,0 +1,50 @@
+package ivf
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// levelSteps holds, by bit count, the step of the uniform quantizer with the least squared error on a standard normal distribution.
+var levelSteps = [...]float64{1: 1.596, 2: 0.9957, 4: 0.3352}
+
+// residualCoder encodes the residual r of a vector from a centroid c.
+//
+// A code stands for a vector l of odd integers. With f = |r|² / l·r, the product f*(l·v) is an unbiased estimate of
+// r·v, whose error is proportional to |r||v| (RaBitQ: Gao and Long, SIGMOD 2024). So v is the query's residual,
+// q - weight*c. Unless the centroid is local, the entry's bias includes l·c, and one table of q serves all lists.
+type residualCoder struct {
+	book                       *Codebook
+	centroid, residual, levels []float32
+}
+
+func (c *Codebook) newResidualCoder() residualCoder {
+	return residualCoder{c, c.newVector(), c.newVector(), c.newVector()}
+}
+
+func (l layout) newVector() []float32 { return make([]float32, l.componentCount) }
+
+// encodeEntry writes the code and the factors with which scale*(l·table) + bias*weight estimates the vector's score
+// less that of the centroid.
+func (r *residualCoder) encodeEntry(entry []byte, objective objective, isLocal bool) {
+	book := r.book
+	squaredNorm := book.computeDot(r.residual, r.residual)
+	step := levelSteps[book.bitCount] * book.getDeviation(squaredNorm)
+	book.kernel.encodeLevels(entry[entryHeaderSize:book.EntrySize()], r.levels, r.residual, float32(1/step))
+	factor := squaredNorm / max(book.computeDot(r.levels, r.residual), minWorkingNorm)
+	var centroidTerm float64
+	if !isLocal {
+		centroidTerm = float64(factor * book.computeDot(r.levels, r.centroid))
+	}
+	scale, bias := -2*factor, squaredNorm+float64(2*centroidTerm)
+	if objective == dotObjective {
+		scale, bias = -factor, centroidTerm-book.computeDot(book.rotatedCenter, r.residual)-book.computeDot(r.centroid, r.residual)
+	}
+	binary.LittleEndian.PutUint32(entry, math.Float32bits(float32(scale)))
+	binary.LittleEndian.PutUint32(entry[factorSize:], math.Float32bits(float32(bias)))
+}
+
+// getDeviation returns the root mean square of the components of a working vector. It is positive.
+func (l layout) getDeviation(squaredNorm float64) float64 {
+	return max(math.Sqrt(squaredNorm/float64(l.componentCount)), minWorkingNorm)
+}

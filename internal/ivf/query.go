@@ -1,0 +1,83 @@
+package ivf
+
+// Probe is a list, with the collection's distance from the query to its centroid.
+type Probe struct {
+	List     uint32
+	Distance float32
+}
+
+// Query orders lists and estimates distances for one vector at a time. It holds the buffers of one goroutine.
+type Query struct {
+	book *Codebook
+	// encoder treats the query as a row. Unless the metric is Dot, router is the encoder's.
+	encoder *Encoder
+	router  *router
+
+	probes []Probe
+	// routedListCount is the number of the router's lists that probes includes.
+	routedListCount int
+	// ownEntry is valid if hasOwnEntry is set.
+	ownEntry    []byte
+	hasOwnEntry bool
+}
+
+// NewQuery returns a query for the codebook. Prepare must be its first call.
+func (c *Codebook) NewQuery() *Query {
+	q := &Query{book: c, encoder: c.NewEncoder(), ownEntry: make([]byte, c.EntrySize())}
+	if q.router = &q.encoder.router; c.getQueryObjective() == dotObjective {
+		q.router = &router{scorer: c.newScorer(dotObjective)}
+	}
+	return q
+}
+
+// Prepare sets the vector, which passes Space.Validate. It does not retain v.
+func (q *Query) Prepare(v []float32) {
+	q.router.setVector(v)
+	q.router.reset()
+	if rowRouter := &q.encoder.router; rowRouter != q.router {
+		rowRouter.setVector(v)
+		rowRouter.reset()
+	}
+	q.probes, q.routedListCount, q.hasOwnEntry = q.probes[:0], 0, false
+}
+
+// GetProbes returns the first count lists, or all lists, of an order that depends only on the vector and the codebook.
+// The first is the list that EncodeRow gives the vector, and the others follow approximately best first. The result
+// is valid until the next call of Prepare, and must not be modified.
+func (q *Query) GetProbes(count int) []Probe {
+	firstNode := q.book.getListNode(0)
+	if len(q.probes) == 0 {
+		q.probes = append(q.probes, q.GetProbe(q.encoder.router.getLists(1)[0].index-firstNode))
+	}
+	count = min(count, q.book.ListCount())
+	for len(q.probes) < count {
+		for _, list := range q.router.getLists(q.routedListCount + count - len(q.probes))[q.routedListCount:] {
+			if q.routedListCount++; list.index-firstNode != q.probes[0].List {
+				q.probes = append(q.probes, Probe{list.index - firstNode, q.router.convertScore(list.score)})
+			}
+		}
+	}
+	return q.probes[:count:count]
+}
+
+// GetProbe returns the element of GetProbes for list, without ordering any lists.
+func (q *Query) GetProbe(list uint32) Probe {
+	return Probe{list, q.router.convertScore(q.router.computePathScore(q.book.getListNode(list)))}
+}
+
+// EstimateBlocks writes BlockRowCount estimates of the collection's distance for each block of the probe's list. The
+// estimate of an entry is finite. That of an unused row is arbitrary, and PutEntry may write such a row meanwhile.
+// Consecutive calls for one list can be cheaper than calls that alternate between lists.
+func (q *Query) EstimateBlocks(probe Probe, blocks []byte, estimates []float32) {
+	q.router.estimateBlocks(q.book.getListNode(probe.List), probe.Distance, q.router.distanceUnit, blocks, estimates)
+}
+
+// MatchOwnEntry returns a mask of the rows of block whose entry is the one that EncodeRow gives the vector. The bits
+// of unused rows are arbitrary, and PutEntry may write such a row meanwhile.
+func (q *Query) MatchOwnEntry(block []byte) uint16 {
+	if !q.hasOwnEntry {
+		q.encoder.encodeEntry(q.ownEntry)
+		q.hasOwnEntry = true
+	}
+	return q.book.matchEntry(block, q.ownEntry)
+}

@@ -1,0 +1,129 @@
+package ivf
+
+import (
+	"math"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/cast"
+)
+
+// round is the extent of a search of the tree. Every count includes the earlier rounds.
+type round struct{ scoredGroupCount, groupCount, scoredListCount, listCount int }
+
+// assignmentRound is the first round. Its one list is a row's list, so it is a part of the stored format.
+var assignmentRound = round{16, 10, 8, 1}
+
+// getNextRound grows geometrically, so that the cost is proportional to the number of lists that a caller asks for.
+func getNextRound(previous round) round {
+	listCount := max(16, previous.listCount+previous.listCount/2)
+	groupCount := 16 + listCount/4
+	return round{groupCount + groupCount/4 + 4, groupCount, listCount + listCount/4 + 8, listCount}
+}
+
+// router orders the lists for a scorer. Its rounds are fixed, so the order does not depend on how much of it is read.
+type router struct {
+	*scorer
+	groups, lists frontier
+	round         round
+	indexes       []uint32
+}
+
+// scoredNode is a node with its score.
+type scoredNode struct {
+	index uint32
+	score float64
+}
+
+// frontier holds the nodes of one level whose parents have been expanded. A node is estimated, then scored, then accepted.
+type frontier struct {
+	// estimates has an element for each row of the expanded blocks. It is NaN for padding and for scored nodes.
+	estimates []float32
+	// blocks holds the first node of each expanded block, with the score of its parent.
+	blocks []scoredNode
+	scored []scoredNode
+	// waiting holds a sort key for each scored node that is not accepted: its rank in the high half, and its index in scored.
+	waiting  []uint64
+	accepted []scoredNode
+}
+
+func (f *frontier) reset() {
+	*f = frontier{f.estimates[:0], f.blocks[:0], f.scored[:0], f.waiting[:0], f.accepted[:0]}
+}
+
+// reset must follow each change of the scorer's vector.
+func (r *router) reset() {
+	r.groups.reset()
+	r.lists.reset()
+	r.round = round{}
+}
+
+// getLists returns the first count lists, or all lists.
+func (r *router) getLists(count int) []scoredNode {
+	count = min(count, r.book.ListCount())
+	for len(r.lists.accepted) < count {
+		if r.round == (round{}) {
+			r.expandNode(&r.groups, scoredNode{0, r.rootScore})
+			r.round = assignmentRound
+		} else {
+			r.round = getNextRound(r.round)
+		}
+		groups := r.acceptNodes(&r.groups, r.round.scoredGroupCount, r.round.groupCount)
+		for _, group := range groups {
+			TouchLines(r.getChildBlocks(group.index))
+		}
+		for _, group := range groups {
+			r.expandNode(&r.lists, group)
+		}
+		r.acceptNodes(&r.lists, r.round.scoredListCount, r.round.listCount)
+	}
+	return r.lists.accepted[:count]
+}
+
+func (r *router) getChildBlocks(parent uint32) []byte {
+	children, blockSize := r.book.children[parent], r.book.BlockSize()
+	return r.book.childBlocks[r.objective][children.firstBlock*blockSize:][:getBlockCount(children.nodeCount)*blockSize]
+}
+
+// expandNode adds the estimates of the children of parent to f.
+func (r *router) expandNode(f *frontier, parent scoredNode) {
+	children, start := r.book.children[parent.index], len(f.estimates)
+	for first := 0; first < children.nodeCount; first += BlockRowCount {
+		f.blocks = append(f.blocks, scoredNode{uint32(children.firstNode + first), parent.score})
+	}
+	end := len(f.blocks) * BlockRowCount
+	f.estimates = slices.Grow(f.estimates, end-start)[:end]
+	estimates := f.estimates[start:]
+	r.estimateBlocks(parent.index, float32(parent.score), 1, r.getChildBlocks(parent.index), estimates)
+	if r.optimism > 0 {
+		for child := range children.nodeCount {
+			estimates[child] -= float32(r.getOptimism(uint32(children.firstNode + child)))
+		}
+	}
+	for padding := children.nodeCount; padding < len(estimates); padding++ {
+		estimates[padding] = float32(math.NaN())
+	}
+}
+
+// acceptNodes scores the nodes with the best estimates until about scoredCount are scored, and accepts the best of
+// them until acceptedCount are accepted. It returns those that it accepted, best first.
+func (r *router) acceptNodes(f *frontier, scoredCount, acceptedCount int) []scoredNode {
+	r.indexes = r.book.kernel.appendSmallest(r.indexes[:0], f.estimates, scoredCount-len(f.scored))
+	for _, row := range r.indexes {
+		TouchLines(cast.Slice[byte](r.book.getOffset(f.blocks[row/BlockRowCount].index + row%BlockRowCount)))
+	}
+	for _, row := range r.indexes {
+		block := f.blocks[row/BlockRowCount]
+		index := block.index + row%BlockRowCount
+		score := r.computeScore(index, block.score)
+		f.waiting = append(f.waiting, uint64(getSortKey(float32(score-r.getOptimism(index))))<<32|uint64(len(f.scored)))
+		f.scored, f.estimates[row] = append(f.scored, scoredNode{index, score}), float32(math.NaN())
+	}
+	slices.Sort(f.waiting)
+	start := len(f.accepted)
+	count := min(acceptedCount-start, len(f.waiting))
+	for _, key := range f.waiting[:count] {
+		f.accepted = append(f.accepted, f.scored[uint32(key)])
+	}
+	f.waiting = slices.Delete(f.waiting, 0, count)
+	return f.accepted[start:]
+}
