@@ -73,6 +73,7 @@ func (f *indexedFixture) checkSearch(query Query, result Result) {
 
 // Each case alters a held-out top-10 query or its exact answer, which is marked as approximate.
 func TestIndexedResultMayOnlyOmitNeighbors(t *testing.T) {
+	t.Parallel()
 	type alteration func(f *indexedFixture, query *Query, result *Result)
 	omitNearest := func(f *indexedFixture, query *Query, result *Result) {
 		result.Hits = f.rankRows(query.Vector, query.Filter)[1:11]
@@ -196,6 +197,7 @@ func TestRecentRecallCountsOnlyRecentRows(t *testing.T) {
 }
 
 func TestFiltersPassTheirSelectivityAndOnlyOneIsCorrelated(t *testing.T) {
+	t.Parallel()
 	const rowCount = 10_000
 	f := newIndexedFixture("l2")
 	f.writeKeys(0, rowCount, false)

@@ -48,19 +48,19 @@ type pendingWrite struct {
 type simulatedStore struct {
 	*Checker
 	defect defect
-	// isDeferred samples every search instead of comparing it with every key at once.
-	isDeferred bool
-	random     *rand.Rand
-	now        time.Duration
-	logs       [simulatedShardCount][]storedRow
-	served     [simulatedShardCount]int
-	pending    []*pendingWrite
+	// checks holds the ChecksAllKeys and IsSampled of every query.
+	checks  Query
+	random  *rand.Rand
+	now     time.Duration
+	logs    [simulatedShardCount][]storedRow
+	served  [simulatedShardCount]int
+	pending []*pendingWrite
 	// timedOut holds writes that ended as unknown and have not committed.
 	timedOut []*pendingWrite
 }
 
-func runSimulation(t *testing.T, seed uint64, defect defect, isDeferred bool) *Checker {
-	s := &simulatedStore{defect: defect, isDeferred: isDeferred, random: rand.New(rand.NewPCG(seed, 0))}
+func runSimulation(t *testing.T, seed uint64, defect defect, checks Query) *Checker {
+	s := &simulatedStore{defect: defect, checks: checks, random: rand.New(rand.NewPCG(seed, 0))}
 	s.Checker = newChecker(Config{
 		Seed: seed, Dimension: []int{16, 2, 64, 1}[seed%4], Metric: []string{"l2", "cosine", "dot"}[seed%3],
 		ShardCount: simulatedShardCount, Clock: func() time.Duration { return s.now },
@@ -177,7 +177,7 @@ func (s *simulatedStore) serveRead() {
 	switch choice := s.random.IntN(4); {
 	case choice < 2 || s.defect == staleVersion:
 		query := s.NewQuery(s.random, []int{5, 1000}[choice%2])
-		query.ChecksAllKeys, query.IsSampled = !s.isDeferred, s.isDeferred
+		query.ChecksAllKeys, query.IsSampled = s.checks.ChecksAllKeys, s.checks.IsSampled
 		read.CheckSearch(query, Result{Hits: s.searchRows(visible, query)})
 	case choice == 2:
 		read.CheckCount(uint64(len(visible)))
@@ -206,23 +206,24 @@ func (s *simulatedStore) searchRows(rows []Row, query Query) (hits []Hit) {
 }
 
 func TestCorrectStoreHasNoViolation(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
-		for _, isDeferred := range []bool{false, true} {
-			violations, _ := runSimulation(t, seed, noDefect, isDeferred).GetViolations()
-			require.Empty(t, violations, "seed %d, isDeferred %t", seed, isDeferred)
-		}
+		violations, _ := runSimulation(t, seed, noDefect, Query{ChecksAllKeys: true, IsSampled: true}).GetViolations()
+		require.Empty(t, violations, "seed %d", seed)
 	}
 }
 
 func TestDefectsAreDetected(t *testing.T) {
+	t.Parallel()
 	for defect, expectedKind := range map[defect]Kind{
 		earlyDrop: MissingRow, lateDrop: DuplicateKey, staleVersion: WrongVersion,
 		lostRow: MissingRow, inexactSearch: MissingRow, staleReplica: WrongVersion,
 	} {
 		t.Run(string(defect), func(t *testing.T) {
+			t.Parallel()
 			for seed := range uint64(2) {
-				for _, isDeferred := range []bool{false, true} {
-					require.Contains(t, getKinds(runSimulation(t, seed, defect, isDeferred)), expectedKind, "seed %d, isDeferred %t", seed, isDeferred)
+				for _, checks := range []Query{{ChecksAllKeys: true}, {IsSampled: true}} {
+					require.Contains(t, getKinds(runSimulation(t, seed, defect, checks)), expectedKind, "seed %d, %+v", seed, checks)
 				}
 			}
 		})
