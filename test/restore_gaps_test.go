@@ -269,7 +269,7 @@ func TestRestoreOfAStoreOfTheFirstRelease(t *testing.T) {
 	require.Contains(t, report.Warnings[0], "cannot prove")
 	requireRows(t, cluster, "copy", model)
 
-	// The upgraded cluster has added the records to its store.
+	// The flush call of the restore has made the upgraded cluster mark its store.
 	_, err = runRestore(t, cluster, copyStore(t, directory, "catalog", "checkpoints"))
 	require.ErrorContains(t, err, "the list of collections is missing")
 }

@@ -37,3 +37,12 @@ func TestDocumentWithoutChecksumIsAccepted(t *testing.T) {
 	require.NoError(t, objectstore.CreateFromBytes(t.Context(), store, identityKey, []byte(`{"format_version": 1, "cluster_id": "a", "bucket_id": "b"}`)))
 	require.NoError(t, Claim(t.Context(), store, "a", feature.Latest, &memoryRegistry{bucketID: "b"}))
 }
+
+func TestSchemaWithoutChecksumIsValidated(t *testing.T) {
+	for _, fields := range []string{`"id": "8", "shard_count": 1`, `"id": "7", "shard_count": 0`, `"id": "7", "shard_count": 4000000000`} {
+		store := objectstore.NewMemory()
+		require.NoError(t, objectstore.CreateFromBytes(t.Context(), store, GetSchemaKey(7), []byte(`{"format_version": 1, `+fields+"}")))
+		_, err := ReadSchema(t.Context(), store, 7)
+		require.ErrorIs(t, err, ErrDamaged, fields)
+	}
+}

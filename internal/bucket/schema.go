@@ -3,10 +3,12 @@ package bucket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strconv"
 
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
@@ -49,6 +51,10 @@ func WriteSchema(ctx context.Context, store objectstore.Store, collection *metap
 // ReadSchema returns objectstore.ErrNotFound for a collection whose deletion has begun.
 func ReadSchema(ctx context.Context, store objectstore.Store, collectionID uint64) (schema Schema, err error) {
 	err = readDocument(ctx, store, GetSchemaKey(collectionID), &schema)
+	if err == nil && (schema.ID != collectionID || schema.ShardCount < 1 || schema.ShardCount > limits.MaxShardCount) {
+		err = fmt.Errorf("%w: %s has id %d and shard_count %d, expected %d and 1 to %d",
+			ErrDamaged, GetSchemaKey(collectionID), schema.ID, schema.ShardCount, collectionID, limits.MaxShardCount)
+	}
 	return schema, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 )
 
 // targetCollection is the collection that receives one sourceCollection.
@@ -24,6 +25,13 @@ type targetCollection struct {
 
 // prepareTargets creates the collections and marks their restore as begun. It changes nothing unless all may be loaded.
 func prepareTargets(ctx context.Context, config Config, sources []*sourceCollection) ([]*targetCollection, error) {
+	status, err := config.Target.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if version := max(feature.Version(status.FeatureVersion), feature.Version1); version < feature.Version2 {
+		return nil, fmt.Errorf("the target cluster has feature version %d, expected at least %d; upgrade its nodes first", version, feature.Version2)
+	}
 	var targets []*targetCollection
 	for _, source := range sources {
 		schema := source.schema
