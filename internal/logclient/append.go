@@ -120,6 +120,7 @@ func (c *appendCall) abort(cause error) {
 		c.pending[index].finish(0, &AppendError{Code: logpb.Code_CODE_NOT_LEADER, Message: message})
 	}
 	c.client.hasAbortedCalls.Store(true)
+	c.client.retryNeeded.Notify()
 }
 
 // beginAttempt reports whether the write may be sent. A write reported as refused is never sent later.
@@ -203,6 +204,7 @@ func (c *Client) deferWrites(writes []*pendingWrite) {
 			write.finish(0, &AppendError{Code: logpb.Code_CODE_DROPPED, Message: ErrDropped.Error()})
 		} else if !write.isFinished() {
 			c.retries.writes = append(c.retries.writes, write)
+			c.retryNeeded.Notify()
 		}
 	}
 }

@@ -57,7 +57,12 @@ func (s *appendStream) enqueueWrites(writes []*pendingWrite, leadersVersion uint
 		return false
 	}
 	s.startOnce.Do(func() { s.peer.maintainStream(s.run) })
-	s.queue, s.leadersVersion = append(s.queue, writes...), min(s.leadersVersion, leadersVersion)
+	if leadersVersion < s.leadersVersion {
+		// The writes were routed before the last check for misrouted ones.
+		s.leadersVersion = leadersVersion
+		s.peer.client.retryNeeded.Notify()
+	}
+	s.queue = append(s.queue, writes...)
 	s.queueMutex.Unlock()
 	s.queued.Notify()
 	return true

@@ -59,6 +59,8 @@ type Client struct {
 	subscriptions subscriptionTable
 	// hasAbortedCalls is set while the append streams may hold writes of aborted calls.
 	hasAbortedCalls atomic.Bool
+	// retryNeeded makes followLeaders run within retryInterval. Without it, only a new leader or catalog does.
+	retryNeeded wait.Signal
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -100,6 +102,7 @@ func newClient(dependencies dependencies) *Client {
 		dependencies:  dependencies,
 		leaders:       leaderTable{leaders: map[groupID]leader{}, changed: make(chan struct{})},
 		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, diversions: map[groupID]*diversion{}},
+		retryNeeded:   wait.NewSignal(),
 		cancel:        cancel,
 	}
 	c.goroutines.Go(func() { c.followLeaders(ctx) })
@@ -118,7 +121,7 @@ func (c *Client) followLeaders(ctx context.Context) {
 	defer ticker.Stop()
 	peers := map[string]*peer{}
 	var snapshot *metastore.Snapshot
-	for {
+	for ctx.Err() == nil {
 		changed := c.leaders.getChanged()
 		previousPeers := slices.Collect(maps.Values(peers))
 		if current := c.getSnapshot(); current != snapshot {
@@ -134,10 +137,15 @@ func (c *Client) followLeaders(ctx context.Context) {
 		c.updateDiversions(time.Now(), peers, snapshot)
 		c.reconcileSubscriptions(snapshot.Dropped)
 		select {
+		case <-c.retryNeeded:
+		case <-snapshot.Changed():
 		case <-changed:
-		case <-ticker.C:
 		case <-ctx.Done():
-			return
+		}
+		select {
+		case <-ticker.C:
+		case <-changed:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -65,6 +65,9 @@ func (c *Client) updateDiversions(now time.Time, peers map[string]*peer, snapsho
 			c.divertGroupsLocked(now, p, peers, snapshot)
 		}
 	}
+	if len(c.subscriptions.diversions) > 0 {
+		c.retryNeeded.Notify()
+	}
 }
 
 func (t *subscriptionTable) endDiversionsLocked(now time.Time) {

@@ -18,6 +18,10 @@ type HeadsRequest struct {
 	GetApplied func(shard uint32) (position uint64, serving bool)
 	// OnHead is called once per shard, as soon as its head is known.
 	OnHead func(shard uint32, head uint64)
+	// InsertRefusal, if not empty, makes the leaders refuse the collection's inserts with this message.
+	InsertRefusal string
+	// Versions, if not nil, receives what ConfirmHeads needs.
+	Versions HeadVersions
 }
 
 // headsReply is a response of one log node.
@@ -49,7 +53,7 @@ func (c *Client) ReadHeads(ctx context.Context, collection *metapb.Collection, r
 	for changed := askLeaders(); len(unanswered) > 0; {
 		select {
 		case reply := <-replies:
-			applyHeadsReply(reply, request, unanswered)
+			applyHeadsReply(collection, reply, request, unanswered)
 		case <-changed:
 			changed = askLeaders()
 		case <-ticker.C:
@@ -76,7 +80,7 @@ func (c *Client) assignHeadRequests(collection *metapb.Collection, request Heads
 		unanswered[shard] = target
 		peerRequest := peerRequests[target]
 		if peerRequest == nil {
-			peerRequest = &logpb.ReadHeadsRequest{CollectionId: collection.Id}
+			peerRequest = &logpb.ReadHeadsRequest{CollectionId: collection.Id, InsertRefusal: request.InsertRefusal}
 			peerRequests[target] = peerRequest
 		}
 		peerRequest.Shards = append(peerRequest.Shards, shard)
@@ -91,7 +95,10 @@ func (c *Client) assignHeadRequests(collection *metapb.Collection, request Heads
 	return peerRequests
 }
 
-func applyHeadsReply(reply headsReply, request HeadsRequest, unanswered map[uint32]*peer) {
+func applyHeadsReply(collection *metapb.Collection, reply headsReply, request HeadsRequest, unanswered map[uint32]*peer) {
+	if request.Versions != nil && len(reply.Shards) > 0 {
+		request.Versions.addReply(collection, reply)
+	}
 	for index, shard := range reply.Shards {
 		if _, ok := unanswered[shard]; ok {
 			delete(unanswered, shard)

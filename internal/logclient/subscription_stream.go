@@ -64,6 +64,7 @@ func (s *subscriptionStream) run(ctx context.Context, log logpb.LogClient) error
 		}
 	}
 	s.request = new(logpb.SubscribeRequest)
+	s.peer.client.retryNeeded.Notify()
 	return err
 }
 
@@ -96,6 +97,9 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 		table.mutex.Lock()
 		s.health.recordResponse(time.Now(), response)
 		table.mutex.Unlock()
+		if response.IsCongested {
+			s.peer.client.retryNeeded.Notify()
+		}
 		subscriptions = table.findAttached(subscriptions[:0], response.SubscriptionIds...)
 		for index, subscription := range subscriptions {
 			if subscription == nil {
@@ -148,6 +152,7 @@ func (t *subscriptionTable) handleEnd(end *logpb.SubscriptionEnd) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		subscription.detachLocked()
+		subscription.client.retryNeeded.Notify()
 	}
 }
 

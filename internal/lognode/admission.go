@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +26,10 @@ type replicaUsage struct {
 // nodeUsage holds the totals over all replicas of a node.
 type nodeUsage struct {
 	replicaUsage
+	// pinnedBytes and pinnedEntryCount are the sums of group.pinned.
+	pinnedBytes, pinnedEntryCount atomic.Int64
 	// These are copies of the store's usage, which is too slow to read for each record.
-	freeDiskBytes, storedEntryCount atomic.Int64
+	freeDiskBytes, walBytes, storedEntryCount atomic.Int64
 }
 
 func (g *group) addBacklogBytes(change int64) {
@@ -58,12 +61,31 @@ func (s *shardLog) takeRetryEntryChange() int64 {
 func (n *logNode) sampleStoreUsage() {
 	usage := n.store.GetUsage()
 	n.usage.freeDiskBytes.Store(usage.FreeBytes)
+	n.usage.walBytes.Store(usage.DiskBytes)
 	n.usage.storedEntryCount.Store(usage.EntryCount)
 }
 
-// recordQueryReports passes the applied positions of a ReadHeads request to the shards' lag trackers.
+// reportedRefusal is a refusal that lasts for as long as a query node repeats it.
+type reportedRefusal struct {
+	failure
+	expiry time.Time
+}
+
+// getIndexRefusal returns nil unless a live query node has no index memory left for the collection.
+func (c *collection) getIndexRefusal(now time.Time) *failure {
+	if reported := c.indexRefusal.Load(); reported != nil && now.Before(reported.expiry) {
+		return &reported.failure
+	}
+	return nil
+}
+
+// recordQueryReports passes what a query node reports in a ReadHeads request to admission control.
 func recordQueryReports(c *collection, request *logpb.ReadHeadsRequest) {
 	now := time.Now()
+	if c != nil && request.InsertRefusal != "" {
+		refusal := failure{code: logpb.Code_CODE_OVERLOADED, message: strings.Clone(request.InsertRefusal), retryDelay: admission.IndexMemory.GetRetryDelay()}
+		c.indexRefusal.Store(&reportedRefusal{refusal, now.Add(admission.ReportLifetime)})
+	}
 	for index := range min(len(request.ServingShards), len(request.AppliedPositions)) {
 		if g := c.getGroupOfShard(request.ServingShards[index]); g != nil {
 			s := g.getShard(request.ServingShards[index])
@@ -95,6 +117,7 @@ func newAdmissionControl(n *logNode) *admissionControl {
 		admission.RetryEntries:     fmt.Sprintf("the retry tables of the shard or collection have reached their share of max-retry-entries (%d)", limits.RetryEntryCount),
 		admission.QueryLag:         fmt.Sprintf("every query replica of the shard is behind by more than max-query-lag (%s)", limits.QueryLag),
 		admission.Queue:            fmt.Sprintf("the uncommitted writes of the shard or collection have reached their share of max-queued (%d bytes)", limits.QueuedBytes),
+		admission.IndexMemory:      "", // The query node supplies the message.
 	} {
 		a.refusals[reason] = &failure{code: logpb.Code_CODE_OVERLOADED, message: message, retryDelay: reason.GetRetryDelay()}
 		a.refusedRows[reason] = refusedRows.WithLabelValues(reason.String())
@@ -127,6 +150,8 @@ func (a *admissionControl) isDiskLow() bool {
 type recordVerdict struct {
 	insertReason, deleteReason admission.Reason
 	retryEntries               admission.Usage
+	// indexRefusal is set if insertReason is admission.IndexMemory.
+	indexRefusal *failure
 }
 
 // checkRecord runs on the group's worker.
@@ -148,6 +173,9 @@ func (a *admissionControl) checkRecord(g *group, s *shardLog, r record.Record) (
 	if verdict.insertReason = a.insertLimits.CheckRecord(&state, size); verdict.insertReason != admission.Admitted {
 		verdict.deleteReason = a.deleteLimits.CheckRecord(&state, 0)
 	}
+	if verdict.indexRefusal = g.collection.getIndexRefusal(g.worker.now); verdict.indexRefusal != nil {
+		verdict.insertReason = admission.IndexMemory
+	}
 	return verdict
 }
 
@@ -168,5 +196,8 @@ func (a *admissionControl) admitWrite(s *shardLog, verdict recordVerdict, header
 		reason = admission.RetryEntries
 	}
 	a.refusedRows[reason].Add(float64(rowCount))
+	if reason == admission.IndexMemory {
+		return verdict.indexRefusal
+	}
 	return a.refusals[reason]
 }

@@ -29,7 +29,7 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 	if g.role == raft.StateLeader && !g.isServing() && entry.GetTerm() == g.term.Load() && !g.collection.frozen.Load() {
 		g.beginLeadership()
 	}
-	if g.appliedBytes-g.getLastMark().appliedBytes >= markBytesPerShard*int64(len(g.shards)) {
+	if g.appliedBytes-g.getLastMark().appliedBytes >= g.getMarkBytes() {
 		g.addMark()
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +31,11 @@ type collection struct {
 	// groups is indexed by group. Only a group's worker stores its element, which is nil without a replica.
 	groups []atomic.Pointer[group]
 	usage  replicaUsage
+	// headVersion increases after a change of a committedHead, and before another node can learn of the change.
+	// It starts at a random positive value, so that no version of an earlier process is current.
+	headVersion atomic.Uint64
+	// indexRefusal is the last insert refusal that a query node has reported, or nil.
+	indexRefusal atomic.Pointer[reportedRefusal]
 }
 
 // getCollection returns nil for a collection that is unknown, unplaced or dropped.
@@ -128,6 +134,7 @@ func (n *logNode) startCollection(schema *metapb.Collection, placement *metapb.P
 	c := &collection{schema: schema, groups: make([]atomic.Pointer[group], schema.LogGroupCount)}
 	c.placement.Store(placement)
 	c.frozen.Store(isFrozen)
+	c.headVersion.Store(1 + rand.Uint64N(1<<63))
 	for index := range c.schema.LogGroupCount {
 		id := logstore.GroupID{Collection: c.schema.Id, Index: index}
 		storage, w := n.unopened[id], n.getWorker(id)
@@ -153,10 +160,23 @@ func (t *checkpointTable) get(id shard.ID) uint64 {
 	return t.checkpoints[id]
 }
 
-func (t *checkpointTable) observeManifest(id shard.ID, current manifest.Manifest) {
+// advance reports whether checkpoint is new.
+func (t *checkpointTable) advance(id shard.ID, checkpoint uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.checkpoints[id] = max(t.checkpoints[id], current.Checkpoint)
+	isNew := checkpoint > t.checkpoints[id]
+	if isNew {
+		t.checkpoints[id] = checkpoint
+	}
+	return isNew
+}
+
+func (n *logNode) observeManifest(id shard.ID, current manifest.Manifest) {
+	if n.checkpoints.advance(id, current.Checkpoint) {
+		if g := n.getCollection(id.Collection).getGroupOfShard(id.Index); g != nil {
+			g.activate()
+		}
+	}
 }
 
 func (t *checkpointTable) removeCollection(collectionID uint64) {

@@ -61,8 +61,11 @@ type group struct {
 	proposals proposalQueue
 	election  electionState
 	transfer  transferState
+	activity  activityState
 	// queuedBytes is the size of the records that have positions and are not applied.
 	queuedBytes int64
+	// pinned is the log after the last flushed mark, as of the last maintenance.
+	pinned admission.LogSize
 	// creditedBytes maps a lagging follower to the part of appliedBytes that the replay pacer has credited.
 	creditedBytes map[uint64]int64
 	// commitNotices holds at most one unsent append without entries per follower.
@@ -174,6 +177,7 @@ func (g *group) close(code logpb.Code) {
 		g.addBacklogBytes(-s.backlogBytes)
 	}
 	g.addRetryEntries(-g.retryEntryCount)
+	g.node.usage.addPinnedLog(admission.LogSize{}, g.pinned)
 	g.collection.groups[g.id.Index].Store(nil)
 	delete(g.worker.groups, g.id)
 	g.node.metrics.replicas.Dec()

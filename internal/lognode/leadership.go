@@ -30,6 +30,7 @@ func (g *group) beginLeadership() {
 	for _, s := range g.shards {
 		s.committedHead.Store(s.head)
 	}
+	g.collection.headVersion.Add(1)
 	g.publishLeadership()
 	g.node.metrics.elections.Inc()
 	g.node.leaderLoad.ledGroupCount.Add(1)

@@ -9,8 +9,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
-// markBytesPerShard bounds the bytes that a subscription scans before its first record.
-const markBytesPerShard = 128 << 10
+const (
+	// markBytesPerShard bounds the bytes that a subscription scans before its first record.
+	markBytesPerShard = 128 << 10
+	// spareMarkCount is the number of marks that a group may keep beyond those that its bytes require.
+	spareMarkCount = 48
+)
 
 // mark is a group's state after the entry at index. The marks form a sparse index from positions to Raft
 // indexes, and the log is truncated only at a mark.
@@ -38,6 +42,26 @@ func (g *group) addMark() {
 		shards[slot] = shardMark{position: s.head, appliedBytes: s.appliedBytes}
 	}
 	g.marks = append(g.marks, mark{index: g.appliedIndex, appliedBytes: g.appliedBytes, logTime: g.getLogTime(), membership: g.membership, shards: shards})
+}
+
+// getMarkBytes returns the distance at which the group needs another mark.
+func (g *group) getMarkBytes() int64 { return markBytesPerShard * int64(len(g.shards)) }
+
+// thinMarks makes the number of marks depend on the retained bytes, and not on their age. It removes the marks
+// whose neighbors are closest, which opens no gap wider than markBytes. The first and the last two marks stay.
+func thinMarks(marks []mark, markBytes int64) []mark {
+	maxCount := spareMarkCount + 2*int((marks[len(marks)-1].appliedBytes-marks[0].appliedBytes)/markBytes)
+	getGap := func(index int) int64 { return marks[index+1].appliedBytes - marks[index-1].appliedBytes }
+	for len(marks) > maxCount {
+		closest := 1
+		for index := 2; index < len(marks)-2; index++ {
+			if getGap(index) < getGap(closest) {
+				closest = index
+			}
+		}
+		marks = slices.Delete(marks, closest, closest+1)
+	}
+	return marks
 }
 
 // findMark returns the index of the last mark at or before position in the shard at slot, or -1.
@@ -79,6 +103,7 @@ func chooseTruncation(marks []mark, now time.Time, marginBytes int64, marginTime
 func (g *group) runMaintenance() {
 	if g.appliedIndex > g.getLastMark().index {
 		g.addMark()
+		g.marks = thinMarks(g.marks, g.getMarkBytes())
 	}
 	var retryEntryChange, backlogChange int64
 	for slot, s := range g.shards {
@@ -92,13 +117,14 @@ func (g *group) runMaintenance() {
 	}
 	g.addBacklogBytes(backlogChange)
 	g.addRetryEntries(retryEntryChange)
-	g.stampFlushedMarks()
+	g.setPinnedLog(g.stampFlushedMarks())
 	if err := g.truncateLog(); err != nil {
 		g.abort(err)
 	}
 }
 
-func (g *group) stampFlushedMarks() {
+// stampFlushedMarks returns the last mark through which the log needs no further seal.
+func (g *group) stampFlushedMarks() *mark {
 	flushedCount := len(g.marks)
 	for slot, s := range g.shards {
 		flushedCount = min(flushedCount, findMark(g.marks, slot, s.checkpoint)+1)
@@ -106,11 +132,12 @@ func (g *group) stampFlushedMarks() {
 	for index := flushedCount - 1; index >= 0 && g.marks[index].flushedAt.IsZero(); index-- {
 		g.marks[index].flushedAt = g.worker.now
 	}
+	return &g.marks[max(flushedCount-1, 0)]
 }
 
 func (g *group) truncateLog() error {
 	config := g.node.config
-	marginBytes := int64(config.RetentionSize) / int64(len(g.node.workers)*len(g.worker.groups))
+	marginBytes := min(int64(config.RetentionSize), g.node.getPinnedLimit().Bytes/2) / int64(len(g.node.workers)*len(g.worker.groups))
 	chosen := chooseTruncation(g.marks, g.worker.now, marginBytes, config.RetentionTime)
 	// A snapshot rewrites the retry tables, so it must free at least as many bytes as they take.
 	freedBytes := g.marks[chosen].appliedBytes - g.marks[0].appliedBytes

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 // buildTestMarks returns marks of one shard at positions 10, 20, 30 and 40, with 100 bytes per position.
@@ -40,4 +41,22 @@ func TestMarkIsFlushedOnlyWhenEveryShardIs(t *testing.T) {
 	}
 	g.stampFlushedMarks()
 	require.Equal(t, 1, chooseTruncation(g.marks, g.worker.now, 0, 0))
+}
+
+func TestMarkCountFollowsBytesAndNotTime(t *testing.T) {
+	const markBytes = 1000
+	rapid.Check(t, func(t *rapid.T) {
+		marks := []mark{{}}
+		steps := rapid.SliceOfN(rapid.OneOf(rapid.Int64Range(0, 3), rapid.Int64Range(0, markBytes)), 1, 20).Draw(t, "steps")
+		for index := range uint64(2000) {
+			appliedBytes := marks[len(marks)-1].appliedBytes + steps[index%uint64(len(steps))]
+			marks = thinMarks(append(marks, mark{index: index + 1, appliedBytes: appliedBytes}), markBytes)
+		}
+		count := len(marks)
+		require.LessOrEqual(t, int64(count), spareMarkCount+2*marks[count-1].appliedBytes/markBytes)
+		require.Equal(t, []uint64{0, 1999, 2000}, []uint64{marks[0].index, marks[count-2].index, marks[count-1].index})
+		for index := range count - 1 {
+			require.LessOrEqual(t, marks[index+1].appliedBytes-marks[index].appliedBytes, int64(markBytes))
+		}
+	})
 }

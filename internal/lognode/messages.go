@@ -40,6 +40,7 @@ func (g *group) receiveMessage(sender *peer, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgPreVote:
+		g.activate()
 		if !g.admitPreVote(message) {
 			return
 		}

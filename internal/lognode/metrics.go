@@ -18,6 +18,7 @@ type metrics struct {
 	sentMessages      prometheus.Counter
 	replayedBytes     prometheus.Counter
 	releasedGroups    prometheus.Counter
+	pressureSeals     prometheus.Counter
 	replicas          prometheus.Gauge
 	applyLatency      prometheus.Histogram
 }
@@ -31,6 +32,7 @@ func registerMetrics(n *logNode) metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 	registerGauge("veclog_log_backlog_bytes", "Record bytes past the checkpoints, over all replicas.", n.usage.backlogBytes.Load)
+	registerGauge("veclog_log_pinned_bytes", "Record bytes that cannot be truncated until some shard of their group is sealed.", n.usage.pinnedBytes.Load)
 	registerGauge("veclog_log_queued_bytes", "Record bytes that are admitted and not yet applied.", n.usage.queuedBytes.Load)
 	registerGauge("veclog_log_retry_entries", "Entries of all retry tables.", n.usage.retryEntryCount.Load)
 	registerGauge("veclog_log_disk_bytes", "Size of the WAL files.", func() int64 { return n.store.GetUsage().DiskBytes })
@@ -59,6 +61,7 @@ func registerMetrics(n *logNode) metrics {
 		sentMessages:      registerCounter("veclog_log_sent_messages_total", "Raft messages queued for peers."),
 		replayedBytes:     registerCounter("veclog_log_replayed_bytes_total", "Record bytes sent to subscriptions that replay a backlog."),
 		releasedGroups:    registerCounter("veclog_log_released_groups_total", "Leadership transfers started because this node committed far more slowly than a peer."),
+		pressureSeals:     registerCounter("veclog_log_pressure_seals_total", "Shard seals that this node requested in order to truncate its log."),
 		applyLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "veclog_log_apply_latency_seconds",
 			Help:    "Sampled time from a record's commit to a query node's confirmation that it has applied the record.",

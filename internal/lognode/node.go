@@ -44,6 +44,8 @@ type logNode struct {
 	slowDiskUntil atomic.Int64
 	// catchingUpUntil is the uptime until which the node counts as receiving a backlog.
 	catchingUpUntil atomic.Int64
+	// allGroupsActiveUntil is the uptime until which no group counts as idle.
+	allGroupsActiveUntil atomic.Int64
 	// unopened holds the stored replicas whose collection the catalog has not listed; absence deletes
 	// nothing. Only applyCatalog uses it after the start.
 	unopened map[logstore.GroupID]*logstore.Group
@@ -125,8 +127,9 @@ func (n *logNode) serve(ctx context.Context) error {
 	tasks.Go(func() { n.runPeriodically(tickInterval, n.tickWorkers) })
 	tasks.Go(func() { n.runPeriodically(tickInterval, n.sampleLeaderLoad) })
 	tasks.Go(func() { n.followCatalog(snapshot) })
-	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.checkpoints.observeManifest) })
+	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.observeManifest) })
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })
+	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.relieveLogPressure) })
 	tasks.Go(n.publishSyncCounters)
 	tasks.Go(n.reportReadiness)
 	select {

@@ -81,9 +81,7 @@ func (s *probeStream) sendRequests(ctx context.Context) error {
 		queries := s.peer.takeQueries()
 		request := &peerpb.ProbeRequest{Sender: s.peer.node.name}
 		for _, query := range queries {
-			for range query.groups {
-				request.CollectionIds = append(request.CollectionIds, query.collectionID)
-			}
+			request.CollectionIds = append(request.CollectionIds, query.collectionIDs...)
 			request.Groups = append(request.Groups, query.groups...)
 			request.ReplicaIds = append(request.ReplicaIds, query.replicaIDs...)
 		}
@@ -159,6 +157,7 @@ func (p *peer) handleProbeResponse(response *peerpb.ProbeResponse) {
 		p.markUnavailable(errOneWayPartition)
 	} else if !p.available.Swap(true) {
 		p.node.logger.Info("log peer is available", "peer", p.name)
+		p.node.activateAllGroups()
 	}
 }
 
@@ -174,6 +173,7 @@ func (p *peer) markUnavailable(cause error) {
 		p.node.logger.Warn("log peer is unavailable", "peer", p.name, "error", cause)
 		p.node.metrics.peerFailures.Inc()
 		p.resetReplication()
+		p.node.activateAllGroups()
 		p.node.postToGroups((*group).replaceUnavailableLeader)
 	}
 }

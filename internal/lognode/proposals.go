@@ -198,6 +198,7 @@ func (g *group) publishCommittedHeads() {
 				head.Store(r.getLastPosition())
 			}
 		}
+		g.collection.headVersion.Add(1)
 	}
 }
 

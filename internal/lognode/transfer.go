@@ -81,6 +81,9 @@ func (g *group) tickLeadership() error {
 		return nil
 	}
 	members := g.listMembers(g.election.expectedMatch)
+	if !isPlacementReached(members, g.getPlacement().Nodes) {
+		g.activate()
+	}
 	if g.startTransfer(members) || g.startRelease() {
 		return nil
 	}
@@ -137,6 +140,7 @@ func (g *group) transferLeadership(successor uint64) {
 	// A replica that was deposed in this round would forward the request to its new leader.
 	if g.raft.BasicStatus().RaftState == raft.StateLeader {
 		g.raft.TransferLeader(successor)
+		g.activate()
 		g.markDirty()
 	}
 }

@@ -128,8 +128,9 @@ func (w *worker) runRound(now time.Time, output *roundOutput) time.Time {
 func (w *worker) tickGroups() {
 	w.tickCount++
 	slow := w.tickCount%ticksPerSlowTick == 0
+	includesIdleGroups := w.tickCount%ticksPerIdleTick == 0 || w.node.areAllGroupsActive()
 	for _, g := range w.groups {
-		if g.collection.frozen.Load() {
+		if g.collection.frozen.Load() || !g.updateActivity() && !includesIdleGroups {
 			continue
 		}
 		g.tick(slow)

@@ -24,7 +24,7 @@ func newLogConsumer(served *servedShard, fail context.CancelCauseFunc) *logConsu
 
 func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) bool {
 	size := estimateChunkBytes(committed)
-	if !c.shard.memory.tryReserve(size) {
+	if !c.shard.memory.tryReserve(c.shard.id.Collection, size) {
 		c.paused.Notify()
 		return false
 	}
@@ -48,7 +48,7 @@ func (c *logConsumer) Fail(err error) { c.fail(err) }
 func (c *logConsumer) resumeAfterPauses(ctx context.Context, subscription logSubscription, pauses prometheus.Counter) {
 	for c.paused.Wait(ctx) == nil {
 		pauses.Inc()
-		for ctx.Err() == nil && !c.shard.memory.canApplyRecord() {
+		for ctx.Err() == nil && !c.shard.memory.canApplyRecord(c.shard.id.Collection) {
 			wait.Sleep(ctx, memoryPollInterval)
 		}
 		subscription.Resume()

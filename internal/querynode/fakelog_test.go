@@ -6,6 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
@@ -64,6 +65,7 @@ func (s *fakeSubscription) Close() {
 }
 
 func (l *fakeLog) ReadHeads(_ context.Context, _ *metapb.Collection, request logclient.HeadsRequest) (err error) {
+	request.Versions[fakeLogNodeName] = &logpb.HeadVersion{Version: l.getHeadVersion()}
 	for _, shardIndex := range request.Shards {
 		l.updateShard(shardIndex, func(s *fakeShardLog) {
 			if s.isLeaderAbsent {
@@ -75,4 +77,27 @@ func (l *fakeLog) ReadHeads(_ context.Context, _ *metapb.Collection, request log
 		})
 	}
 	return err
+}
+
+const fakeLogNodeName = "log-0"
+
+// getHeadVersion returns 0 while a leader is absent.
+func (l *fakeLog) getHeadVersion() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	version := uint64(1)
+	for index := range l.shards {
+		if l.shards[index].isLeaderAbsent {
+			return 0
+		}
+		version += l.shards[index].Head()
+	}
+	return version
+}
+
+func (l *fakeLog) ConfirmHeads(_ context.Context, versions []logclient.HeadVersions) (isConfirmed []bool) {
+	for _, known := range versions {
+		isConfirmed = append(isConfirmed, known[fakeLogNodeName].Version == l.getHeadVersion())
+	}
+	return isConfirmed
 }

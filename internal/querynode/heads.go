@@ -2,6 +2,7 @@ package querynode
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -24,30 +25,53 @@ func (n *queryNode) readClock() time.Duration { return n.uptime.Read() }
 func (n *queryNode) pollHeads(ctx context.Context) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
-	for ; ctx.Err() == nil; wait.Sleep(ctx, headPollInterval) {
-		for _, collection := range n.getAssignment() {
-			rounds.Go(func() { n.readHeads(ctx, collection) })
+	trackers := map[uint64]*idleTracker{}
+	for pollCount := 0; ctx.Err() == nil; pollCount++ {
+		assigned, now := n.getAssignment(), n.readClock()
+		maps.DeleteFunc(trackers, func(id uint64, tracker *idleTracker) bool { return !tracker.followCollection(assigned[id]) })
+		var proofs []*idleProof
+		for id, collection := range assigned {
+			if trackers[id] == nil {
+				trackers[id] = &idleTracker{collection: collection}
+			}
+			tracker, refusal := trackers[id], n.memory.getInsertRefusal(n.name, id)
+			proof := tracker.getProof()
+			if proof == nil || proof.getTime() < now-maxIdleProofAge || refusal != "" {
+				rounds.Go(func() { n.readHeads(ctx, collection, tracker, refusal) })
+			}
+			if proof != nil && pollCount%pollsPerConfirmation == 0 {
+				proofs = append(proofs, proof)
+			}
 		}
+		if len(proofs) > 0 {
+			rounds.Go(func() { n.renewIdleProofs(ctx, proofs) })
+		}
+		wait.Sleep(ctx, headPollInterval)
 	}
 }
 
-func (n *queryNode) readHeads(ctx context.Context, collection *assignedCollection) {
+func (n *queryNode) readHeads(ctx context.Context, collection *assignedCollection, tracker *idleTracker, insertRefusal string) {
 	ctx, cancel := context.WithTimeout(ctx, headRoundTimeout)
 	defer cancel()
+	versions, isApplied := logclient.HeadVersions{}, true
 	// The clock is read before the request is sent: each head covers every write acknowledged by then.
 	requestTime := n.readClock()
 	err := n.log.ReadHeads(ctx, collection.schema, logclient.HeadsRequest{
-		Shards: collection.shardIndexes,
+		Shards: collection.shardIndexes, InsertRefusal: insertRefusal, Versions: versions,
 		GetApplied: func(shardIndex uint32) (uint64, bool) {
 			served := collection.loaders[shardIndex].shard
 			return served.applied.Load(), collection.isServing[shardIndex] && served.isReadable()
 		},
 		OnHead: func(shardIndex uint32, head uint64) {
-			collection.loaders[shardIndex].shard.observeHead(head, requestTime)
+			served := collection.loaders[shardIndex].shard
+			served.observeHead(head, requestTime)
+			isApplied = isApplied && served.applied.Load() >= head
 		},
 	})
 	if err != nil {
 		n.metrics.incompleteHeadRounds.Inc()
+	} else if isApplied {
+		tracker.recordAppliedRound(collection, versions, requestTime)
 	}
 }
 

@@ -16,3 +16,34 @@ func TestSuspensionExpiresFreshness(t *testing.T) {
 	f.log.updateShard(0, func(s *fakeShardLog) { s.isLeaderAbsent = false })
 	f.requireCurrentRows()
 }
+
+// waitUntilIdle returns once confirmations alone have kept the shards fresh.
+func (f *fixture) waitUntilIdle() {
+	served := f.node.getAssignment()[f.schema.Id].loaders[0].shard
+	f.waitUntil("only the idle proof is fresh", func() bool {
+		return f.node.isFresh(served) && served.getFreshTime()-time.Duration(served.freshTime.Load()) > 3*headPollInterval
+	})
+}
+
+func TestIdleProofEndsWithAnUndeliveredWriteOrALostLeader(t *testing.T) {
+	for name, disturb := range map[string]func(*fixture){
+		"undelivered write": func(f *fixture) {
+			f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = true })
+			f.insertRow(makeKey(0, 0), 1)
+		},
+		"lost leader": func(f *fixture) { f.log.updateShard(0, func(s *fakeShardLog) { s.isLeaderAbsent = true }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t).startNode()
+			f.waitUntilIdle()
+			disturb(f)
+			disturbanceTime, loaders := f.node.readClock(), f.node.getAssignment()[f.schema.Id].loaders
+			f.waitUntil("the other shard stays fresh", func() bool { return loaders[1].shard.getFreshTime() > disturbanceTime+maxStaleness })
+			require.LessOrEqual(t, loaders[0].shard.getFreshTime(), disturbanceTime)
+
+			f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped, s.isLeaderAbsent = false, false })
+			f.requireCurrentRows()
+			f.waitUntilIdle()
+		})
+	}
+}

@@ -147,7 +147,7 @@ func (l *shardLoader) rebuildReplica(ctx context.Context) error {
 		return err
 	}
 	defer l.rebuildSlots.Release(1)
-	if err := l.memory.checkIndexLimit(); err != nil {
+	if err := l.memory.checkIndexLimit(l.schema.Id); err != nil {
 		return err
 	}
 	// A rebuild can take seconds, so it runs on the detached replica and not under the shard's mutex.

@@ -2,10 +2,12 @@ package querynode
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 	memoryPollInterval = 20 * time.Millisecond
 	// gcPercent is low because a large heap is mostly key indexes, which hold no pointers and cost nothing to mark.
 	gcPercent = 50
+	// indexFreeMultiple divides the index memory as the log nodes divide their budgets: a collection may hold this
+	// multiple of what is still free. Alone it gets 8/9, and the other collections can still grow after that.
+	indexFreeMultiple = 8
 )
 
 // memoryBudget divides the node's memory limit among its uses, and tracks them.
@@ -25,11 +30,17 @@ type memoryBudget struct {
 	// reached only if spilling fails or is slower than the logs.
 	spillThreshold, growingLimit int64
 	isSpillFailing               atomic.Bool
+	// spillNeeded is notified by each record that leaves the chunks above spillThreshold.
+	spillNeeded wait.Signal
 	// reservedBytes bounds the chunks that the records being applied will allocate.
 	reservedBytes atomic.Int64
 
+	// indexBytes is the sum of collectionIndexBytes. Inserts are refused so that it stays below indexLimit.
 	indexBytes atomic.Int64
 	indexLimit int64
+	// indexMutex guards collectionIndexBytes, which is keyed by collection ID and has no zero values.
+	indexMutex           sync.Mutex
+	collectionIndexBytes map[uint64]int64
 	// segmentLimit bounds the sealed segments that cannot be mapped.
 	segmentLimit     int64
 	attributeIndexes *attributeindex.Cache
@@ -42,6 +53,7 @@ type memoryBudget struct {
 func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), indexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 16}
 	b.attributeIndexes = attributeindex.NewCache(memoryLimit / 16)
+	b.spillNeeded, b.collectionIndexBytes = wait.NewSignal(), map[uint64]int64{}
 	b.responseLimit = memoryLimit / 16
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	b.heapLimit = memoryLimit - b.growingLimit
@@ -61,32 +73,79 @@ func (b *memoryBudget) getSpillFileSize() int64 {
 
 func (b *memoryBudget) getGrowingBytes() int64 { return b.allocator.allocatedBytes.Load() }
 
-func (b *memoryBudget) canApplyRecord() bool { return b.isWithinLimits(b.reservedBytes.Load()) }
+func (b *memoryBudget) canApplyRecord(collectionID uint64) bool {
+	return b.isWithinLimits(collectionID, b.reservedBytes.Load())
+}
 
-func (b *memoryBudget) isWithinLimits(reservedBytes int64) bool {
-	return b.getGrowingBytes()+reservedBytes <= b.growingLimit && b.indexBytes.Load() <= b.indexLimit
+func (b *memoryBudget) isWithinLimits(collectionID uint64, reservedBytes int64) bool {
+	return b.getGrowingBytes()+reservedBytes <= b.growingLimit && !b.isIndexOverrun(collectionID)
 }
 
 // tryReserve admits a record unless the limit is exceeded with those that other log streams are applying. The
 // node therefore exceeds growingLimit by at most one record. After a success the caller calls releaseReservation.
-func (b *memoryBudget) tryReserve(size int64) bool {
-	if b.isWithinLimits(b.reservedBytes.Add(size) - size) {
+func (b *memoryBudget) tryReserve(collectionID uint64, size int64) bool {
+	if b.isWithinLimits(collectionID, b.reservedBytes.Add(size)-size) {
 		return true
 	}
 	b.releaseReservation(size)
 	return false
 }
 
-func (b *memoryBudget) releaseReservation(size int64) { b.reservedBytes.Add(-size) }
+func (b *memoryBudget) releaseReservation(size int64) {
+	b.reservedBytes.Add(-size)
+	if b.getGrowingBytes() > b.spillThreshold {
+		b.spillNeeded.Notify()
+	}
+}
 
 // isExhausted reports whether growing rows fill both the memory and the disk.
 func (b *memoryBudget) isExhausted() bool {
 	return b.getGrowingBytes() > b.growingLimit && b.isSpillFailing.Load()
 }
 
-func (b *memoryBudget) checkIndexLimit() error {
-	if size := b.indexBytes.Load(); size > b.indexLimit {
-		return fmt.Errorf("key indexes take %d bytes, over the limit of %d (half of --memory-limit); raise it or add query nodes", size, b.indexLimit)
+// addIndexBytes accounts for memory that grows with a collection's rows. change may be negative.
+func (b *memoryBudget) addIndexBytes(collectionID uint64, change int64) {
+	b.indexMutex.Lock()
+	defer b.indexMutex.Unlock()
+	b.indexBytes.Add(change)
+	if b.collectionIndexBytes[collectionID] += change; b.collectionIndexBytes[collectionID] == 0 {
+		delete(b.collectionIndexBytes, collectionID)
+	}
+}
+
+func (b *memoryBudget) getIndexBytes(collectionID uint64) int64 {
+	b.indexMutex.Lock()
+	defer b.indexMutex.Unlock()
+	return b.collectionIndexBytes[collectionID]
+}
+
+// exceedsIndexShare reports whether the collection holds more than its share of limit.
+func (b *memoryBudget) exceedsIndexShare(collectionID uint64, limit int64) bool {
+	nodeBytes := b.indexBytes.Load()
+	share := indexFreeMultiple * (limit - nodeBytes)
+	// The first comparison usually saves the lock.
+	return nodeBytes > share && b.getIndexBytes(collectionID) > share
+}
+
+// getInsertRefusal returns the message with which the log must refuse the collection's inserts, or "".
+func (b *memoryBudget) getInsertRefusal(nodeName string, collectionID uint64) string {
+	if !b.exceedsIndexShare(collectionID, b.indexLimit) {
+		return ""
+	}
+	return fmt.Sprintf("the collection's indexes on query node %s take %d bytes, its share of %d (half of --memory-limit); delete rows, raise the limit or add query nodes",
+		nodeName, b.getIndexBytes(collectionID), b.indexLimit)
+}
+
+// isIndexOverrun is the last resort before the process runs out of memory. Refusals cannot prevent an overrun by
+// rows that were accepted while the node was down, or by shards that move to it.
+func (b *memoryBudget) isIndexOverrun(collectionID uint64) bool {
+	return b.exceedsIndexShare(collectionID, b.indexLimit+b.indexLimit/4)
+}
+
+// checkIndexLimit returns an error while the collection's shards may neither load nor apply records.
+func (b *memoryBudget) checkIndexLimit(collectionID uint64) error {
+	if b.isIndexOverrun(collectionID) {
+		return fmt.Errorf("key indexes take %d bytes, over the limit of %d (half of --memory-limit); raise it or add query nodes", b.indexBytes.Load(), b.indexLimit)
 	}
 	return nil
 }

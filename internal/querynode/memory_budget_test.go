@@ -9,12 +9,35 @@ import (
 func TestConcurrentRecordsExceedGrowingLimitByAtMostOne(t *testing.T) {
 	budget := newMemoryBudget(1<<30, 1<<20)
 	recordSize := budget.growingLimit * 2 / 3
-	require.True(t, budget.tryReserve(recordSize))
-	require.True(t, budget.tryReserve(recordSize))
-	require.False(t, budget.tryReserve(1))
-	require.False(t, budget.canApplyRecord())
+	require.True(t, budget.tryReserve(1, recordSize))
+	require.True(t, budget.tryReserve(1, recordSize))
+	require.False(t, budget.tryReserve(1, 1))
+	require.False(t, budget.canApplyRecord(1))
 
 	budget.releaseReservation(recordSize)
-	require.True(t, budget.canApplyRecord())
-	require.True(t, budget.tryReserve(10*budget.growingLimit), "a record above the limit must not wait for ever")
+	require.True(t, budget.canApplyRecord(1))
+	require.True(t, budget.tryReserve(1, 10*budget.growingLimit), "a record above the limit must not wait for ever")
+}
+
+func TestIndexMemoryRefusesAndPausesOnlyLargeCollections(t *testing.T) {
+	const large, small = 1, 2
+	budget := newMemoryBudget(1800, 1<<20)
+	budget.addIndexBytes(small, 1)
+	budget.addIndexBytes(large, 790)
+	require.Empty(t, budget.getInsertRefusal("query-0", large))
+
+	budget.addIndexBytes(large, 20)
+	require.Contains(t, budget.getInsertRefusal("query-0", large), "query-0")
+	require.Empty(t, budget.getInsertRefusal("query-0", small))
+	budget.addIndexBytes(large, 100)
+	require.True(t, budget.canApplyRecord(large), "rows that were accepted before the refusal are applied")
+
+	budget.addIndexBytes(large, 100)
+	require.False(t, budget.canApplyRecord(large))
+	require.True(t, budget.canApplyRecord(small))
+	require.NoError(t, budget.checkIndexLimit(small))
+
+	budget.addIndexBytes(large, -1010)
+	require.Empty(t, budget.getInsertRefusal("query-0", large))
+	require.NotContains(t, budget.collectionIndexBytes, uint64(large))
 }

@@ -75,6 +75,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 type logReader interface {
 	Subscribe(schema *metapb.Collection, shardIndex uint32, afterPosition uint64, consumer logclient.Consumer) logSubscription
 	ReadHeads(context.Context, *metapb.Collection, logclient.HeadsRequest) error
+	ConfirmHeads(context.Context, []logclient.HeadVersions) (isConfirmed []bool)
 }
 
 type logSubscription interface {

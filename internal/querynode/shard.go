@@ -25,6 +25,8 @@ type servedShard struct {
 	applied atomic.Uint64
 	// freshTime is replica.NeverFresh while the shard hands out no views.
 	freshTime atomic.Int64
+	// idleProof, if not nil, extends freshTime.
+	idleProof atomic.Pointer[idleProof]
 	// isDamaged is set from a report of damage until the replica is discarded.
 	isDamaged atomic.Bool
 	// loadError is nil unless the latest load or handoff failed.
@@ -56,8 +58,6 @@ func newServedShard(id shard.ID, space vector.Space, memory *memoryBudget) *serv
 	s.freshTime.Store(int64(replica.NeverFresh))
 	return s
 }
-
-func (s *servedShard) getFreshTime() time.Duration { return time.Duration(s.freshTime.Load()) }
 
 // isReadable reports whether the shard is loaded, has applied a confirmed head and has no known damage.
 func (s *servedShard) isReadable() bool {
@@ -107,7 +107,7 @@ func (s *servedShard) publishProgressLocked() {
 		s.freshness.ObserveApplied(s.replica.Applied())
 		freshTime = s.freshness.GetFreshTime()
 	}
-	freshTimeChanged := freshTime != s.getFreshTime()
+	freshTimeChanged := freshTime != time.Duration(s.freshTime.Load())
 	if freshTimeChanged {
 		s.freshTime.Store(int64(freshTime))
 	}
@@ -123,7 +123,7 @@ func (s *servedShard) accountIndexLocked() {
 		indexBytes = s.replica.GetIndexBytes()
 	}
 	if indexBytes != s.indexBytes {
-		s.memory.indexBytes.Add(indexBytes - s.indexBytes)
+		s.memory.addIndexBytes(s.id.Collection, indexBytes-s.indexBytes)
 		s.indexBytes = indexBytes
 	}
 }

@@ -27,6 +27,7 @@ func (n *queryNode) spillExcessChunks(ctx context.Context) {
 		excessBytes := n.memory.getGrowingBytes() - n.memory.spillThreshold
 		if excessBytes <= 0 {
 			n.memory.isSpillFailing.Store(false)
+			_ = n.memory.spillNeeded.Wait(ctx) // The loop ends with ctx.
 			continue
 		}
 		err := n.spillShards(ctx, excessBytes)

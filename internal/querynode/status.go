@@ -82,7 +82,7 @@ func (n *queryNode) newShardStatus(served *servedShard) *querypb.ShardStatus {
 	shardStatus := &querypb.ShardStatus{CollectionId: served.id.Collection, Shard: served.id.Index, IsFresh: n.isFresh(served), Head: served.getHead()}
 	if err := served.loadError.Load(); err != nil {
 		shardStatus.LoadError = strings.ToValidUTF8((*err).Error(), "?")
-	} else if err := n.memory.checkIndexLimit(); err != nil {
+	} else if err := n.memory.checkIndexLimit(served.id.Collection); err != nil {
 		shardStatus.LoadError = err.Error()
 	}
 	return shardStatus

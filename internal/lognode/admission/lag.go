@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// reportLifetime is how long a report counts. Without a live query replica, no lag refuses a write.
-	reportLifetime = 2 * time.Second
+	// ReportLifetime is how long a query node's report counts. Without a live query replica, none refuses a write.
+	ReportLifetime = 2 * time.Second
 	maxHeadSamples = 64
 )
 
@@ -47,7 +47,7 @@ func (t *LagTracker) RecordReport(now time.Time, applied, head uint64) {
 func (t *LagTracker) GetLag(now time.Time) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.samples) == 0 || now.Sub(t.reportTime) > reportLifetime {
+	if len(t.samples) == 0 || now.Sub(t.reportTime) > ReportLifetime {
 		return 0
 	}
 	return t.reportTime.Sub(t.samples[0].time)

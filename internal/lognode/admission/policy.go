@@ -26,6 +26,8 @@ type Reason uint8
 // Reasons with a longer retry delay come first, and take precedence.
 const (
 	Admitted Reason = iota
+	// IndexMemory is decided by a query node, and never refuses a delete.
+	IndexMemory
 	ShardBacklog
 	NodeBacklog
 	DiskSpace
@@ -38,7 +40,7 @@ const (
 )
 
 var reasonNames = [ReasonCount]string{
-	"admitted", "shard_backlog", "node_backlog", "disk_space", "replica_disk_space", "stored_entries", "retry_entries", "query_lag", "queue",
+	"admitted", "index_memory", "shard_backlog", "node_backlog", "disk_space", "replica_disk_space", "stored_entries", "retry_entries", "query_lag", "queue",
 }
 
 // String returns the reason as a metric label.

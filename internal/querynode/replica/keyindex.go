@@ -1,13 +1,16 @@
 package replica
 
 import (
+	"math"
 	"unsafe"
 )
 
 const (
 	// The index is split into partitions, so that one resize moves a sixteenth of the entries.
-	partitionBits        = 4
-	minimumPartitionSize = 8
+	partitionBits         = 4
+	minimumPartitionSize  = 8
+	partitionGrowthFactor = 1.5
+	maxLoadPercent        = 85
 )
 
 // keyStore resolves the positions that a keyIndex holds.
@@ -23,8 +26,7 @@ type keyIndex struct {
 	slotCount  int
 }
 
-// indexPartition is a linear-probing table. A resize leaves it 56% full and it grows at 85%,
-// which costs 14 to 22 bytes per key.
+// indexPartition is a linear-probing table. It grows at 85% full, which leaves it 57% full.
 type indexPartition struct {
 	entries  []indexEntry
 	keyCount int
@@ -50,8 +52,8 @@ func (x *keyIndex) get(hash uint64, key []byte, keys keyStore) uint64 {
 // put maps key to position. It returns the previous position, or 0 if key was absent.
 func (x *keyIndex) put(hash uint64, key []byte, position uint64, keys keyStore) uint64 {
 	partition := x.getPartition(hash)
-	if (partition.keyCount+1)*100 > len(partition.entries)*85 {
-		x.resizePartition(partition)
+	if (partition.keyCount+1)*100 > len(partition.entries)*maxLoadPercent {
+		x.resizePartition(int(hash>>(64-partitionBits)), partition.keyCount+1)
 	}
 	slot, previous := partition.findSlot(uint32(hash), key, keys)
 	partition.entries[slot] = indexEntry{uint32(hash), uint32(position), uint32(position >> 32)}
@@ -78,26 +80,30 @@ func (x *keyIndex) remove(hash uint64, key []byte, keys keyStore) uint64 {
 func (x *keyIndex) shrink() {
 	for index := range x.partitions {
 		partition := &x.partitions[index]
-		if len(partition.entries) > max(2*partition.keyCount, minimumPartitionSize) {
-			x.resizePartition(partition)
+		if len(partition.entries) > max(2*partition.keyCount, 2*minimumPartitionSize) {
+			x.resizePartition(index, partition.keyCount)
 		}
 	}
 }
 
-// reserve sizes an empty index for keyCount keys, at 70% full.
+// reserve sizes an empty index for keyCount keys.
 func (x *keyIndex) reserve(keyCount int) {
 	for index := range x.partitions {
-		x.setPartitionSize(&x.partitions[index], keyCount/len(x.partitions)*100/70)
+		x.resizePartition(index, keyCount/len(x.partitions))
 	}
 }
 
-func (x *keyIndex) resizePartition(partition *indexPartition) {
-	x.setPartitionSize(partition, partition.keyCount*100/56)
-}
-
-func (x *keyIndex) setPartitionSize(partition *indexPartition, slotCount int) {
+// resizePartition selects the partition's smallest size that holds keyCount keys. The partitions' sizes are staggered,
+// so that they grow one after another and the index stays near 17 bytes per key. If they grew together, the
+// index could pass the node's memory limit between two checks.
+func (x *keyIndex) resizePartition(index, keyCount int) {
+	slotCount := minimumPartitionSize * math.Pow(partitionGrowthFactor, float64(index)/float64(len(x.partitions)))
+	for keyCount*100 > int(slotCount)*maxLoadPercent {
+		slotCount *= partitionGrowthFactor
+	}
+	partition := &x.partitions[index]
 	x.slotCount -= len(partition.entries)
-	partition.resize(max(slotCount, minimumPartitionSize))
+	partition.resize(int(slotCount))
 	x.slotCount += len(partition.entries)
 }
 

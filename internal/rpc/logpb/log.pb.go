@@ -739,8 +739,10 @@ type ReadHeadsRequest struct {
 	// A query node reports, for admission control, that it serves serving_shards[i] at applied_positions[i].
 	ServingShards    []uint32 `protobuf:"varint,3,rep,packed,name=serving_shards,json=servingShards,proto3" json:"serving_shards,omitempty"`
 	AppliedPositions []uint64 `protobuf:"varint,4,rep,packed,name=applied_positions,json=appliedPositions,proto3" json:"applied_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by a query node whose index memory takes no more inserts of the collection. It names the limit.
+	InsertRefusal string `protobuf:"bytes,5,opt,name=insert_refusal,json=insertRefusal,proto3" json:"insert_refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadHeadsRequest) Reset() {
@@ -801,13 +803,22 @@ func (x *ReadHeadsRequest) GetAppliedPositions() []uint64 {
 	return nil
 }
 
+func (x *ReadHeadsRequest) GetInsertRefusal() string {
+	if x != nil {
+		return x.InsertRefusal
+	}
+	return ""
+}
+
 type ReadHeadsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// heads[i] is the confirmed head of shards[i].
 	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Heads  []uint64 `protobuf:"varint,2,rep,packed,name=heads,proto3" json:"heads,omitempty"`
 	// Shards whose head this node cannot confirm.
-	FailedShards  []uint32 `protobuf:"varint,3,rep,packed,name=failed_shards,json=failedShards,proto3" json:"failed_shards,omitempty"`
+	FailedShards []uint32 `protobuf:"varint,3,rep,packed,name=failed_shards,json=failedShards,proto3" json:"failed_shards,omitempty"`
+	// Changes whenever a head of the collection changes on this node. It is 0 from a node without ConfirmHeads.
+	Version       uint64 `protobuf:"fixed64,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,6 +874,163 @@ func (x *ReadHeadsResponse) GetFailedShards() []uint32 {
 	return nil
 }
 
+func (x *ReadHeadsResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// HeadVersion identifies the heads that one log node returned for some groups of a collection.
+type HeadVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	Groups        []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadVersion) Reset() {
+	*x = HeadVersion{}
+	mi := &file_internal_rpc_logpb_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadVersion) ProtoMessage() {}
+
+func (x *HeadVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_logpb_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadVersion.ProtoReflect.Descriptor instead.
+func (*HeadVersion) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_logpb_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HeadVersion) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *HeadVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HeadVersion) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type ConfirmHeadsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      []*HeadVersion         `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmHeadsRequest) Reset() {
+	*x = ConfirmHeadsRequest{}
+	mi := &file_internal_rpc_logpb_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmHeadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmHeadsRequest) ProtoMessage() {}
+
+func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_logpb_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmHeadsRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmHeadsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_logpb_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ConfirmHeadsRequest) GetVersions() []*HeadVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+type ConfirmHeadsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// is_confirmed[i] is true if versions[i] is current, and the node has confirmed that it leads all of its groups.
+	IsConfirmed   []bool `protobuf:"varint,1,rep,packed,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmHeadsResponse) Reset() {
+	*x = ConfirmHeadsResponse{}
+	mi := &file_internal_rpc_logpb_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmHeadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmHeadsResponse) ProtoMessage() {}
+
+func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_logpb_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmHeadsResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmHeadsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_logpb_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConfirmHeadsResponse) GetIsConfirmed() []bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return nil
+}
+
 var File_internal_rpc_logpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_logpb_log_proto_rawDesc = "" +
@@ -914,16 +1082,26 @@ const file_internal_rpc_logpb_log_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\f \x01(\bR\fisCatchingUp\"`\n" +
 	"\x0fSubscriptionEnd\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12$\n" +
-	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xa3\x01\n" +
+	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xca\x01\n" +
 	"\x10ReadHeadsRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12%\n" +
 	"\x0eserving_shards\x18\x03 \x03(\rR\rservingShards\x12+\n" +
-	"\x11applied_positions\x18\x04 \x03(\x04R\x10appliedPositions\"f\n" +
+	"\x11applied_positions\x18\x04 \x03(\x04R\x10appliedPositions\x12%\n" +
+	"\x0einsert_refusal\x18\x05 \x01(\tR\rinsertRefusal\"\x80\x01\n" +
 	"\x11ReadHeadsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05heads\x18\x02 \x03(\x04R\x05heads\x12#\n" +
-	"\rfailed_shards\x18\x03 \x03(\rR\ffailedShards*\xb3\x01\n" +
+	"\rfailed_shards\x18\x03 \x03(\rR\ffailedShards\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x06R\aversion\"d\n" +
+	"\vHeadVersion\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"J\n" +
+	"\x13ConfirmHeadsRequest\x123\n" +
+	"\bversions\x18\x01 \x03(\v2\x17.veclog.log.HeadVersionR\bversions\"9\n" +
+	"\x14ConfirmHeadsResponse\x12!\n" +
+	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmed*\xb3\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x01\x12\x13\n" +
@@ -932,12 +1110,13 @@ const file_internal_rpc_logpb_log_proto_rawDesc = "" +
 	"\x15CODE_PAYLOAD_MISMATCH\x10\x04\x12\x10\n" +
 	"\fCODE_EXPIRED\x10\x05\x12\x10\n" +
 	"\fCODE_DROPPED\x10\x06\x12\x12\n" +
-	"\x0eCODE_TRUNCATED\x10\a2\xb9\x02\n" +
+	"\x0eCODE_TRUNCATED\x10\a2\x8c\x03\n" +
 	"\x03Log\x12S\n" +
 	"\fWatchLeaders\x12\x1f.veclog.log.WatchLeadersRequest\x1a .veclog.log.WatchLeadersResponse0\x01\x12C\n" +
 	"\x06Append\x12\x19.veclog.log.AppendRequest\x1a\x1a.veclog.log.AppendResponse(\x010\x01\x12L\n" +
 	"\tSubscribe\x12\x1c.veclog.log.SubscribeRequest\x1a\x1d.veclog.log.SubscribeResponse(\x010\x01\x12J\n" +
-	"\tReadHeads\x12\x1c.veclog.log.ReadHeadsRequest\x1a\x1d.veclog.log.ReadHeadsResponse0\x01B7Z5github.com/gunnarsen-visual/veclog/internal/rpc/logpbb\x06proto3"
+	"\tReadHeads\x12\x1c.veclog.log.ReadHeadsRequest\x1a\x1d.veclog.log.ReadHeadsResponse0\x01\x12Q\n" +
+	"\fConfirmHeads\x12\x1f.veclog.log.ConfirmHeadsRequest\x1a .veclog.log.ConfirmHeadsResponseB7Z5github.com/gunnarsen-visual/veclog/internal/rpc/logpbb\x06proto3"
 
 var (
 	file_internal_rpc_logpb_log_proto_rawDescOnce sync.Once
@@ -952,7 +1131,7 @@ func file_internal_rpc_logpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_logpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_rpc_logpb_log_proto_goTypes = []any{
 	(Code)(0),                    // 0: veclog.log.Code
 	(*WatchLeadersRequest)(nil),  // 1: veclog.log.WatchLeadersRequest
@@ -967,6 +1146,9 @@ var file_internal_rpc_logpb_log_proto_goTypes = []any{
 	(*SubscriptionEnd)(nil),      // 10: veclog.log.SubscriptionEnd
 	(*ReadHeadsRequest)(nil),     // 11: veclog.log.ReadHeadsRequest
 	(*ReadHeadsResponse)(nil),    // 12: veclog.log.ReadHeadsResponse
+	(*HeadVersion)(nil),          // 13: veclog.log.HeadVersion
+	(*ConfirmHeadsRequest)(nil),  // 14: veclog.log.ConfirmHeadsRequest
+	(*ConfirmHeadsResponse)(nil), // 15: veclog.log.ConfirmHeadsResponse
 }
 var file_internal_rpc_logpb_log_proto_depIdxs = []int32{
 	2,  // 0: veclog.log.WatchLeadersResponse.leaderships:type_name -> veclog.log.Leadership
@@ -975,19 +1157,22 @@ var file_internal_rpc_logpb_log_proto_depIdxs = []int32{
 	8,  // 3: veclog.log.SubscribeRequest.starts:type_name -> veclog.log.SubscriptionStart
 	10, // 4: veclog.log.SubscribeResponse.ends:type_name -> veclog.log.SubscriptionEnd
 	0,  // 5: veclog.log.SubscriptionEnd.code:type_name -> veclog.log.Code
-	1,  // 6: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
-	4,  // 7: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
-	7,  // 8: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
-	11, // 9: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
-	3,  // 10: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
-	5,  // 11: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
-	9,  // 12: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
-	12, // 13: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 6: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
+	1,  // 7: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
+	4,  // 8: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
+	7,  // 9: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
+	11, // 10: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
+	14, // 11: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
+	3,  // 12: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
+	5,  // 13: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
+	9,  // 14: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
+	12, // 15: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
+	15, // 16: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_logpb_log_proto_init() }
@@ -1001,7 +1186,7 @@ func file_internal_rpc_logpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_logpb_log_proto_rawDesc), len(file_internal_rpc_logpb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Log_Append_FullMethodName       = "/veclog.log.Log/Append"
 	Log_Subscribe_FullMethodName    = "/veclog.log.Log/Subscribe"
 	Log_ReadHeads_FullMethodName    = "/veclog.log.Log/ReadHeads"
+	Log_ConfirmHeads_FullMethodName = "/veclog.log.Log/ConfirmHeads"
 )
 
 // LogClient is the client API for Log service.
@@ -40,6 +41,8 @@ type LogClient interface {
 	Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error)
 	// Answers every requested shard exactly once, as its group confirms leadership.
 	ReadHeads(ctx context.Context, in *ReadHeadsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadHeadsResponse], error)
+	// Confirms that the heads which earlier ReadHeads calls returned are still the confirmed heads.
+	ConfirmHeads(ctx context.Context, in *ConfirmHeadsRequest, opts ...grpc.CallOption) (*ConfirmHeadsResponse, error)
 }
 
 type logClient struct {
@@ -114,6 +117,16 @@ func (c *logClient) ReadHeads(ctx context.Context, in *ReadHeadsRequest, opts ..
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Log_ReadHeadsClient = grpc.ServerStreamingClient[ReadHeadsResponse]
 
+func (c *logClient) ConfirmHeads(ctx context.Context, in *ConfirmHeadsRequest, opts ...grpc.CallOption) (*ConfirmHeadsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmHeadsResponse)
+	err := c.cc.Invoke(ctx, Log_ConfirmHeads_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LogServer is the server API for Log service.
 // All implementations must embed UnimplementedLogServer
 // for forward compatibility.
@@ -129,6 +142,8 @@ type LogServer interface {
 	Subscribe(grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]) error
 	// Answers every requested shard exactly once, as its group confirms leadership.
 	ReadHeads(*ReadHeadsRequest, grpc.ServerStreamingServer[ReadHeadsResponse]) error
+	// Confirms that the heads which earlier ReadHeads calls returned are still the confirmed heads.
+	ConfirmHeads(context.Context, *ConfirmHeadsRequest) (*ConfirmHeadsResponse, error)
 	mustEmbedUnimplementedLogServer()
 }
 
@@ -150,6 +165,9 @@ func (UnimplementedLogServer) Subscribe(grpc.BidiStreamingServer[SubscribeReques
 }
 func (UnimplementedLogServer) ReadHeads(*ReadHeadsRequest, grpc.ServerStreamingServer[ReadHeadsResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadHeads not implemented")
+}
+func (UnimplementedLogServer) ConfirmHeads(context.Context, *ConfirmHeadsRequest) (*ConfirmHeadsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmHeads not implemented")
 }
 func (UnimplementedLogServer) mustEmbedUnimplementedLogServer() {}
 func (UnimplementedLogServer) testEmbeddedByValue()             {}
@@ -208,13 +226,36 @@ func _Log_ReadHeads_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Log_ReadHeadsServer = grpc.ServerStreamingServer[ReadHeadsResponse]
 
+func _Log_ConfirmHeads_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmHeadsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).ConfirmHeads(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_ConfirmHeads_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).ConfirmHeads(ctx, req.(*ConfirmHeadsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Log_ServiceDesc is the grpc.ServiceDesc for Log service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Log_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "veclog.log.Log",
 	HandlerType: (*LogServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ConfirmHeads",
+			Handler:    _Log_ConfirmHeads_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "WatchLeaders",

@@ -1,0 +1,102 @@
+package lognode
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
+)
+
+// A group's log is pinned from the oldest unsealed row of any of its shards, so a cold shard with a long seal
+// interval pins all that a busy shard writes. Each replica therefore requests seals when its own node runs short.
+const (
+	pressureCheckInterval = ticksPerSlowTick * tickInterval
+	// sealRequestTimeout only ends the wait. A flush node keeps the request.
+	sealRequestTimeout = time.Second
+)
+
+// pinnedGroup lists the shards that pin a group's log, with their heads.
+type pinnedGroup struct {
+	group     *group
+	fraction  float64
+	shards    []uint32
+	positions []uint64
+}
+
+func (u *nodeUsage) addPinnedLog(added, removed admission.LogSize) {
+	if added != removed {
+		u.pinnedBytes.Add(added.Bytes - removed.Bytes)
+		u.pinnedEntryCount.Add(added.EntryCount - removed.EntryCount)
+	}
+}
+
+func (g *group) setPinnedLog(lastFlushed *mark) {
+	pinned := admission.LogSize{Bytes: g.appliedBytes - lastFlushed.appliedBytes, EntryCount: int64(g.appliedIndex - lastFlushed.index)}
+	g.node.usage.addPinnedLog(pinned, g.pinned)
+	g.pinned = pinned
+}
+
+func (n *logNode) getPinnedLimit() admission.LogSize {
+	return n.admission.insertLimits.GetPinnedLimit(n.usage.walBytes.Load(), n.usage.freeDiskBytes.Load())
+}
+
+// relieveLogPressure seals the groups that pin the most, until the others pin half of the limit.
+func (n *logNode) relieveLogPressure() {
+	limit := n.getPinnedLimit()
+	fraction := admission.LogSize{Bytes: n.usage.pinnedBytes.Load(), EntryCount: n.usage.pinnedEntryCount.Load()}.GetFraction(limit)
+	if fraction < 1 {
+		return
+	}
+	groups, err := collectFromGroups(n.ctx, n, func(g *group) (pinnedGroup, bool) {
+		pinned := pinnedGroup{group: g, fraction: g.pinned.GetFraction(limit)}
+		for _, s := range g.shards {
+			if s.checkpoint < s.head && !g.collection.frozen.Load() {
+				pinned.shards, pinned.positions = append(pinned.shards, s.id.Index), append(pinned.positions, s.head)
+			}
+		}
+		return pinned, pinned.fraction > 0
+	})
+	if err != nil {
+		return
+	}
+	slices.SortFunc(groups, func(a, b pinnedGroup) int { return cmp.Compare(b.fraction, a.fraction) })
+	count := 0
+	for ; count < len(groups) && fraction > 0.5; count++ {
+		fraction -= groups[count].fraction
+	}
+	n.requestSeals(groups[:count])
+}
+
+// requestSeals ignores failures, because the next check repeats the requests.
+func (n *logNode) requestSeals(groups []pinnedGroup) {
+	type destination struct {
+		node         string
+		collectionID uint64
+	}
+	requests := map[destination]*flushpb.SealRequest{}
+	for _, pinned := range groups {
+		placements := pinned.group.collection.placement.Load().Shards
+		for index, shardIndex := range pinned.shards {
+			key := destination{placements[shardIndex].FlushNode, pinned.group.id.Collection}
+			if requests[key] == nil {
+				requests[key] = &flushpb.SealRequest{CollectionId: key.collectionID}
+			}
+			request := requests[key]
+			request.Shards, request.Positions = append(request.Shards, shardIndex), append(request.Positions, pinned.positions[index])
+		}
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, sealRequestTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for key, request := range requests {
+		if connection, err := n.runtime.Connect(key.node); err == nil {
+			n.metrics.pressureSeals.Add(float64(len(request.Shards)))
+			calls.Go(func() { _, _ = flushpb.NewFlushClient(connection).Seal(ctx, request) })
+		}
+	}
+	calls.Wait()
+}
