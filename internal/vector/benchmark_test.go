@@ -93,6 +93,20 @@ func BenchmarkSearch(b *testing.B) {
 	}
 }
 
+func BenchmarkSearchWithoutCodes(b *testing.B) {
+	for _, dimension := range []int{64, 768} {
+		for _, omitsCodes := range []bool{false, true} {
+			space := Space{Dimension: dimension, Metric: Cosine, OmitsCodes: omitsCodes}
+			sources, queryVectors := generateDataSet(space, "gaussian", 100_000_000/dimension, 64)
+			for _, batchSize := range []int{1, 3, 4, 16, 256} {
+				b.Run(fmt.Sprintf("dimension=%d/omits_codes=%t/batch=%d", dimension, omitsCodes, batchSize), func(b *testing.B) {
+					runSearches(b, space, sources, queryVectors, batchSize, 10, 0)
+				})
+			}
+		}
+	}
+}
+
 func BenchmarkWriteCodes(b *testing.B) {
 	const rowCount = 4096
 	for _, dimension := range []int{64, 768} {

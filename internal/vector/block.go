@@ -31,6 +31,9 @@ type Block struct {
 
 // GetCodeSize returns the size in bytes of the codes and sketches of a block of rowCount rows. It is a multiple of 64.
 func (s Space) GetCodeSize(rowCount int) int {
+	if s.OmitsCodes {
+		return 0
+	}
 	if !hasSketches(rowCount) {
 		return s.getPanelsSize(rowCount)
 	}
@@ -47,6 +50,9 @@ func (s Space) getSketchesSize(rowCount int) int {
 
 // WriteCodes writes the GetCodeSize bytes that OpenBlock needs for vectors.
 func (s Space) WriteCodes(writer io.Writer, vectors []float32) error {
+	if s.OmitsCodes {
+		return nil
+	}
 	if err := writeLines(writer, vectors, s.Dimension, s.getPanelsSize, s.encodePanels); err != nil || !hasSketches(len(vectors)/s.Dimension) {
 		return err
 	}
@@ -79,7 +85,7 @@ func OpenBlock(space Space, vectors []float32, codes []byte) *Block {
 // NewBlock returns an empty block over storage, whose length is its capacity. One writer extends it
 // while searches read its earlier rows. codes has the GetCodeSize of the capacity, and any content.
 func NewBlock(space Space, storage []float32, codes []byte) *Block {
-	panelsSize := space.getPanelsSize(len(storage) / space.Dimension)
+	panelsSize := min(space.getPanelsSize(len(storage)/space.Dimension), space.GetCodeSize(len(storage)/space.Dimension))
 	block := &Block{space: space, storage: storage, panels: cast.Slice[panelLine](codes[:panelsSize]), sketches: cast.Slice[sketchLine](codes[panelsSize:])}
 	block.finalRowCount.Store(int64(len(storage) / space.Dimension))
 	return block
@@ -120,6 +126,9 @@ func (b *Block) isFinal(rowCount int) bool { return int64(rowCount) == b.finalRo
 
 // getEncodedEnds returns the numbers of rows that have codes and sketches once the block holds rowCount rows.
 func (b *Block) getEncodedEnds(rowCount int, isFinal bool) (quantizedEnd, sketchedEnd int) {
+	if b.space.OmitsCodes {
+		return 0, 0
+	}
 	quantizedEnd, sketchedEnd = rowCount, rowCount
 	if !isFinal {
 		quantizedEnd, sketchedEnd = rowCount-rowCount%PanelRowCount, rowCount-rowCount%sketchRowCount

@@ -58,13 +58,14 @@ func (s Space) computeCutoff(querySquaredNorm float64, threshold float32) float3
 	return math.Nextafter32(float32(cutoff-underflowMargin), float32(math.Inf(-1)))
 }
 
-// computeDistance converts the results of kernel.computeSums.
-func (s Space) computeDistance(queryNorm, sum, rowSquaredNorm float32) float32 {
+// computeDistance converts the results of kernel.computeSums. Under Cosine, equal vectors have three equal sums, whose
+// product and square root are exact in float64, so their distance is exactly 0.
+func (s Space) computeDistance(querySquaredNorm, sum, rowSquaredNorm float32) float32 {
 	switch s.Metric {
 	case L2:
 		return sum
 	case Cosine:
-		return 1 - sum/(queryNorm*computeSqrt(rowSquaredNorm))
+		return float32(max(0, 1-float64(sum)/math.Sqrt(float64(querySquaredNorm)*float64(rowSquaredNorm))))
 	default:
 		return 0 - sum
 	}

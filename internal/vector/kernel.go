@@ -8,6 +8,8 @@ type pairList struct {
 	space Space
 	// queries and rows are row-major vectors.
 	queries, rows []float32
+	// scatteredRows replaces rows unless it is nil.
+	scatteredRows [][]float32
 	pairs         [maxCandidateCount]candidate
 	count         int
 	// sums holds squared distances for L2, and dot products otherwise. squaredNorms are those of the rows.
@@ -17,7 +19,14 @@ type pairList struct {
 // getVectors returns the operands of the pair at index. The last pair repeats to fill a group.
 func (l *pairList) getVectors(index int) (query, row []float32) {
 	pair, dimension := l.pairs[min(index, l.count-1)], l.space.Dimension
-	return l.queries[pair.query*dimension:][:dimension], l.rows[pair.row*dimension:][:dimension]
+	return l.queries[pair.query*dimension:][:dimension], l.getRowStart(pair.row)[:dimension]
+}
+
+func (l *pairList) getRowStart(row int) []float32 {
+	if l.scatteredRows != nil {
+		return l.scatteredRows[row]
+	}
+	return l.rows[row*l.space.Dimension:]
 }
 
 // kernel is the implementation of the inner loops for one instruction set.

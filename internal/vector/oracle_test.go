@@ -29,7 +29,7 @@ func computeOracleDistance(metric Metric, query, row []float32) float32 {
 	case L2:
 		return squaredDistance
 	case Cosine:
-		return 1 - dot/(float32(math.Sqrt(float64(querySquaredNorm)))*float32(math.Sqrt(float64(rowSquaredNorm))))
+		return float32(max(0, 1-float64(dot)/math.Sqrt(float64(querySquaredNorm)*float64(rowSquaredNorm))))
 	default:
 		return -dot
 	}

@@ -1,10 +1,6 @@
 package vector
 
-import (
-	"math/bits"
-
-	"github.com/gunnarsen-visual/veclog/internal/cast"
-)
+import "math/bits"
 
 // maxCandidateCount is large enough to overlap cache misses, and small enough to keep thresholds current.
 const maxCandidateCount = 32
@@ -18,8 +14,6 @@ type rescorer struct {
 	estimateBypass bypass
 	hits           [maxCandidateCount]Hit
 	prefetchedRows tileMask
-	// prefetchedBits keeps the compiler from removing the loads of prefetchRows.
-	prefetchedBits uint32
 }
 
 func (w *worker) addCandidates(query, firstRow int, rows uint64) {
@@ -49,26 +43,17 @@ func (w *worker) rescoreCandidates() {
 	w.candidates.count = 0
 }
 
-// prefetchRows loads a component from each cache line of the rows. Go has no prefetch instruction, but this
-// loop is short enough for the CPU to overlap the cache and TLB misses of many rows.
+// prefetchRows touches the rows of candidates that the tile has not yet read.
 func (w *worker) prefetchRows(candidates []candidate) {
-	const componentsPerLine = 16
-	var buffer [maxCandidateCount]int
-	starts, dimension := buffer[:0], w.space.Dimension
+	var buffer [maxCandidateCount][]float32
+	rows := buffer[:0]
 	for _, candidate := range candidates {
 		offset := uint(candidate.row - w.firstRow)
 		if element, bit := &w.prefetchedRows[offset/64], uint64(1)<<(offset%64); *element&bit == 0 {
-			*element, starts = *element|bit, append(starts, candidate.row*dimension)
+			*element, rows = *element|bit, append(rows, w.candidates.getRowStart(candidate.row))
 		}
 	}
-	storage, loadedBits := cast.Slice[uint32](w.block.storage), uint32(0)
-	for component := 0; component < dimension+componentsPerLine-1 && len(starts) > 0; component += componentsPerLine {
-		column := storage[min(component, dimension-1):]
-		for _, start := range starts {
-			loadedBits |= column[start]
-		}
-	}
-	w.prefetchedBits = loadedBits
+	touchRows(rows, w.space.Dimension)
 }
 
 func (w *worker) discardByEstimate() {
@@ -77,9 +62,9 @@ func (w *worker) discardByEstimate() {
 	for index, candidate := range list.pairs[:list.count] {
 		collector := &w.collectors[candidate.query]
 		sum, squaredNorm := list.sums[index], list.squaredNorms[index]
-		maxError := w.space.boundTermMagnitudes(collector.norm, sum, squaredNorm)*margin + underflowMargin
+		maxError := w.space.boundTermMagnitudes(float32(collector.wideNorm), sum, squaredNorm)*margin + underflowMargin
 		list.pairs[remainingCount] = candidate
-		if w.space.computeDistance(collector.norm, sum, squaredNorm)-maxError <= collector.getThreshold() {
+		if w.space.computeDistance(collector.orderedSquaredNorm, sum, squaredNorm)-maxError <= collector.getThreshold() {
 			remainingCount++
 		}
 	}
@@ -92,7 +77,7 @@ func (w *worker) collectHits() {
 	candidates, hits := w.candidates.pairs[:w.candidates.count], w.hits[:0]
 	for index, candidate := range candidates {
 		collector := &w.collectors[candidate.query]
-		distance := w.space.computeDistance(collector.norm, w.candidates.sums[index], w.candidates.squaredNorms[index])
+		distance := w.space.computeDistance(collector.orderedSquaredNorm, w.candidates.sums[index], w.candidates.squaredNorms[index])
 		if distance <= collector.getThreshold() && collector.isEligible(w.source, candidate.row) {
 			hits = append(hits, Hit{w.source, candidate.row, distance})
 		}

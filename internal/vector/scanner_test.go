@@ -28,6 +28,7 @@ func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count
 		for row := range capacity {
 			rows.keys[row], rows.hidden[row] = fmt.Appendf(nil, "%x", random.Uint64()), random.Float64() < hiddenShare
 		}
+		space.OmitsCodes = random.IntN(4) == 0
 		block, end := NewBlock(space, generate(capacity), bytes.Repeat([]byte{0xff}, space.GetCodeSize(capacity))), capacity
 		if random.IntN(2) == 0 {
 			end = random.IntN(capacity + 1)

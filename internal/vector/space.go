@@ -34,6 +34,9 @@ type Space struct {
 	Metric    Metric
 	// Centers is optional. Searches are fastest if they share one with all blocks of the collection.
 	Centers *CenterTracker
+	// OmitsCodes is set for blocks that store no codes or sketches. Searches of them are as exact, but slower. It has
+	// no effect on a search, which may mix both kinds of block.
+	OmitsCodes bool
 }
 
 // Validate returns an error unless vector has a finite distance to every other valid vector.

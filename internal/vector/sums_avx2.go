@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64
+//go:build goexperiment.simd && amd64 && !go1.27
 
 package vector
 
@@ -17,7 +17,7 @@ type vectorGroup struct{ first, second, third, fourth *float32 }
 
 func (l *pairList) getFirstComponents(index int) (query, row *float32) {
 	pair := &l.pairs[min(index, l.count-1)]
-	return &l.queries[pair.query*l.space.Dimension], &l.rows[pair.row*l.space.Dimension]
+	return &l.queries[pair.query*l.space.Dimension], &l.getRowStart(pair.row)[0]
 }
 
 func (l *pairList) getGroup(start int) (queries, rows vectorGroup) {

@@ -73,6 +73,8 @@ func countRows(masks []uint64) (rowCount int, nonzeroElements uint64) {
 }
 
 func (s Space) getTileRowCount() int {
+	// A worker may compute the codes of a tile that has none.
+	s.OmitsCodes = false
 	rowCount := MaxTileRowCount
 	for s.GetCodeSize(rowCount) > maxTileSize {
 		rowCount /= 2

@@ -19,8 +19,8 @@ import (
 type collector struct {
 	Query
 	sources []Source
-	// norm is the query's float32 norm in a cosine distance. The other two are exact enough for the bounds.
-	norm                  float32
+	// orderedSquaredNorm is the query's term of a cosine distance. The other two are exact enough for the bounds.
+	orderedSquaredNorm    float32
 	wideNorm, squaredNorm float64
 	sketches              [maxScannedCenters]lazySketch
 	sketchBackoff         sketchBackoff
@@ -66,11 +66,7 @@ func (b *sketchBackoff) recordResult(tileIndex int, isEffective bool) {
 
 func (c *collector) initialize(query Query, sources []Source) {
 	c.Query, c.sources, c.squaredNorm = query, sources, ComputeWideSquaredNorm(query.Vector)
-	var squaredNorm float32
-	for _, value := range query.Vector {
-		squaredNorm += float32(value * value)
-	}
-	c.norm, c.wideNorm = computeSqrt(squaredNorm), math.Sqrt(c.squaredNorm)
+	c.orderedSquaredNorm, c.wideNorm = computeOrderedSquaredNorm(query.Vector), math.Sqrt(c.squaredNorm)
 	threshold := float32(math.Inf(1))
 	if query.MaxDistance != nil {
 		threshold = *query.MaxDistance

@@ -3,6 +3,7 @@ package vector
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // worker scans tiles for all queries of a scan. A row passes up to four stages, each more precise and more
@@ -31,6 +32,8 @@ type worker struct {
 	summary sketchSummary
 	// The rows after a growing block's last full panel have no codes or sketches.
 	codedPanelCount, unsketchedRowCount int
+	// tilePanels holds the codes of a tile whose block omits them. It is empty until a query needs it.
+	tilePanels []panelLine
 }
 
 // kernelOperands has no pointers, so that it has no allocation header and is aligned to a cache line.
@@ -99,10 +102,13 @@ func (w *worker) scanTile(tileIndex int) {
 	quantizedEnd, sketchedEnd := w.block.getEncodedEnds(source.End, w.block.isFinal(source.End))
 	sketchedEnd = min(w.end, sketchedEnd)
 	w.sketches, w.unsketchedRowCount = w.block.getSketches(w.firstRow, sketchedEnd), w.end-sketchedEnd
-	if w.block.space != w.space || w.skippedStages&sketchStage != 0 {
+	if w.block.space.Centers != w.space.Centers || w.skippedStages&sketchStage != 0 {
 		w.sketches = nil
 	}
-	w.codedPanelCount = getPanelCount(min(w.end, quantizedEnd) - w.firstRow)
+	if w.block.space.OmitsCodes && len(w.collectors) >= minEncodingQueryCount {
+		quantizedEnd = w.end
+	}
+	w.codedPanelCount, w.tilePanels = getPanelCount(max(0, min(w.end, quantizedEnd)-w.firstRow)), w.tilePanels[:0]
 	fullQuadCount := len(w.collectors) / quadSize
 	for quad := range w.quads {
 		if quad < fullQuadCount {
@@ -218,7 +224,10 @@ func (w *worker) scanCodes() {
 // applyCodes clears the mask bits of the panels [start, end) that fail the bound. It returns false if it
 // bounded some rows and all passed.
 func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool) {
-	lineCount, panels := w.space.getPanelLineCount(), w.block.getPanels(w.firstRow)
+	if start >= end {
+		return true
+	}
+	lineCount, panels := w.space.getPanelLineCount(), w.getPanels()
 	var boundedRows, discardedRows uint32
 	for panel := start; panel < end; panel++ {
 		rows := w.codeMasks.getPanelUnion(panel)
@@ -234,6 +243,22 @@ func (w *worker) applyCodes(spans []querySpan, start, end int) (isEffective bool
 		boundedRows |= rows
 	}
 	return discardedRows != 0 || boundedRows == 0
+}
+
+// minEncodingQueryCount is the number of queries whose estimates cost about as much as computing a row's codes.
+const minEncodingQueryCount = 4
+
+// getPanels returns the panels from the one that starts at firstRow.
+func (w *worker) getPanels() []panelLine {
+	if !w.block.space.OmitsCodes {
+		return w.block.getPanels(w.firstRow)
+	}
+	if len(w.tilePanels) == 0 {
+		lineCount := w.codedPanelCount * w.space.getPanelLineCount()
+		w.tilePanels = slices.Grow(w.tilePanels, lineCount)[:lineCount]
+		w.space.encodePanels(w.tilePanels, w.block.storage[w.firstRow*w.space.Dimension:w.end*w.space.Dimension])
+	}
+	return w.tilePanels
 }
 
 func (w *worker) addMaskedRows(query int, mask *tileMask, elements uint64) {
