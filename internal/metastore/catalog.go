@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 )
 
 // Catalog is a local, watched copy of all metadata except manifests. It keeps its last state while the
@@ -16,12 +17,23 @@ type Catalog struct {
 	current atomic.Pointer[Snapshot]
 	// entries is indexed by etcd key and belongs to the watch goroutine.
 	entries map[string]catalogEntry
+
+	// syncReadCount numbers the reads of Sync as they start. syncLock is held for each, and guards lastSyncRead.
+	syncReadCount atomic.Uint64
+	syncLock      *semaphore.Weighted
+	lastSyncRead  syncRead
+}
+
+// syncRead describes the catalog in etcd at the time of one read.
+type syncRead struct {
+	number                                uint64
+	revision, lastWriteRevision, keyCount int64
 }
 
 // OpenCatalog waits until the cluster is bootstrapped and its catalog is listed. The catalog follows
 // changes until the Store is closed.
 func (s *Store) OpenCatalog(ctx context.Context) (*Catalog, error) {
-	catalog := &Catalog{store: s}
+	catalog := &Catalog{store: s, syncLock: semaphore.NewWeighted(1)}
 	catalog.current.Store(buildSnapshot(nil, 0))
 	s.background.Go(func() { s.followPrefix(s.lifetime, catalogPrefix, catalog) })
 	snapshot, err := catalog.WaitUntil(ctx, func(snapshot *Snapshot) bool { return snapshot.ClusterID != "" })
@@ -42,19 +54,43 @@ func (c *Catalog) Snapshot() *Snapshot {
 // Sync returns a snapshot that includes every change committed before the call. Later calls of
 // Snapshot return one at least as recent.
 func (c *Catalog) Sync(ctx context.Context) (*Snapshot, error) {
-	newest, err := c.store.readRange(ctx, catalogPrefix, append(clientv3.WithLastRev(), clientv3.WithKeysOnly())...)
+	read, err := c.shareSyncRead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(newest.Kvs) == 0 {
-		return nil, fmt.Errorf("catalog is empty at revision %d", newest.Header.Revision)
-	}
 	// Manifest commits advance the revision without a catalog event, so a snapshot may never reach the
-	// header's revision. Only deletions can follow the newest write, and each lowers the key count.
+	// read's revision. Only deletions can follow the newest write, and each lowers the key count.
 	return c.WaitUntil(ctx, func(snapshot *Snapshot) bool {
-		return snapshot.Revision >= newest.Header.Revision ||
-			snapshot.Revision >= newest.Kvs[0].ModRevision && snapshot.keyCount == newest.Count
+		return snapshot.Revision >= read.revision || snapshot.Revision >= read.lastWriteRevision && snapshot.keyCount == read.keyCount
 	})
+}
+
+// shareSyncRead returns a read that started after the call. etcd visits every catalog key for it, so any number of
+// concurrent calls share at most two.
+func (c *Catalog) shareSyncRead(ctx context.Context) (syncRead, error) {
+	startedCount := c.syncReadCount.Load()
+	if err := c.syncLock.Acquire(ctx, 1); err != nil {
+		return syncRead{}, fmt.Errorf("meta nodes did not answer: %w", err)
+	}
+	defer c.syncLock.Release(1)
+	if c.lastSyncRead.number > startedCount {
+		return c.lastSyncRead, nil
+	}
+	number := c.syncReadCount.Add(1)
+	// etcd filters before it sorts. Count includes the keys that it filters out.
+	options := append(clientv3.WithLastRev(), clientv3.WithKeysOnly(), clientv3.WithMinModRev(c.Snapshot().Revision+1))
+	newest, err := c.store.readRange(ctx, catalogPrefix, options...)
+	if err != nil {
+		return syncRead{}, err
+	}
+	if newest.Count == 0 {
+		return syncRead{}, fmt.Errorf("catalog is empty at revision %d", newest.Header.Revision)
+	}
+	c.lastSyncRead = syncRead{number: number, revision: newest.Header.Revision, keyCount: newest.Count}
+	if len(newest.Kvs) > 0 {
+		c.lastSyncRead.lastWriteRevision = newest.Kvs[0].ModRevision
+	}
+	return c.lastSyncRead, nil
 }
 
 // WaitUntil returns the first snapshot, starting with the current one, that is seen to satisfy condition.

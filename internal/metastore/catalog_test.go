@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/metastore/metatest"
@@ -178,4 +179,59 @@ func TestPutPlacementStoresTheLargestCollectionAndRefusesAStaleBasis(t *testing.
 	require.NoError(t, server.Store.PutPlacement(t.Context(), basis, collection.Id, placement))
 	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), basis, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
 	require.True(t, placement.EqualVT(syncCatalog(t, server).Placements[collection.Id]))
+}
+
+func TestConcurrentSyncsSeeTheirOwnWrites(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	client := openEtcdClient(t, server)
+	var writers errgroup.Group
+	for writer := range 16 {
+		writers.Go(func() error {
+			name := fmt.Sprint("node-", writer)
+			for round := range 20 {
+				operation := []clientv3.Op{clientv3.OpPut("/veclog/catalog/live/"+name, ""), clientv3.OpDelete("/veclog/catalog/live/" + name)}[round%2]
+				if _, err := client.Do(t.Context(), operation); err != nil {
+					return err
+				}
+				if snapshot, err := server.Catalog.Sync(t.Context()); err != nil {
+					return err
+				} else if snapshot.LiveNodes[name] != (round%2 == 0) {
+					return fmt.Errorf("snapshot at revision %d lacks write %d of %s", snapshot.Revision, round, name)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, writers.Wait())
+}
+
+// A flush node that takes over shards calls Sync for each. With -v this prints the time for all.
+func TestConcurrentSyncsShareTheirReads(t *testing.T) {
+	t.Parallel()
+	const tombstoneCount, batchSize, shardCount = 10_000, 100, 256
+	server := metatest.Start(t)
+	client := openEtcdClient(t, server)
+	for first := 1; first <= tombstoneCount; first += batchSize {
+		operations := make([]clientv3.Op, batchSize)
+		for index := range operations {
+			operations[index] = clientv3.OpPut(fmt.Sprintf("/veclog/catalog/dropped/%016x", first+index), "")
+		}
+		_, err := client.Txn(t.Context()).Then(operations...).Commit()
+		require.NoError(t, err)
+	}
+	require.Len(t, syncCatalog(t, server).Dropped, tombstoneCount)
+
+	var callers errgroup.Group
+	startTime, startCount := time.Now(), server.Catalog.GetSyncReadCount()
+	for range shardCount {
+		callers.Go(func() error {
+			_, err := server.Catalog.Sync(t.Context())
+			return err
+		})
+	}
+	require.NoError(t, callers.Wait())
+	readCount := int(server.Catalog.GetSyncReadCount() - startCount)
+	t.Logf("%d calls made %d reads in %s", shardCount, readCount, time.Since(startTime))
+	require.Less(t, readCount, shardCount/4)
 }
