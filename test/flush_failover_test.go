@@ -17,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore/s3test"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -223,5 +224,25 @@ func TestFlushNodeWithoutStorageLosesItsShardsUntilItRecovers(t *testing.T) {
 	cluster.ClearFaults("flush-0")
 	waitForFlushOwnership(t, collection, "flush-0", true)
 	collection.InsertKeys(500, 1500)
+	verifyFromObjectStore(cluster, collection)
+}
+
+func TestFlushNodeWithAFullSpoolDiskLosesItsShardsUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{
+		MetaNodeCount: 1, ObjectStore: s3test.CreateFakeBucket(t), ExtraFlags: map[string][]string{"meta": {"--replacement-delay=2s"}},
+	})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 2048, ShardCount: 2, SealInterval: manualSealInterval})
+	cluster.AddFaults("flush-0", faults.Rule{Point: objectstore.FaultSpool, Action: faults.NoSpace})
+	// Each seal exceeds what a spool keeps in memory.
+	collection.InsertKeys(0, 500)
+	collection.Flush()
+	waitForFlushOwnership(t, collection, "flush-0", false)
+	cluster.WaitForMetricIncrease("flush-0", "veclog_flush_failures_total", 2)
+	waitForFlushOwnership(t, collection, "flush-0", false)
+
+	cluster.ClearFaults("flush-0")
+	waitForFlushOwnership(t, collection, "flush-0", true)
+	collection.InsertKeys(0, 500)
 	verifyFromObjectStore(cluster, collection)
 }

@@ -39,18 +39,18 @@ const (
 )
 
 type flushNode struct {
-	config             Config
-	runtime            *node.Runtime
-	log                *logclient.Client
-	environment        shardowner.Environment
-	budget             *memoryBudget
-	encodingBytes      *semaphore.Weighted
-	uploadPermits      *semaphore.Weighted
-	metrics            metrics
-	records            *recordKeeper
-	compactionConfig   shardowner.CompactionConfig
-	dropCleanupNeeded  wait.Signal
-	storageProbeNeeded wait.Signal
+	config            Config
+	runtime           *node.Runtime
+	log               *logclient.Client
+	environment       shardowner.Environment
+	budget            *memoryBudget
+	encodingBytes     *semaphore.Weighted
+	uploadPermits     *semaphore.Weighted
+	metrics           metrics
+	records           *recordKeeper
+	compactionConfig  shardowner.CompactionConfig
+	dropCleanupNeeded wait.Signal
+	storage           *storageMonitor
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
 	goroutines sync.WaitGroup
@@ -67,7 +67,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	config.applyMemoryLimit(runtime.MemoryLimit)
 	runtime.SetGCPercent(gcPercent)
-	store, err := objectstore.OpenWithSpoolDirectory(config.ObjectStore, runtime.Faults, runtime.DataDirectory)
+	storeOptions := objectstore.Options{Faults: runtime.Faults, SpoolDirectory: runtime.DataDirectory, Metrics: runtime.Metrics}
+	store, err := objectstore.OpenWithOptions(config.ObjectStore, storeOptions)
 	if err != nil {
 		return err
 	}
@@ -76,15 +77,15 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	n := &flushNode{
 		config: config, runtime: runtime, log: logclient.New(runtime),
-		environment:        shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults, MaxOpenCount: maxOpenSegmentCount},
-		budget:             newMemoryBudget(int64(config.BufferLimit)),
-		encodingBytes:      semaphore.NewWeighted(maxEncodingBytes),
-		uploadPermits:      semaphore.NewWeighted(int64(config.UploadConcurrency)),
-		compactionConfig:   config.buildCompactionConfig(runtime.MemoryLimit, runtime.DataDirectory),
-		dropCleanupNeeded:  wait.NewSignal(),
-		storageProbeNeeded: wait.NewSignal(),
-		failureLog:         rate.NewLimiter(1, 10),
-		workers:            map[shard.ID]*shardWorker{},
+		environment:       shardowner.Environment{Store: store, Committer: runtime.Meta, Faults: runtime.Faults, MaxOpenCount: maxOpenSegmentCount},
+		budget:            newMemoryBudget(int64(config.BufferLimit)),
+		encodingBytes:     semaphore.NewWeighted(maxEncodingBytes),
+		uploadPermits:     semaphore.NewWeighted(int64(config.UploadConcurrency)),
+		compactionConfig:  config.buildCompactionConfig(runtime.MemoryLimit, runtime.DataDirectory),
+		dropCleanupNeeded: wait.NewSignal(),
+		storage:           &storageMonitor{store: store, options: storeOptions, probeNeeded: wait.NewSignal()},
+		failureLog:        rate.NewLimiter(1, 10),
+		workers:           map[shard.ID]*shardWorker{},
 	}
 	defer n.log.Close()
 	n.records = newRecordKeeper(n)
@@ -157,7 +158,7 @@ func (n *flushNode) reportFailure(ctx context.Context, operation, subject string
 		return
 	}
 	n.metrics.failures.WithLabelValues(operation).Inc()
-	n.storageProbeNeeded.Notify()
+	n.storage.recordFailure(err)
 	if n.failureLog.Allow() {
 		n.runtime.Logger.Warn("operation failed", "operation", operation, "subject", subject, "error", err)
 	}

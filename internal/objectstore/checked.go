@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 )
 
@@ -18,11 +20,23 @@ const (
 	FaultDelete   = "objectstore.delete"
 )
 
-// checkedStore adds to a backend what all have in common: key validation, fault injection, and
-// errors that name the operation and the key.
+// checkedStore adds to a backend what all have in common: key validation, fault injection, request
+// counts, and errors that name the operation and the key.
 type checkedStore struct {
 	backend  Store
 	injector *faults.Injector
+	// requests is indexed by fault point.
+	requests map[string]prometheus.Counter
+}
+
+func newCheckedStore(backend Store, options Options) *checkedStore {
+	s := &checkedStore{backend: backend, injector: options.Faults, requests: map[string]prometheus.Counter{}}
+	for point, operation := range map[string]string{FaultPut: "put", FaultGet: "get", FaultList: "list", FaultDelete: "delete"} {
+		s.requests[point] = options.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "veclog_objectstore_" + operation + "s_total", Help: "Calls of the object store, without the retries within one.",
+		})
+	}
+	return s
 }
 
 func (s *checkedStore) runOperation(ctx context.Context, point, key string, validate func(string) error, operation func() error) error {
@@ -34,6 +48,7 @@ func (s *checkedStore) runOperation(ctx context.Context, point, key string, vali
 		err = ctx.Err()
 	}
 	if err == nil {
+		s.requests[point].Inc()
 		err = operation()
 	}
 	if err != nil {

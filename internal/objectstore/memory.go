@@ -13,7 +13,7 @@ import (
 
 // NewMemory returns an empty store in memory, for tests and simulations. It is deterministic.
 func NewMemory() Store {
-	return &checkedStore{backend: &memoryStore{objects: map[string][]byte{}}}
+	return newCheckedStore(&memoryStore{objects: map[string][]byte{}}, Options{})
 }
 
 type memoryStore struct {

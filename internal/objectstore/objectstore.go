@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"os"
 	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 )
@@ -44,11 +45,20 @@ type Store interface {
 
 // Open returns the store at a file:// or s3:// URL. It performs no I/O. The injector may be nil.
 func Open(storeURL string, injector *faults.Injector) (Store, error) {
-	return OpenWithSpoolDirectory(storeURL, injector, os.TempDir())
+	return OpenWithOptions(storeURL, Options{Faults: injector})
 }
 
-// OpenWithSpoolDirectory is Open with the directory in which an S3 store holds objects during their upload.
-func OpenWithSpoolDirectory(storeURL string, injector *faults.Injector, spoolDirectory string) (Store, error) {
+// Options holds the optional dependencies of a store.
+type Options struct {
+	Faults *faults.Injector
+	// SpoolDirectory is where an S3 store holds objects during their upload. The default is os.TempDir.
+	SpoolDirectory string
+	// Metrics registers the counts of requests. Its zero value registers nothing.
+	Metrics promauto.Factory
+}
+
+// OpenWithOptions is Open for a node.
+func OpenWithOptions(storeURL string, options Options) (Store, error) {
 	parsed, err := url.Parse(storeURL)
 	if err != nil {
 		return nil, fmt.Errorf("object store URL: %w", errors.Unwrap(err))
@@ -58,14 +68,14 @@ func OpenWithSpoolDirectory(storeURL string, injector *faults.Injector, spoolDir
 	case "file":
 		backend, err = openDirectory(parsed)
 	case "s3":
-		backend, err = openS3(parsed, spoolDirectory)
+		backend, err = openS3(parsed, options)
 	default:
 		err = fmt.Errorf("scheme is %q, expected file or s3", parsed.Scheme)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("object store URL %q: %w", parsed.Redacted(), err)
 	}
-	return &checkedStore{backend: backend, injector: injector}, nil
+	return newCheckedStore(backend, options), nil
 }
 
 // CreateFromBytes is Store.Create for an object that is in memory.

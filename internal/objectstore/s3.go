@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sync/errgroup"
 )
@@ -34,18 +33,18 @@ const (
 // s3Store uploads every object with one conditional PUT. Multipart uploads would leave invisible
 // parts after a crash, and minio-go's PutObject omits the condition when it completes one.
 type s3Store struct {
-	client *minio.Core
+	client *s3Client
 	bucket string
 	// root is empty or ends with a slash.
-	root           string
-	spoolDirectory string
+	root    string
+	options Options
 }
 
-func openS3(location *url.URL, spoolDirectory string) (Store, error) {
+func openS3(location *url.URL, options Options) (Store, error) {
 	if location.User != nil {
 		return nil, errors.New("credentials belong in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	store := &s3Store{bucket: location.Host, spoolDirectory: spoolDirectory}
+	store := &s3Store{bucket: location.Host, options: options}
 	if root := strings.Trim(location.Path, "/"); root != "" {
 		store.root = root + "/"
 	}
@@ -60,32 +59,6 @@ func openS3(location *url.URL, spoolDirectory string) (Store, error) {
 	}
 	store.client, err = newS3Client(parameters)
 	return store, err
-}
-
-func newS3Client(parameters url.Values) (*minio.Core, error) {
-	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"),
-		os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, errors.New("the endpoint must be http://HOST[:PORT] or https://HOST[:PORT]")
-	}
-	options := &minio.Options{
-		Secure: endpoint.Scheme == "https", MaxRetries: s3AttemptCount,
-		Region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION"), "us-east-1"),
-	}
-	switch source := parameters.Get("credentials"); source {
-	case "", "env":
-		options.Creds = credentials.NewEnvAWS()
-	case "iam":
-		options.Creds = credentials.NewIAM("")
-	default:
-		return nil, fmt.Errorf("credentials is %q, expected env or iam", source)
-	}
-	transport, err := minio.DefaultTransport(options.Secure)
-	if err != nil {
-		return nil, err
-	}
-	transport.MaxIdleConnsPerHost, options.Transport = s3IdleConnectionCount, transport
-	return minio.NewCore(endpoint.Host, options)
 }
 
 // limitRequestTime ends a request that has stalled, for callers that have no deadline of their own.
@@ -105,28 +78,38 @@ func convertS3Error(err error) error {
 }
 
 func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) error) error {
-	content, digest := &spool{directory: s.spoolDirectory}, sha256.New()
+	content, digest := &spool{createFile: func() (*os.File, error) { return s.options.createSpoolFile(ctx) }}, sha256.New()
 	defer content.discard()
 	if err := errors.Join(write(io.MultiWriter(content, digest)), ctx.Err()); err != nil {
-		return err
+		return cmp.Or(content.err, err)
 	}
 	ctx, cancel := limitRequestTime(ctx, content.size)
 	defer cancel()
 	// DisableContentSha256 turns off only the signing of chunks. The server verifies the digest of the whole body.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	_, err := s.client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size, "", hex.EncodeToString(digest.Sum(nil)), options)
-	return convertS3Error(err)
+	return s.client.sendRequest(func(client *minio.Core) error {
+		_, err := client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size, "", hex.EncodeToString(digest.Sum(nil)), options)
+		return err
+	})
+}
+
+func (s *s3Store) getObject(ctx context.Context, key string, options minio.GetObjectOptions) (body io.ReadCloser, err error) {
+	err = s.client.sendRequest(func(client *minio.Core) error {
+		body, _, _, err = client.GetObject(ctx, s.bucket, s.root+key, options)
+		return err
+	})
+	return body, err
 }
 
 func (s *s3Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	stallTimer := time.AfterFunc(s3RequestTimeout, cancel)
 	defer stallTimer.Stop()
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.root+key, minio.GetObjectOptions{})
+	body, err := s.getObject(ctx, key, minio.GetObjectOptions{})
 	if err != nil {
 		cancel()
-		return nil, convertS3Error(err)
+		return nil, err
 	}
 	return &s3Body{body, stallTimer, cancel}, nil
 }
@@ -156,18 +139,22 @@ func (s *s3Store) ReadAt(ctx context.Context, key string, buffer []byte, offset 
 	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
 		return err
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.root+key, options)
+	body, err := s.getObject(ctx, key, options)
 	if err != nil {
-		return convertS3Error(err)
+		return err
 	}
 	defer body.Close()
 	_, err = io.ReadFull(body, buffer)
 	return err
 }
 
-func (s *s3Store) GetSize(ctx context.Context, key string) (int64, error) {
-	object, err := s.client.StatObject(ctx, s.bucket, s.root+key, minio.StatObjectOptions{})
-	return object.Size, convertS3Error(err)
+func (s *s3Store) GetSize(ctx context.Context, key string) (size int64, err error) {
+	err = s.client.sendRequest(func(client *minio.Core) error {
+		object, err := client.StatObject(ctx, s.bucket, s.root+key, minio.StatObjectOptions{})
+		size = object.Size
+		return err
+	})
+	return size, err
 }
 
 func (s *s3Store) List(ctx context.Context, prefix string) ([]string, error) {
@@ -178,21 +165,27 @@ func (s *s3Store) List(ctx context.Context, prefix string) ([]string, error) {
 }
 
 func (s *s3Store) listKeys(ctx context.Context, prefix string, recursive bool) (keys []string, err error) {
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + prefix, Recursive: recursive}) {
-		if object.Err != nil {
-			return nil, object.Err
+	err = s.client.sendRequest(func(client *minio.Core) error {
+		keys = nil
+		for object := range client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + prefix, Recursive: recursive}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			keys = append(keys, strings.TrimPrefix(object.Key, s.root))
 		}
-		keys = append(keys, strings.TrimPrefix(object.Key, s.root))
-	}
-	// The iterator ends without an error if ctx ends between two pages.
-	if err := ctx.Err(); err != nil {
+		// The iterator ends without an error if ctx ends between two pages.
+		return ctx.Err()
+	})
+	if err != nil {
 		return nil, err
 	}
 	return keys, nil
 }
 
 func (s *s3Store) Delete(ctx context.Context, key string) error {
-	return s.client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
+	return s.client.sendRequest(func(client *minio.Core) error {
+		return client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
+	})
 }
 
 func (s *s3Store) DeleteAll(ctx context.Context, prefix string) error {

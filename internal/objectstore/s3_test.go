@@ -1,11 +1,18 @@
 package objectstore
 
 import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore/s3test"
 )
 
@@ -17,7 +24,7 @@ func runS3ConformanceSuite(t *testing.T, createBucket func(testing.TB) string) {
 			require.NoError(t, err)
 			require.Empty(t, entries)
 		})
-		store, err := OpenWithSpoolDirectory(createBucket(t), nil, spoolDirectory)
+		store, err := OpenWithOptions(createBucket(t), Options{SpoolDirectory: spoolDirectory})
 		require.NoError(t, err)
 		return store
 	})
@@ -41,4 +48,70 @@ func TestOpenRejectsInvalidS3URLs(t *testing.T) {
 		require.ErrorContains(t, err, message)
 		require.NotContains(t, err.Error(), "hidden")
 	}
+}
+
+func TestEveryOperationFindsTheRegionOfItsBucket(t *testing.T) {
+	const region = "eu-central-1"
+	for _, refusal := range []struct {
+		status          int
+		code, xmlRegion string
+	}{{400, "AuthorizationHeaderMalformed", region}, {301, "PermanentRedirect", ""}, {400, "IllegalLocationConstraintException", ""}} {
+		var refusalCount atomic.Int64
+		storeURL := s3test.CreateRegionalBucket(t, region, func(response http.ResponseWriter, request *http.Request) {
+			refusalCount.Add(1)
+			_, _ = io.Copy(io.Discard, request.Body)
+			if refusal.xmlRegion == "" || request.Method == http.MethodHead {
+				response.Header().Set("X-Amz-Bucket-Region", region)
+			}
+			response.WriteHeader(refusal.status)
+			_, _ = fmt.Fprintf(response, "<Error><Code>%s</Code><Region>%s</Region></Error>", refusal.code, refusal.xmlRegion)
+		})
+		ctx, content := t.Context(), bytes.Repeat([]byte("x"), 2*spoolMemoryLimit)
+		// Each step gets a new store, so that its request is the first.
+		steps := []func(Store){
+			func(store Store) { require.NoError(t, CreateFromBytes(ctx, store, "key", content)) },
+			func(store Store) { require.ErrorIs(t, CreateFromBytes(ctx, store, "key", nil), ErrExists) },
+			func(store Store) { require.NoError(t, store.ReadAt(ctx, "key", make([]byte, 1), 1)) },
+			func(store Store) {
+				data, err := ReadAll(ctx, store, "key")
+				require.NoError(t, err)
+				require.Equal(t, content, data)
+			},
+			func(store Store) {
+				keys, err := store.List(ctx, "")
+				require.NoError(t, err)
+				require.Equal(t, []string{"key"}, keys)
+			},
+			func(store Store) { require.NoError(t, store.Delete(ctx, "key")) },
+			func(store Store) {
+				_, err := store.GetSize(ctx, "key")
+				require.ErrorIs(t, err, ErrNotFound)
+			},
+		}
+		for index, runStep := range steps {
+			store, err := Open(storeURL+[]string{"", "&region=ap-south-1"}[index%2], nil)
+			require.NoError(t, err)
+			runStep(store)
+			refusalCount.Store(0)
+			_, err = store.List(ctx, "")
+			require.NoError(t, err)
+			require.Zero(t, refusalCount.Load(), "the store keeps the region")
+		}
+	}
+}
+
+func TestSpoolProbeRepeatsTheFailureOfAnUpload(t *testing.T) {
+	options := Options{SpoolDirectory: filepath.Join(t.TempDir(), "absent")}
+	store, err := OpenWithOptions(s3test.CreateFakeBucket(t), options)
+	require.NoError(t, err)
+	var failure *SpoolError
+	require.ErrorAs(t, CreateFromBytes(t.Context(), store, "key", make([]byte, 3<<20)), &failure)
+	require.EqualValues(t, 3<<20, failure.Size)
+	require.ErrorAs(t, ProbeSpool(t.Context(), options, failure.Size), &failure)
+
+	require.NoError(t, os.Mkdir(options.SpoolDirectory, 0o700))
+	require.NoError(t, ProbeSpool(t.Context(), options, failure.Size))
+	space, err := disk.GetSpace(options.SpoolDirectory)
+	require.NoError(t, err)
+	require.ErrorAs(t, ProbeSpool(t.Context(), options, space.CapacityBytes), &failure, "the disk takes a small file, but not this one")
 }

@@ -3,10 +3,12 @@ package s3test
 
 import (
 	"crypto/rand"
+	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/johannesboyne/gofakes3"
@@ -24,6 +26,23 @@ func CreateFakeBucket(t testing.TB) string {
 	server := httptest.NewServer(gofakes3.New(s3mem.New()).Server())
 	t.Cleanup(server.Close)
 	return createBucket(t, server.Listener.Addr().String())
+}
+
+// CreateRegionalBucket is CreateFakeBucket with a server that passes every request that is not signed for region to
+// refuse. The URL names no region.
+func CreateRegionalBucket(t testing.TB, region string, refuse http.HandlerFunc) string {
+	var isCreated atomic.Bool
+	handler := gofakes3.New(s3mem.New()).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if isCreated.Load() && !strings.Contains(request.Header.Get("Authorization"), "/"+region+"/s3/") {
+			refuse(response, request)
+		} else {
+			handler.ServeHTTP(response, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	defer isCreated.Store(true)
+	return strings.Replace(createBucket(t, server.Listener.Addr().String()), "region=us-east-1&", "", 1)
 }
 
 // CreateServerBucket returns the URL of an empty bucket on the real server, or skips the test if there is none.

@@ -1,0 +1,80 @@
+package objectstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+// s3Client signs requests for the bucket's region, which it learns from the first response that names another.
+// minio-go's own discovery needs the permission s3:GetBucketLocation, or else does not follow status 301.
+type s3Client struct {
+	host    string
+	options minio.Options
+	current atomic.Pointer[regionalClient]
+}
+
+type regionalClient struct {
+	*minio.Core
+	region string
+}
+
+func newS3Client(parameters url.Values) (*s3Client, error) {
+	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"),
+		os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("the endpoint must be http://HOST[:PORT] or https://HOST[:PORT]")
+	}
+	c := &s3Client{host: endpoint.Host, options: minio.Options{Secure: endpoint.Scheme == "https", MaxRetries: s3AttemptCount}}
+	switch source := parameters.Get("credentials"); source {
+	case "", "env":
+		c.options.Creds = credentials.NewEnvAWS()
+	case "iam":
+		c.options.Creds = credentials.NewIAM("")
+	default:
+		return nil, fmt.Errorf("credentials is %q, expected env or iam", source)
+	}
+	transport, err := minio.DefaultTransport(c.options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost, c.options.Transport = s3IdleConnectionCount, transport
+	return c, c.setRegion(cmp.Or(parameters.Get("region"),
+		os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), s3utils.GetRegionFromURL(*endpoint), "us-east-1"))
+}
+
+func (c *s3Client) setRegion(region string) error {
+	options := c.options
+	options.Region = region
+	core, err := minio.NewCore(c.host, &options)
+	if err == nil {
+		c.current.Store(&regionalClient{core, region})
+	}
+	return err
+}
+
+// sendRequest calls send, and once more if the server has refused the request and named another region.
+func (c *s3Client) sendRequest(send func(*minio.Core) error) error {
+	client := c.current.Load()
+	err := send(client.Core)
+	if response := minio.ToErrorResponse(err); isRegionMismatch(response, client.region) {
+		if err = c.setRegion(response.Region); err == nil {
+			err = send(c.current.Load().Core)
+		}
+	}
+	return convertS3Error(err)
+}
+
+// isRegionMismatch ignores the region in answers such as 404 and 412, which show that the server accepted the signature.
+func isRegionMismatch(response minio.ErrorResponse, region string) bool {
+	return response.Region != "" && response.Region != region && response.StatusCode <= http.StatusForbidden
+}
