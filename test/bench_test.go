@@ -28,8 +28,9 @@ func runBench(t *testing.T, commandLine string, paths ...string) (report bench.R
 func TestBenchInjectsFaultsAndFindsNoViolation(t *testing.T) {
 	t.Parallel()
 	for workload, flags := range map[string]string{
-		"chaos": " --duration 10s --fault-start 0s --fault-duration 1s",
-		"stall": " --duration 3s --fault-start 500ms --fault-duration 1s",
+		"chaos":        " --duration 10s --fault-start 0s --fault-duration 1s",
+		"slow-storage": " --duration 2s",
+		"stall":        " --duration 3s --fault-start 500ms --fault-duration 1s",
 	} {
 		t.Run(workload, func(t *testing.T) {
 			harness.ReserveCores(t)

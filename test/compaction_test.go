@@ -129,3 +129,16 @@ func countFileMappings(t *testing.T, node devcluster.Node) int {
 	require.NoError(t, err)
 	return strings.Count(string(mappings), node.DataDirectory)
 }
+
+func TestSlowObjectStoreGetsFewRequestsPerSeal(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ObjectStore: s3test.CreateFakeBucket(t)})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 64, ShardCount: 8, SealInterval: 100 * time.Millisecond})
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultGet, Action: faults.Delay, Delay: 100 * time.Millisecond})
+	background := collection.StartLoad(load.Config{KeyCount: 20_000, ReaderCount: -1, DeleteFraction: 0.01})
+	cluster.WaitForMetricIncrease("flush", "veclog_flush_seals_total", 8*40)
+	background.StopAndVerify()
+	require.Positive(t, cluster.SumMetric("flush", "veclog_flush_compactions_total"))
+	getCount := cluster.SumMetric("flush", "veclog_objectstore_gets_total")
+	require.Less(t, getCount, 1.5*cluster.SumMetric("flush", "veclog_flush_seals_total"))
+}

@@ -60,7 +60,7 @@ func (c *ClusterConfig) registerFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.Secure, "secure", false, "run the temporary cluster with TLS and API keys")
 	flags.StringVar(&c.ObjectStore, "object-store", "", "object store URL of the temporary cluster")
 	flags.StringVar(&c.ServerCPUs, "server-cpus", c.ServerCPUs, "CPU list such as 0-15 to which taskset confines the nodes")
-	flags.StringArrayVar(&c.NodeFlags, "node-flag", nil, "ROLE=--FLAG=VALUE passed to the nodes of a role, or of every role with all=; repeatable")
+	flags.StringArrayVar(&c.NodeFlags, "node-flag", c.NodeFlags, "ROLE=--FLAG=VALUE passed to the nodes of a role, or of every role with all=; repeatable")
 	flags.IntVar(&c.GatewayCount, "gateways", c.GatewayCount, "gateways of the temporary cluster")
 	flags.IntVar(&c.LogNodeCount, "log-nodes", c.LogNodeCount, "log nodes of the temporary cluster")
 	flags.IntVar(&c.QueryNodeCount, "query-nodes", c.QueryNodeCount, "query nodes of the temporary cluster")

@@ -101,14 +101,27 @@ func (r *faultRunner) runRandomFaults(ctx context.Context, role string, kinds []
 
 // runStall hangs every object storage write.
 func runStall(ctx context.Context, r *faultRunner) error {
+	return r.runStorageFault(ctx, "stall", faults.Rule{Point: objectstore.FaultPut, Action: faults.Hang})
+}
+
+func runSlowStorage(ctx context.Context, r *faultRunner) error {
+	var rules []faults.Rule
+	for _, point := range []string{objectstore.FaultPut, objectstore.FaultGet, objectstore.FaultList, objectstore.FaultDelete} {
+		rules = append(rules, faults.Rule{Point: point, Action: faults.Delay, Delay: 100 * time.Millisecond})
+	}
+	return r.runStorageFault(ctx, "slow", rules...)
+}
+
+// runStorageFault applies nodeRules to every node that uses the object store.
+func (r *faultRunner) runStorageFault(ctx context.Context, kind string, nodeRules ...faults.Rule) error {
 	if err := sleepUntil(ctx, r.start.Add(r.config.FaultStart)); err != nil {
 		return err
 	}
 	rules := rulesByNode{}
-	for _, node := range r.local.Nodes(metapb.RoleFlush) {
-		rules[node.Name] = []faults.Rule{{Point: objectstore.FaultPut, Action: faults.Hang}}
+	for _, node := range slices.Concat(r.local.Nodes(metapb.RoleFlush), r.local.Nodes(metapb.RoleQuery)) {
+		rules[node.Name] = nodeRules
 	}
-	return r.recordFault(ctx, "stall", "object-store", r.config.FaultDuration, func(ctx context.Context, hold func() error) error {
+	return r.recordFault(ctx, kind, "object-store", r.config.FaultDuration, func(ctx context.Context, hold func() error) error {
 		return r.rules.applyDuring(ctx, rules, hold)
 	})
 }

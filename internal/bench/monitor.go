@@ -10,6 +10,7 @@ const (
 	startTimeMetric    = "process_start_time_seconds"
 	handoffMetric      = "veclog_query_handoffs_total"
 	sealMetric         = "veclog_flush_seals_total"
+	segmentCountMetric = "veclog_flush_max_shard_segments"
 	electionMetric     = "veclog_log_elections_total"
 	coordinatorMetric  = "veclog_coordinator_active"
 	applyLatencyMetric = "veclog_log_apply_latency_seconds"
@@ -71,10 +72,12 @@ func addDifferences[Key comparable](sums, current, previous map[Key]float64) {
 type monitor struct {
 	cluster *cluster
 	usages  map[string]*nodeUsage
+	// maxSegmentCount is the most segments that a sample found in one shard.
+	maxSegmentCount int
 }
 
 func newMonitor(ctx context.Context, cluster *cluster) *monitor {
-	m := &monitor{cluster, map[string]*nodeUsage{}}
+	m := &monitor{cluster: cluster, usages: map[string]*nodeUsage{}}
 	m.sampleNodes(ctx)
 	return m
 }
@@ -100,6 +103,7 @@ func (m *monitor) sampleNodes(ctx context.Context) map[string]NodeSample {
 			m.usages[name] = &nodeUsage{role: sample.Role, increases: map[string]float64{}, applyIncreases: map[float64]float64{}}
 		}
 		m.usages[name].addSample(sample)
+		m.maxSegmentCount = max(m.maxSegmentCount, int(sample.Metrics[segmentCountMetric]))
 	}
 	return samples
 }

@@ -39,9 +39,11 @@ type Report struct {
 	MaxSegmentsPerShard int           `json:"max_segments_per_shard"`
 
 	// The server totals are nil if no node's admin address is known.
-	ServerCPUSeconds    *float64             `json:"server_cpu_seconds"`
-	HandoffCount        *int                 `json:"handoff_count"`
-	SealCount           *int                 `json:"seal_count"`
+	ServerCPUSeconds *float64 `json:"server_cpu_seconds"`
+	HandoffCount     *int     `json:"handoff_count"`
+	SealCount        *int     `json:"seal_count"`
+	// StorageRequests counts the requests of all nodes to the object store, by operation.
+	StorageRequests     map[string]int       `json:"storage_requests,omitempty"`
 	ElectionCount       *int                 `json:"election_count"`
 	Roles               map[string]RoleUsage `json:"roles"`
 	GeneratorCPUSeconds float64              `json:"generator_cpu_seconds"`
@@ -122,6 +124,12 @@ func (r *trial) buildReport() *Report {
 		report.ServerCPUSeconds = new(r.monitor.getIncrease(cpuMetric))
 		report.HandoffCount = new(int(r.monitor.getIncrease(handoffMetric)))
 		report.SealCount = new(int(r.monitor.getIncrease(sealMetric)))
+		report.MaxSegmentsPerShard, report.StorageRequests = r.monitor.maxSegmentCount, map[string]int{}
+		for _, operation := range []string{"get", "put", "list", "delete"} {
+			if count := int(r.monitor.getIncrease("veclog_objectstore_" + operation + "s_total")); count > 0 {
+				report.StorageRequests[operation] = count
+			}
+		}
 		report.ElectionCount = new(int(r.monitor.getIncrease(electionMetric)))
 	}
 	if err := g.getFirstError(); err != nil {
@@ -186,6 +194,10 @@ func (r *Report) writeResourceUse(table io.Writer) {
 	if r.ServerCPUSeconds != nil {
 		fmt.Fprintf(table, "servers\t%.2f cores; %d seals, %d handoffs, %d elections\n",
 			*r.ServerCPUSeconds/r.DurationSeconds, *r.SealCount, *r.HandoffCount, *r.ElectionCount)
+	}
+	if len(r.StorageRequests) > 0 && *r.SealCount > 0 {
+		getRate := func(operation string) float64 { return float64(r.StorageRequests[operation]) / float64(*r.SealCount) }
+		fmt.Fprintf(table, "  object store\t%.2f GET, %.2f PUT, %.2f LIST and %.2f DELETE per seal\n", getRate("get"), getRate("put"), getRate("list"), getRate("delete"))
 	}
 	for _, role := range roles {
 		usage, ok := r.Roles[role]

@@ -57,6 +57,11 @@ func ListWorkloads() []Workload {
 	stall := peak768
 	stall.scenario, stall.Duration, stall.FaultStart, stall.FaultDuration = runStall, 90*time.Second, 5*time.Second, time.Minute
 
+	// Query nodes re-encode seals by default only with S3, for which the delayed directory stands in.
+	slowStorage := peak
+	slowStorage.scenario, slowStorage.Cluster.NodeFlags = runSlowStorage, []string{"query=--seal-source=reencode"}
+	slowStorage.Duration, slowStorage.FaultDuration = 15*time.Minute, 24*time.Hour
+
 	overload := ceiling
 	overload.Duration, overload.OverloadFactor = 15*time.Second, 3
 
@@ -76,6 +81,7 @@ func ListWorkloads() []Workload {
 		{"chaos", "Random overlapping faults under load, with reads at every consistency level", chaos, (*Config).registerFaultFlags, runFixedRate},
 		{"chaos-index", "chaos over an index that drifts, and is dropped and created again", indexChaos, (*Config).registerFaultFlags, runFixedRate},
 		{"stall", "peak-768 while object storage writes hang for 60 s", stall, (*Config).registerStallFlags, runFixedRate},
+		{"slow-storage", "peak for 15 minutes while each object storage request takes 100 ms", slowStorage, (*Config).registerStallFlags, runFixedRate},
 		{"overload", "Three times the ceiling rate", overload, (*Config).registerOverloadFlags, runOverload},
 		{"preload", "Load a large collection with planted neighbors", preload, (*Config).registerPreloadFlags, runPreload},
 		{"verify", "Check the count, sampled keys and planted neighbors of a preloaded collection", preload, (*Config).registerVerifyFlags, runVerify},
