@@ -85,7 +85,7 @@ func (s Selection) VisitRows(ctx context.Context, store Store, visit func(positi
 			inputs, rowNumbers = append(inputs, entry), append(rowNumbers, start)
 		}
 	}
-	return store.visitBatches(ctx, inputs, func(index int, batch *segment.Batch) error {
+	return store.VisitBatches(ctx, inputs, func(index int, batch *segment.Batch) error {
 		for row, position := range batch.Positions {
 			if s.rows.Test(rowNumbers[index]) {
 				if err := visit(position, batch.GetRow(row)); err != nil {

@@ -129,8 +129,8 @@ func (c *KeyCache) addKeyFile(minSize int64, write func(output *bufio.Writer) (m
 	return entry, err
 }
 
-// openKeyFile returns nil unless the cache has a key file with the index of entry.
-func (c *KeyCache) openKeyFile(entry manifest.Segment) *segment.KeyReader {
+// OpenKeyFile returns nil unless the cache has a key file with the index of entry.
+func (c *KeyCache) OpenKeyFile(entry manifest.Segment) *segment.KeyReader {
 	c.mutex.Lock()
 	file := c.files[entry]
 	c.mutex.Unlock()

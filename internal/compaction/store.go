@@ -69,7 +69,7 @@ type openSegment struct {
 
 // openKeys adds the segment to the cache if it is absent and fits.
 func (s Store) openKeys(ctx context.Context, entry manifest.Segment) openSegment {
-	if cached := s.Keys.openKeyFile(entry); cached != nil {
+	if cached := s.Keys.OpenKeyFile(entry); cached != nil {
 		return openSegment{KeyReader: cached, isCached: true}
 	}
 	reader, err := s.Objects.OpenSegment(ctx, entry)
@@ -83,7 +83,7 @@ func (s Store) openKeys(ctx context.Context, entry manifest.Segment) openSegment
 		}
 		return entry, reader.WriteKeyFile(output)
 	})
-	cached := s.Keys.openKeyFile(entry)
+	cached := s.Keys.OpenKeyFile(entry)
 	return openSegment{KeyReader: cmp.Or(cached, &reader.KeyReader), isCached: cached != nil}
 }
 
@@ -108,8 +108,8 @@ func (s Store) visitKeys(ctx context.Context, segments []manifest.Segment, visit
 	})
 }
 
-// visitBatches calls visit for each batch of segments in order, with the index of its segment.
-func (s Store) visitBatches(ctx context.Context, segments []manifest.Segment, visit func(int, *segment.Batch) error) error {
+// VisitBatches calls visit for each batch of segments in order, with the index of its segment.
+func (s Store) VisitBatches(ctx context.Context, segments []manifest.Segment, visit func(int, *segment.Batch) error) error {
 	return s.visitSegments(ctx, segments, s.openRows, func(index int, opened openSegment) error {
 		readRange := func(buffer []byte, offset int64) error {
 			err := s.Objects.Store.ReadAt(ctx, segments[index].GetObjectKey(s.Objects.ID), buffer, offset)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
@@ -17,6 +18,7 @@ type epochDriver struct {
 	worker  *shardWorker
 	cancel  context.CancelCauseFunc
 	actions sync.WaitGroup
+	index   *indexer.Shard
 	// subscription is nil until adoption has finished. Only run's goroutine uses it.
 	subscription *logclient.Subscription
 
@@ -39,6 +41,7 @@ func newEpochDriver(worker *shardWorker, machine *shardowner.Machine) *epochDriv
 func (d *epochDriver) run(ctx context.Context) error {
 	ctx, d.cancel = context.WithCancelCause(ctx)
 	defer d.releaseResources()
+	d.index = d.worker.collection.index.OpenShard(ctx, d.worker.id.Index, d.machine.GetManifest(), d.machine.GetKeyCache())
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -66,6 +69,7 @@ func (d *epochDriver) pollMachine(ctx context.Context) (deadline time.Time) {
 		d.actions.Go(func() { d.runAction(ctx, action) })
 	}
 	d.worker.publishFlushedPositionLocked()
+	d.index.SetManifest(d.machine.GetManifest())
 	if d.machine.IsFenced() {
 		d.cancel(metastore.ErrFenced)
 	}
@@ -92,6 +96,8 @@ func (d *epochDriver) runAction(ctx context.Context, action *shardowner.Action) 
 	err := w.node.executeAction(ctx, action)
 	if err != nil {
 		w.node.reportFailure(ctx, string(action.Kind), w.id.String(), err)
+	} else if seal, visitRows := action.GetUploadedSeal(); visitRows != nil {
+		d.index.OfferSeal(seal, visitRows, action.Size)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

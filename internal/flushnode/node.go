@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/node"
@@ -48,6 +49,7 @@ type flushNode struct {
 	uploadPermits     *semaphore.Weighted
 	metrics           metrics
 	records           *recordKeeper
+	indexer           *indexer.Indexer
 	compactionConfig  shardowner.CompactionConfig
 	dropCleanupNeeded wait.Signal
 	storage           *storageMonitor
@@ -91,6 +93,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	n.records = newRecordKeeper(n)
 	n.log.ConfigureSubscriptions(logclient.SubscriptionConfig{DeliveryInterval: deliveryInterval})
 	n.registerMetrics()
+	n.createIndexer()
 	if err := n.claimBucket(ctx); err != nil {
 		return fmt.Errorf("--object-store %s: %w", config.ObjectStore, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -43,9 +44,10 @@ func (n *flushNode) followPlacement(ctx context.Context) {
 // ownedCollection is the state that the workers of one collection share.
 type ownedCollection struct {
 	schema *metapb.Collection
+	index  *indexer.Collection
 	// schemaStored is closed once the bucket holds the schema. No segment is written before.
-	schemaStored      chan struct{}
-	cancelSchemaWrite context.CancelFunc
+	schemaStored chan struct{}
+	cancel       context.CancelFunc
 	// writers counts the goroutines that may create objects of the collection.
 	writers sync.WaitGroup
 }
@@ -58,7 +60,7 @@ func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastor
 	}
 	for id, collection := range collections {
 		if snapshot.Collections[id] == nil {
-			collection.cancelSchemaWrite()
+			collection.cancel()
 			delete(collections, id)
 			n.goroutines.Go(func() {
 				collection.writers.Wait()
@@ -70,7 +72,7 @@ func (n *flushNode) reconcileCollections(ctx context.Context, snapshot *metastor
 
 func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collection, snapshot *metastore.Snapshot) *ownedCollection {
 	ctx, cancel := context.WithCancel(ctx)
-	collection := &ownedCollection{schema: schema, schemaStored: make(chan struct{}), cancelSchemaWrite: cancel}
+	collection := &ownedCollection{schema: schema, index: n.indexer.NewCollection(schema), schemaStored: make(chan struct{}), cancel: cancel}
 	collection.writers.Go(func() {
 		if wait.Sleep(ctx, getSchemaWriteDelay(snapshot, n.runtime.Name)) != nil {
 			return
@@ -80,6 +82,7 @@ func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collectio
 		})
 		if err == nil {
 			close(collection.schemaStored)
+			collection.index.Run(ctx)
 		}
 	})
 	return collection

@@ -85,6 +85,18 @@ func (s *Store) publishCollection(ctx context.Context, collection, replaced *met
 	// A collection holds its name until it has a tombstone.
 	txn.conditions = []clientv3.Cmp{requireNotDropped(replaced.Id), requireNotDropped(collection.Id)}
 	txn.onSuccess = append(slices.Concat(txn.onSuccess, buildDropOperations(replaced.Id)), clientv3.OpDelete(formatCollectionKey(placementPrefix, replaced.Id)))
+	index, _, err := s.readIndex(ctx, replaced.Id)
+	if err != nil {
+		return err
+	}
+	if index != nil {
+		// The index objects belong to the replaced collection, so the new index trains again.
+		put, err := buildIndexPut(collection.Id, &metapb.Index{Id: NewCollectionID(), TargetRecall: index.TargetRecall})
+		if err != nil {
+			return err
+		}
+		txn.onSuccess = append(txn.onSuccess, put)
+	}
 	response, err := s.commitTransaction(ctx, txn)
 	if err == nil && !response.Succeeded && !bytes.Equal(getFirstValue(response), value) {
 		return fmt.Errorf("%w: collection %q was dropped or replaced by another call", ErrConflict, collection.Name)

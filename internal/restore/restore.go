@@ -75,6 +75,8 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		}
 		if target.state.IsComplete {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q was restored by an earlier run and is left unchanged.", result.Name))
+		} else {
+			report.Warnings = append(report.Warnings, restoreIndex(ctx, config, target)...)
 		}
 		if millis := target.source.record.CompleteUnixMillis; millis != 0 && len(plan.gaps) == 0 {
 			result.CompleteAsOf = new(time.UnixMilli(millis).UTC())

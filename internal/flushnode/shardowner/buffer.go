@@ -45,7 +45,9 @@ func (b *writeBuffer) appendRecord(r record.Record, version feature.Version) {
 	}
 }
 
-func (b *writeBuffer) writeRows(writer *segment.Writer) error {
+func (b *writeBuffer) writeRows(writer *segment.Writer) error { return b.visitRows(writer.Append) }
+
+func (b *writeBuffer) visitRows(visit func(position uint64, row record.Row) error) error {
 	position := b.start
 	for _, chunk := range b.chunks {
 		for len(chunk) > 0 {
@@ -56,7 +58,7 @@ func (b *writeBuffer) writeRows(writer *segment.Writer) error {
 			}
 			for _, row := range decoded.Rows() {
 				position++
-				if err := writer.Append(position, row); err != nil {
+				if err := visit(position, row); err != nil {
 					return err
 				}
 			}

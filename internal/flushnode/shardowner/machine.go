@@ -78,6 +78,9 @@ func (m *Machine) Close() {
 // GetManifest returns the last manifest known to be committed.
 func (m *Machine) GetManifest() manifest.Manifest { return m.manifest }
 
+// GetKeyCache returns the cached keys of the shard's segments.
+func (m *Machine) GetKeyCache() *compaction.KeyCache { return m.keys }
+
 // IsFenced reports whether the epoch has ended. The machine then issues no further action.
 func (m *Machine) IsFenced() bool { return m.fenced }
 

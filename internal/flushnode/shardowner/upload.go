@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
 )
 
@@ -39,6 +40,15 @@ func (u *upload) execute(ctx context.Context, environment *Environment, objects 
 		return nil
 	}
 	return err
+}
+
+// GetUploadedSeal returns the segment that a successful action has uploaded, and a function that visits its rows in the
+// write buffer, which stays valid and unchanged. The function is nil if the action uploaded no seal.
+func (a *Action) GetUploadedSeal() (manifest.Segment, func(visit func(position uint64, row record.Row) error) error) {
+	if u, isUpload := a.operation.(*upload); isUpload && !u.conflictIsCorrupt {
+		return u.result, u.buffer.visitRows
+	}
+	return manifest.Segment{}, nil
 }
 
 func (u *upload) applyResult(m *Machine, _ time.Time) {

@@ -1,0 +1,66 @@
+package flushnode
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// backfillStallTimeout lets the shards of a failed flush node move before a codebook is promoted without their files.
+const backfillStallTimeout = 15 * time.Second
+
+func (n *flushNode) createIndexer() {
+	n.indexer = indexer.New(indexer.Config{
+		NodeName: n.runtime.Name, Store: n.environment.Store, Catalog: n.runtime.Catalog, Metadata: n.runtime.Meta,
+		SealCollection: n.sealCollection, ReportFailure: n.reportFailure, Logger: n.runtime.Logger, Faults: n.runtime.Faults,
+		CoreCount: runtime.GOMAXPROCS(0), MemoryLimit: int64(n.runtime.MemoryLimit),
+		GracePeriod: n.config.GarbageGracePeriod, IdleInterval: n.config.getIdleCollectionInterval(), StallTimeout: backfillStallTimeout,
+	})
+	counters := &n.indexer.Counters
+	n.registerCounter("index_trainings_total", "Codebooks trained and stored.", &counters.Trainings)
+	n.registerCounter("index_files_written_total", "Index files stored.", &counters.WrittenFiles)
+	n.registerCounter("index_files_deleted_total", "Index files deleted because their segment was replaced.", &counters.DeletedFiles)
+	n.registerCounter("index_files_corrupt_total", "Reads of index files that failed verification.", &counters.CorruptFiles)
+	n.registerCounter("index_copied_rows_total", "Rows of stored index files that were copied from other index files.", &counters.CopiedRows)
+	n.registerCounter("index_encoded_rows_total", "Rows of stored index files that were encoded from their vectors.", &counters.EncodedRows)
+	n.registerCounter("index_buffered_rows_total", "Encoded rows that came from a write buffer, without a read.", &counters.BufferedRows)
+	n.registerGauge("index_missing_rows", "Rows of this node's segments without an index file, counted once per codebook in use.", counters.MissingRows.Load)
+}
+
+// sealCollection makes the owners of all shards seal the writes that were acknowledged before the call.
+func (n *flushNode) sealCollection(ctx context.Context, schema *metapb.Collection) error {
+	heads, err := n.records.readHeads(ctx, schema)
+	if err != nil {
+		return fmt.Errorf("read confirmed heads: %w", err)
+	}
+	requests := map[string]*flushpb.SealRequest{}
+	for shardIndex, placement := range n.runtime.Catalog.Snapshot().Placements[schema.Id].GetShards() {
+		if requests[placement.FlushNode] == nil {
+			requests[placement.FlushNode] = &flushpb.SealRequest{CollectionId: schema.Id}
+		}
+		request := requests[placement.FlushNode]
+		request.Shards, request.Positions = append(request.Shards, uint32(shardIndex)), append(request.Positions, heads[shardIndex])
+	}
+	var calls errgroup.Group
+	for owner, request := range requests {
+		calls.Go(func() error {
+			connection, err := n.runtime.Connect(owner)
+			if err != nil {
+				return err
+			}
+			response, err := flushpb.NewFlushClient(connection).Seal(ctx, request)
+			if err == nil && len(response.SealedShards) < len(request.Shards) {
+				return fmt.Errorf("flush node %q sealed %d of %d assigned shards", owner, len(response.SealedShards), len(request.Shards))
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}

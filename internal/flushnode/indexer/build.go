@@ -1,0 +1,86 @@
+package indexer
+
+import (
+	"context"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// buildKey identifies a stage of an index's life. A change that was decided in one stage is refused in any other.
+type buildKey struct {
+	indexID, codebookID, nextCodebookID uint64
+	isRequested                         bool
+}
+
+func getBuildKey(index *metapb.Index) buildKey {
+	return buildKey{index.GetId(), index.GetCodebook().GetId(), index.GetNextCodebook().GetId(), index.GetTrainingRequest() != nil}
+}
+
+func isBuilding(index *metapb.Index) bool {
+	return index.GetTrainingRequest() != nil || index.GetNextCodebook() != nil
+}
+
+// buildIndex takes index to its next stage: from a request to a published next codebook, or from there to its promotion.
+// The stage is all the state there is, so any node can take over at any time.
+func (c *Collection) buildIndex(ctx context.Context, index *metapb.Index) {
+	if index.NextCodebook == nil {
+		c.retryOperation(ctx, "train_index", c.schema.Name, func(ctx context.Context) error { return c.publishCodebook(ctx, index) })
+		return
+	}
+	c.waitForBackfill(ctx, index)
+	c.retryOperation(ctx, "promote_codebook", c.schema.Name, func(ctx context.Context) error {
+		if err := c.Faults.Inject(ctx, FaultBeforePromotion, c.schema.Name); err != nil {
+			return err
+		}
+		return c.updateStage(ctx, index, func(index *metapb.Index) {
+			index.Codebook, index.NextCodebook, index.TrainingRequest, index.BackfillProgress = index.NextCodebook, nil, nil, 0
+		})
+	})
+}
+
+// updateStage applies update if the index is still in the stage of basis.
+func (c *Collection) updateStage(ctx context.Context, basis *metapb.Index, update func(*metapb.Index)) error {
+	return c.Metadata.UpdateIndex(ctx, c.schema.Id, func(index *metapb.Index) bool {
+		if getBuildKey(index) != getBuildKey(basis) {
+			return false
+		}
+		update(index)
+		return true
+	})
+}
+
+func (c *Collection) publishCodebook(ctx context.Context, index *metapb.Index) error {
+	if err := c.trainingPermit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.trainingPermit.Release(1)
+	startTime := time.Now()
+	trained, err := c.trainCodebook(ctx, index.TrainingRequest)
+	if err != nil {
+		return err
+	}
+	if trained.codebook == nil {
+		c.Logger.Info("no live row is left to train the index on", "collection", c.schema.Name)
+		return c.updateStage(ctx, index, func(index *metapb.Index) { index.TrainingRequest = nil })
+	}
+	data := trained.codebook.Encode()
+	var reference *metapb.Codebook
+	// A failure to store the codebook is no reason to train again.
+	c.retryOperation(ctx, "store_codebook", c.schema.Name, func(ctx context.Context) (err error) {
+		reference, err = indexfile.StoreCodebook(ctx, c.Store, c.schema.Id, data)
+		return err
+	})
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	reference.ListCount, reference.RowCount = uint32(trained.codebook.ListCount()), uint64(trained.liveRowCount)
+	c.Counters.Trainings.Add(1)
+	c.Logger.Info("trained a codebook", "collection", c.schema.Name, "reason", index.TrainingRequest.Reason, "live_row_count", reference.RowCount,
+		"sample_row_count", trained.sampleRowCount, "list_count", reference.ListCount, "sample_duration", trained.sampleTime.Sub(startTime), "duration", time.Since(startTime))
+	if err := c.Faults.Inject(ctx, FaultBeforePublish, c.schema.Name); err != nil {
+		return err
+	}
+	return c.updateStage(ctx, index, func(index *metapb.Index) { index.NextCodebook, index.BackfillProgress = reference, 0 })
+}

@@ -1,0 +1,78 @@
+package indexer
+
+import (
+	"context"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
+)
+
+type settingKey struct{ targetRecall float64 }
+
+// recordSetting stores in the bucket whether the collection has an index, so that a restore can create it again.
+func (c *Collection) recordSetting(ctx context.Context, snapshot *metastore.Snapshot) {
+	c.retryOperation(ctx, "write_index_setting", c.schema.Name, func(ctx context.Context) error {
+		return bucket.WriteIndexSetting(ctx, c.Store, c.schema.Id, snapshot.Indexes[c.schema.Id].GetTargetRecall(), snapshot.Revision)
+	})
+}
+
+// collectCodebooks deletes the codebooks that the index no longer refers to, with their files, until ctx ends. It
+// does so a grace period after its start and after each change, and at the idle interval, which finds late uploads.
+func (c *Collection) collectCodebooks(ctx context.Context) {
+	for {
+		basis := c.Catalog.Snapshot().Indexes[c.schema.Id]
+		if wait.Sleep(ctx, c.GracePeriod) != nil {
+			return
+		}
+		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, basis) })
+		c.waitForIndexChange(ctx, basis)
+	}
+}
+
+// waitForIndexChange returns after the idle interval at the latest.
+func (c *Collection) waitForIndexChange(ctx context.Context, basis *metapb.Index) {
+	ctx, cancel := context.WithTimeout(ctx, c.IdleInterval)
+	defer cancel()
+	for snapshot := c.Catalog.Snapshot(); getBuildKey(snapshot.Indexes[c.schema.Id]) == getBuildKey(basis); snapshot = c.Catalog.Snapshot() {
+		select {
+		case <-snapshot.Changed():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// deleteUnusedCodebooks keeps the codebooks of basis and of the current index.
+func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.Index) error {
+	storedIDs, idsWithFiles, err := indexfile.ListCodebooks(ctx, c.Store, c.schema.Id)
+	if err != nil || len(storedIDs)+len(idsWithFiles) == 0 {
+		return err
+	}
+	// Files are written only for a published codebook, so an index that is read after the listing knows theirs.
+	snapshot, err := c.Catalog.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	index := snapshot.Indexes[c.schema.Id]
+	used := slices.Concat(listCodebooks(basis), listCodebooks(index))
+	isUsed := func(id uint64) bool { return containsCodebook(used, id) }
+	for _, id := range slices.DeleteFunc(idsWithFiles, isUsed) {
+		if err := c.Store.DeleteAll(ctx, indexfile.GetFilesPrefix(c.schema.Id, id)); err != nil {
+			return err
+		}
+	}
+	if isBuilding(index) {
+		// A trainer may be about to publish a listed codebook.
+		return nil
+	}
+	for _, id := range slices.DeleteFunc(storedIDs, isUsed) {
+		if err := c.Store.Delete(ctx, indexfile.GetCodebookKey(c.schema.Id, id)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package indexer
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// sampler reads a uniform sample of a collection's live sealed rows. Keys are hashed, so it takes whole shards in
+// random order, and a random part of the last.
+type sampler struct {
+	collection *Collection
+	// addRow receives each vector, which is valid only during the call.
+	addRow func(vector []float32)
+
+	// mutex guards the fields below and each call of addRow.
+	mutex sync.Mutex
+	// unclaimedRowCount is the part of the sample that no shard has been chosen for.
+	unclaimedRowCount int64
+	addedRowCount     int64
+	firstError        error
+}
+
+// readSample passes at most rowCount vectors to addRow, and returns how many. A shard that cannot be read is replaced
+// by others, so there may be both an error and a full sample.
+func (c *Collection) readSample(ctx context.Context, manifests map[uint32]manifest.Manifest, rowCount int64, addRow func([]float32)) (int64, error) {
+	s := &sampler{collection: c, addRow: addRow, unclaimedRowCount: rowCount}
+	shardIndexes := slices.Collect(maps.Keys(manifests))
+	rand.Shuffle(len(shardIndexes), func(i, j int) { shardIndexes[i], shardIndexes[j] = shardIndexes[j], shardIndexes[i] })
+	var readers errgroup.Group
+	readers.SetLimit(c.workerCount)
+	for _, shardIndex := range shardIndexes {
+		if s.isFullyClaimed() {
+			// A failed reader returns its claim.
+			if _ = readers.Wait(); s.isFullyClaimed() {
+				break
+			}
+		}
+		readers.Go(func() error {
+			lowerThreadPriority()
+			s.recordShard(s.readShard(ctx, shardIndex, manifests[shardIndex].Segments))
+			return nil
+		})
+	}
+	_ = readers.Wait()
+	return s.addedRowCount, s.firstError
+}
+
+func (s *sampler) isFullyClaimed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.unclaimedRowCount == 0
+}
+
+func (s *sampler) claimRows(availableRowCount int64) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	rowCount := min(availableRowCount, s.unclaimedRowCount)
+	s.unclaimedRowCount -= rowCount
+	return rowCount
+}
+
+func (s *sampler) recordShard(claimedRowCount, addedRowCount int64, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unclaimedRowCount += claimedRowCount - addedRowCount
+	s.addedRowCount += addedRowCount
+	s.firstError = cmp.Or(s.firstError, err)
+}
+
+func (s *sampler) readShard(ctx context.Context, shardIndex uint32, segments []manifest.Segment) (claimedRowCount, addedRowCount int64, err error) {
+	c := s.collection
+	objects := compaction.NewStore(c.getObjects(shardIndex))
+	// A merge of all segments would keep exactly the live rows.
+	job := compaction.Job{Segments: segments, Window: compaction.Window{Limit: len(segments)}, MemoryLimit: c.MemoryLimit / 16 / int64(c.workerCount)}
+	selection, err := job.SelectRows(ctx, objects)
+	if err != nil {
+		return 0, 0, err
+	}
+	unvisitedRowCount := selection.RowCount()
+	if claimedRowCount = s.claimRows(unvisitedRowCount); claimedRowCount == 0 {
+		return 0, 0, nil
+	}
+	values := make([]float32, c.schema.Dimension)
+	err = selection.VisitRows(ctx, objects, func(_ uint64, row record.Row) error {
+		// This is Knuth's selection sampling, which gives every subset of the claimed size the same probability.
+		if rand.Int64N(unvisitedRowCount) < claimedRowCount-addedRowCount {
+			copy(vector.AsBytes(values), row.Vector)
+			s.mutex.Lock()
+			s.addRow(values)
+			s.mutex.Unlock()
+			addedRowCount++
+		}
+		unvisitedRowCount--
+		return nil
+	})
+	return claimedRowCount, addedRowCount, err
+}
+
+func (c *Collection) getObjects(shardIndex uint32) bucket.Shard {
+	return bucket.Shard{Store: c.Store, ID: shard.ID{Collection: c.schema.Id, Index: shardIndex}, Dimension: int(c.schema.Dimension)}
+}
