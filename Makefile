@@ -2,6 +2,20 @@ GO ?= go
 
 # Enables the AVX-512 and AVX2 search kernels. Without it, the build has only the portable kernel.
 export GOEXPERIMENT ?= simd
+
+# Those kernels use simd/archsimd, which changes with each Go release, and compile only with Go 1.26. Unless the
+# installed Go is a 1.26 that go.mod accepts, the go command downloads the version in go.mod, like any module.
+GO_TOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
+ifeq ($(filter go1.26.%,$(shell export GOTOOLCHAIN=local; $(GO) list -m >/dev/null 2>&1 && $(GO) env GOVERSION)),)
+ifneq ($(shell GOTOOLCHAIN=$(GO_TOOLCHAIN) $(GO) env GOVERSION),)
+export GOTOOLCHAIN := $(GO_TOOLCHAIN)
+else
+$(warning cannot download $(GO_TOOLCHAIN); a later Go builds only the portable search kernels, which are several times slower)
+endif
+else
+export GOTOOLCHAIN := local
+endif
+
 PREFIX ?= /usr/local
 PYTHON ?= python3
 PROMTOOL ?= promtool
