@@ -60,5 +60,5 @@ func AppendJSONDouble(buffer []byte, number float64) []byte {
 	if math.Abs(number) > MaxSafeInteger && strconv.FormatFloat(number, 'f', -1, 64) != strconv.FormatFloat(number, 'f', 0, 64) {
 		return strconv.AppendFloat(buffer, number, 'e', -1, 64)
 	}
-	return jsontext.AppendFloat(buffer, number, 64)
+	return AppendJSONFloat(buffer, number, 64)
 }

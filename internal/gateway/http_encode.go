@@ -65,7 +65,7 @@ func appendField(data []byte, message protoreflect.Message, field protoreflect.F
 	case field.Name() == "vector":
 		data = append(data, '[')
 		for index, component := range message.Interface().(interface{ GetVector() []float32 }).GetVector() {
-			data = jsontext.AppendFloat(appendSeparator(data, index), float64(component), 32)
+			data = attributes.AppendJSONFloat(appendSeparator(data, index), float64(component), 32)
 		}
 	default:
 		data = append(data, '[')
@@ -84,7 +84,7 @@ func appendSingular(data []byte, field protoreflect.FieldDescriptor, value proto
 	case protoreflect.MessageKind:
 		return appendMessage(data, value.Message())
 	case protoreflect.FloatKind:
-		return jsontext.AppendFloat(data, value.Float(), 32), nil
+		return attributes.AppendJSONFloat(data, value.Float(), 32), nil
 	case protoreflect.StringKind, protoreflect.Uint64Kind:
 		return jsontext.AppendQuote(data, value.String())
 	default:
