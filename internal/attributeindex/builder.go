@@ -14,7 +14,8 @@ type columnBuilder struct {
 	termIndexes map[Term]int32
 	terms       []postingList
 	// links[0] ends every chain.
-	links []postingLink
+	links      []postingLink
+	termBuffer []byte
 }
 
 type postingList struct {
@@ -40,19 +41,39 @@ func (b *columnBuilder) release() {
 func buildColumn(name string, rows Rows, firstRow, rowCount int) *column {
 	builder := builderPool.Get().(*columnBuilder)
 	defer builder.release()
-	var term []byte
-	for row := range rowCount {
-		value, exists := attributes.Lookup(rows.GetAttributes(firstRow+row), name)
-		term = appendValueTerm(term[:0], value, exists)
-		builder.addPosting(term, int32(row))
-		if term[0] == tagList {
-			for element := range value.Elements() {
-				term = append(append(term[:0], tagElement), element.Bytes()...)
-				builder.addPosting(term, int32(row))
-			}
+	for row := range int32(rowCount) {
+		if name == KeyColumnName {
+			builder.addValue(nil, attributes.NewString(rows.GetKey(firstRow+int(row))), row)
+		} else if value, exists := lookupColumn(rows.GetAttributes(firstRow+int(row)), name); exists {
+			builder.addValue(nil, value, row)
+		} else {
+			builder.addPosting([]byte{tagAbsent}, row)
 		}
 	}
 	return builder.finishColumn(name, rowCount)
+}
+
+var elementPrefix = []byte{tagElement}
+
+// addValue adds the terms of value, each after prefix.
+func (b *columnBuilder) addValue(prefix []byte, value attributes.Value, row int32) {
+	term := append(b.termBuffer[:0], prefix...)
+	if value.Kind == attributes.KindString {
+		tag := tagText
+		if instant, isTime := value.ParseTime(); isTime {
+			tag = tagTimeText
+			b.addPosting(appendInstantTerm(term, instant), row)
+		}
+		term = append(append(term, tag), value.Bytes()...)
+	} else {
+		term = appendNonStringTerm(term, value)
+	}
+	b.addPosting(term, row)
+	if b.termBuffer = term; prefix == nil && value.IsContainer() {
+		for member := range value.Members() {
+			b.addValue(elementPrefix, member, row)
+		}
+	}
 }
 
 func (b *columnBuilder) addPosting(term []byte, row int32) {

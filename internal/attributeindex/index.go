@@ -17,8 +17,9 @@ const (
 	maxColumnsPerStripe = 32
 )
 
-// Rows gives access to the encoded attributes of a block. Rows never change, but more may be appended.
+// Rows gives access to the keys and encoded attributes of a block. Rows never change, but more may be appended.
 type Rows interface {
+	GetKey(row int) []byte
 	GetAttributes(row int) []byte
 }
 

@@ -21,6 +21,7 @@ import (
 // repeatedRows gives every row the same attributes.
 type repeatedRows []byte
 
+func (r repeatedRows) GetKey(int) []byte        { return nil }
 func (r repeatedRows) GetAttributes(int) []byte { return r }
 
 func newRepeatedRows(t *testing.T) repeatedRows {
@@ -42,7 +43,10 @@ func countUnindexedRows(index *Index, cache *Cache, name string, rows Rows, rowC
 func TestNumberTermsOrderAsNumbers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		left, right := rapid.Float64().Draw(t, "left"), rapid.Float64().Draw(t, "right")
-		require.Equal(t, left < right, EncodeNumber(left) < EncodeNumber(right))
+		require.Equal(t, left < right, EncodeNumber(attributes.Number{Rounded: left}) < EncodeNumber(attributes.Number{Rounded: right}))
+		integer := rapid.Int64Range(math.MinInt64+5000, math.MaxInt64-5000).Draw(t, "integer")
+		other := integer + rapid.Int64Range(-5000, 5000).Draw(t, "difference")
+		require.Equal(t, integer < other, EncodeNumber(attributes.NewInt64(integer)) < EncodeNumber(attributes.NewInt64(other)))
 	})
 }
 

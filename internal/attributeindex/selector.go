@@ -1,10 +1,15 @@
 package attributeindex
 
-import "cmp"
+import (
+	"cmp"
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
+)
 
 // Selector is a boolean combination of term lookups. A nil Selector selects every row.
 type Selector struct {
-	// A lookup in the attribute name selects the XOR of the postings of terms and of the prefixes at bounds.
+	// A lookup in the column name selects the XOR of the postings of terms and of the prefixes at bounds.
 	name   string
 	terms  []hashedTerm
 	bounds []Term
@@ -13,15 +18,30 @@ type Selector struct {
 	isUnion     bool
 }
 
-// SelectTerms returns the selector of the rows whose attribute name is in terms.
-func SelectTerms(name string, terms TermSet) *Selector {
-	lookup := &Selector{name: name}
-	for len(terms) > 0 {
-		if len(terms) > 1 && terms[1] == terms[0].getSuccessor() {
-			lookup.terms, terms = append(lookup.terms, hashTerm(terms[0])), terms[2:]
-		} else {
-			lookup.bounds, terms = append(lookup.bounds, terms[0]), terms[1:]
+// KeyColumnName is the column of the rows' keys. Like pathSeparator it is not UTF-8, so no attribute name holds it.
+const (
+	KeyColumnName = "\xfe"
+	pathSeparator = "\xff"
+)
+
+// GetColumnName returns the column of the attribute at path. For a top-level attribute, that is its name.
+func GetColumnName(path []string) string { return strings.Join(path, pathSeparator) }
+
+func lookupColumn(encodedAttributes []byte, columnName string) (value attributes.Value, exists bool) {
+	value = attributes.GetRoot(encodedAttributes)
+	for name := range strings.SplitSeq(columnName, pathSeparator) {
+		if value, exists = value.GetField(name); !exists {
+			break
 		}
+	}
+	return value, exists
+}
+
+// SelectTerms returns the selector of the rows whose value in the column name is in set.
+func SelectTerms(name string, set TermSet) *Selector {
+	lookup := &Selector{name: name, terms: make([]hashedTerm, len(set.terms)), bounds: set.bounds}
+	for index, term := range set.terms {
+		lookup.terms[index] = hashTerm(term)
 	}
 	return lookup
 }

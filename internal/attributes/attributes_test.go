@@ -70,8 +70,8 @@ func requireEqualValues(t require.TestingT, expected, actual Value) {
 }
 
 func listChildren(value Value) (children []Value) {
-	if value.IsList() {
-		for element := range value.Elements() {
+	if value.IsContainer() && value.Kind != KindObject {
+		for element := range value.Members() {
 			children = append(children, element)
 		}
 	} else if value.Kind == KindObject {

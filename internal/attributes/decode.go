@@ -41,7 +41,7 @@ func decodeFields(payload []byte, depth int) (Object, error) {
 func decodeElements(list Value, depth int) (node, error) {
 	var builder listBuilder
 	for payload := list.payload; len(payload) > 0; {
-		value, size := consumeElement(list.Kind, payload)
+		value, size := consumeMember(list.Kind, payload)
 		if size < 0 {
 			return node{}, fmt.Errorf("%w: truncated element in the last %d bytes of a list", ErrMalformed, len(payload))
 		}

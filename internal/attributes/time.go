@@ -28,6 +28,14 @@ func ParseTime(text []byte) (instant time.Time, isTime bool) {
 	return instant, !scanner.hasFailed && len(scanner.remaining) == 0
 }
 
+// ParseTime returns the instant of a string that holds a time.
+func (v Value) ParseTime() (instant time.Time, isTime bool) {
+	if v.Kind != KindString {
+		return time.Time{}, false
+	}
+	return ParseTime(v.payload)
+}
+
 type timeScanner struct {
 	remaining []byte
 	hasFailed bool

@@ -52,6 +52,9 @@ func GetRoot(data []byte) Value {
 	return Value{KindObject, data[1:]}
 }
 
+// NewString returns a KindString value that aliases text.
+func NewString(text []byte) Value { return Value{KindString, text} }
+
 func newValue(headerKind Kind, payload []byte) Value {
 	if headerKind == KindBool && len(payload) > 0 && Kind(payload[0]) >= KindInt64 {
 		return Value{Kind(payload[0]), payload[1:]}
@@ -64,8 +67,10 @@ func (v Value) IsNumber() bool {
 	return v.Kind == KindDouble || v.Kind == KindInt64 || v.Kind == KindUint64
 }
 
-// IsList reports whether Elements may be called.
-func (v Value) IsList() bool { return v.Kind == KindStringList || v.Kind == KindList }
+// IsContainer reports whether v is a list or an object.
+func (v Value) IsContainer() bool {
+	return v.Kind == KindStringList || v.Kind == KindList || v.Kind == KindObject
+}
 
 // Bytes returns the UTF-8 text of a KindString value.
 func (v Value) Bytes() []byte { return v.payload }
@@ -96,12 +101,12 @@ func (v Value) Number() Number {
 	}
 }
 
-// Elements iterates over a list.
-func (v Value) Elements() iter.Seq[Value] {
+// Members iterates over the elements of a list, or the names of an object.
+func (v Value) Members() iter.Seq[Value] {
 	return func(yield func(Value) bool) {
 		for remaining := v.payload; len(remaining) > 0; {
-			element, size := consumeElement(v.Kind, remaining)
-			if size < 0 || !yield(element) {
+			member, size := consumeMember(v.Kind, remaining)
+			if size < 0 || !yield(member) {
 				return
 			}
 			remaining = remaining[size:]
@@ -126,18 +131,19 @@ func (v Value) Fields() iter.Seq2[[]byte, Value] {
 func Lookup(data []byte, path ...string) (value Value, exists bool) {
 	value = GetRoot(data)
 	for _, name := range path {
-		if value.Kind != KindObject {
-			return Value{}, false
-		}
-		if value, exists = findField(value.payload, name); !exists {
+		if value, exists = value.GetField(name); !exists {
 			return Value{}, false
 		}
 	}
 	return value, true
 }
 
-func findField(remaining []byte, name string) (Value, bool) {
-	for len(remaining) > 0 {
+// GetField returns the field name of v, if v is an object that has it.
+func (v Value) GetField(name string) (Value, bool) {
+	if v.Kind != KindObject {
+		return Value{}, false
+	}
+	for remaining := v.payload; len(remaining) > 0; {
 		// Most fields have a one-byte name size and a one-byte value header.
 		if nameEnd := 1 + int(remaining[0]); nameEnd <= 0x80 && nameEnd < len(remaining) && remaining[nameEnd] < 0x80 {
 			header := remaining[nameEnd]
@@ -173,12 +179,17 @@ func consumeValue(data []byte) (value Value, size int) {
 	return newValue(Kind(header&kindMask), data[headerSize:size]), size
 }
 
-func consumeElement(listKind Kind, data []byte) (element Value, size int) {
-	if listKind == KindList {
+func consumeMember(containerKind Kind, data []byte) (member Value, size int) {
+	var text []byte
+	switch containerKind {
+	case KindList:
 		return consumeValue(data)
+	case KindObject:
+		text, _, size = consumeField(data)
+	default:
+		text, size = protowire.ConsumeBytes(data)
 	}
-	text, size := protowire.ConsumeBytes(data)
-	return Value{KindString, text}, size
+	return NewString(text), size
 }
 
 func consumeField(data []byte) (name []byte, value Value, size int) {

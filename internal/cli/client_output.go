@@ -1,14 +1,23 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
+
+// jsonOptions are those of encoding/json, except that a large double cannot be read back as another integer.
+var jsonOptions = json.JoinOptions(jsonv1.DefaultOptionsV1(), jsontext.EscapeForHTML(false),
+	json.WithMarshalers(json.MarshalFunc(func(number float64) ([]byte, error) { return attributes.AppendJSONDouble(nil, number), nil })))
 
 // printer writes the result of a client command as a table or as JSON.
 type printer struct {
@@ -61,7 +70,5 @@ func formatJSON(value any) string {
 }
 
 func encodeJSON(writer io.Writer, value any) error {
-	encoder := json.NewEncoder(writer)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	return json.MarshalEncode(jsontext.NewEncoder(writer, jsonOptions), value, jsonOptions)
 }

@@ -2,146 +2,174 @@ package filter
 
 import (
 	"bytes"
-	"cmp"
+	"slices"
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
-	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/overloads"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/attributes"
 )
 
-// maxExactInteger is the magnitude up to which a float64 holds every integer.
-const maxExactInteger = 1 << 53
+// valueTest is a test of one operand against constants.
+type valueTest struct {
+	operand operand
+	// evaluate is nil if the test needs cel-go.
+	evaluate func(attributes.Value) outcome
+	// isFalseIfAbsent is set for a presence test. Any other test of an absent attribute is an error.
+	isFalseIfAbsent bool
+	// isNegated is set if the expression is the negation of what the other fields describe.
+	isNegated bool
+	// If isIndexed is set, the test is true for matches, false for the rest of domain, and otherwise an error.
+	isIndexed       bool
+	domain, matches attributeindex.TermSet
+}
 
-// resultsByOrder holds each operator's result when its left operand is less than, equal to and greater than its right one.
-var resultsByOrder = map[string][3]bool{
-	operators.Equals:        {false, true, false},
+var orderings = map[string]attributeindex.Ordering{
 	operators.Less:          {true, false, false},
 	operators.LessEquals:    {true, true, false},
 	operators.Greater:       {false, false, true},
 	operators.GreaterEquals: {false, true, true},
 }
 
-func isVariable(expression ast.Expr) bool { return expression.AsIdent() == variableName }
-
-// getAttributeName recognizes attributes.name and attributes["name"].
-func getAttributeName(expression ast.Expr) (name string, isAttribute bool) {
-	if expression.Kind() == ast.SelectKind {
-		selection := expression.AsSelect()
-		return selection.FieldName(), !selection.IsTestOnly() && isVariable(selection.Operand())
-	}
-	if call := expression.AsCall(); call.FunctionName() == operators.Index && isVariable(call.Args()[0]) {
-		name, isAttribute = getConstant(call.Args()[1]).(string)
-	}
-	return name, isAttribute
+var stringTests = map[string]func(text, argument []byte) bool{
+	overloads.StartsWith: bytes.HasPrefix,
+	overloads.EndsWith:   bytes.HasSuffix,
+	overloads.Contains:   bytes.Contains,
 }
 
-// getConstant returns the string, float64 or bool that equals a literal, and nil for any other expression.
-func getConstant(expression ast.Expr) any {
-	switch literal := expression.AsLiteral().(type) {
-	case types.String, types.Double, types.Bool:
-		return literal.Value()
-	case types.Int:
-		if -maxExactInteger <= literal && literal <= maxExactInteger {
-			return float64(literal)
+func buildTest(expression ast.Expr) valueTest {
+	if root, path, isNegated := getPresenceTest(expression); path != nil && root.AsIdent() == attributesVariable {
+		return buildPresenceTest(path, isNegated)
+	}
+	if m, isMembership := getMembership(expression); isMembership {
+		return m.buildTest()
+	}
+	call := expression.AsCall()
+	switch function, arguments := call.FunctionName(), call.Args(); function {
+	case operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals:
+		return buildOrderingTest(orderings[function], arguments[0], arguments[1])
+	case operators.In:
+		return buildElementTest(getConstant(arguments[0]), arguments[1])
+	case overloads.StartsWith, overloads.EndsWith, overloads.Contains:
+		return buildStringTest(call)
+	default:
+		return buildBoolTest(getAttributePath(expression))
+	}
+}
+
+func buildPresenceTest(path []string, isNegated bool) valueTest {
+	return valueTest{
+		operand: operand{path: path}, isFalseIfAbsent: true, isNegated: isNegated,
+		isIndexed: true, domain: attributeindex.AllRows, matches: attributeindex.AllValues,
+		evaluate: func(attributes.Value) outcome { return outcomeTrue },
+	}
+}
+
+func buildBoolTest(path []string) valueTest {
+	if path == nil {
+		return valueTest{}
+	}
+	return valueTest{
+		operand:   operand{path: path},
+		isIndexed: true, domain: attributeindex.AllBooleans, matches: attributeindex.NewTermSet(attributeindex.EncodeBool(true)),
+		evaluate: func(value attributes.Value) outcome {
+			if value.Kind != attributes.KindBool {
+				return outcomeError
+			}
+			return convertBool(value.Bool())
+		},
+	}
+}
+
+// buildOrderingTest follows CEL, in which ordering values of different types is an error.
+func buildOrderingTest(ordering attributeindex.Ordering, left, right ast.Expr) valueTest {
+	o, isOperand := getOperand(left)
+	if !isOperand {
+		slices.Reverse(ordering[:])
+		o, isOperand = getOperand(right)
+		right = left
+	}
+	limit, isValid := o.convertConstant(getConstant(right))
+	if !isOperand || !isValid || limit.kind == kindBool {
+		return valueTest{}
+	}
+	test := valueTest{operand: o, isIndexed: true}
+	results := [3]outcome{convertBool(ordering[0]), convertBool(ordering[1]), convertBool(ordering[2])}
+	if number := limit.number; limit.kind == kindNumber {
+		test.domain, test.matches = attributeindex.AllNumbers, attributeindex.NewOrderedSet(ordering, limit.getTerm())
+		test.evaluate = func(value attributes.Value) outcome {
+			if !value.IsNumber() {
+				return outcomeError
+			}
+			return results[1+value.Number().Compare(number)]
 		}
+		return test
 	}
-	return nil
-}
-
-func compileComparison(operator string, left, right ast.Expr) plan {
-	results := resultsByOrder[operator]
-	if getConstant(left) != nil {
-		left, right, results[0], results[2] = right, left, results[2], results[0]
+	isText, text, isTime, instant := limit.kind == kindString, []byte(limit.text), limit.isTime, limit.instant
+	if isText {
+		test.domain, test.matches = attributeindex.AllStrings, attributeindex.NewOrderedStringSet(ordering, limit.text)
+	} else {
+		test.domain, test.matches = attributeindex.AllTimes, attributeindex.NewOrderedSet(ordering, limit.getTerm())
 	}
-	name, isAttribute := getAttributeName(left)
-	if !isAttribute {
-		return undecidedPlan
-	}
-	// In CEL, values of different types are unequal, and ordering them is an error.
-	buildComparison := func(kind attributes.Kind, kindTerms attributeindex.TermSet, constant attributeindex.Term, test func(attributes.Value) bool) plan {
-		var matches attributeindex.TermSet
-		for order, terms := range kindTerms.SplitAt(constant) {
-			if results[order] {
-				matches = matches.Xor(terms)
+	test.evaluate = func(value attributes.Value) outcome {
+		if isTime {
+			if stored, isStoredTime := value.ParseTime(); isStoredTime {
+				return results[1+stored.Compare(instant)]
 			}
 		}
-		if operator == operators.Equals {
-			return buildLookup(name, attributeindex.AllValues, matches, buildTypedTest(name, kind, outcomeFalse, test))
-		}
-		return buildLookup(name, kindTerms, matches, buildTypedTest(name, kind, outcomeError, test))
-	}
-	switch constant := getConstant(right).(type) {
-	case string:
-		text := []byte(constant)
-		return buildComparison(attributes.KindString, attributeindex.AllStrings, attributeindex.EncodeString(constant),
-			func(value attributes.Value) bool { return results[1+bytes.Compare(value.Bytes(), text)] })
-	case float64:
-		return buildComparison(attributes.KindDouble, attributeindex.AllNumbers, attributeindex.EncodeNumber(constant),
-			func(value attributes.Value) bool { return results[1+cmp.Compare(value.Number().Rounded, constant)] })
-	case bool:
-		if operator == operators.Equals {
-			return buildComparison(attributes.KindBool, attributeindex.AllBooleans, attributeindex.EncodeBool(constant),
-				func(value attributes.Value) bool { return value.Bool() == constant })
-		}
-	}
-	return undecidedPlan
-}
-
-func compileMembership(element, container ast.Expr) plan {
-	if name, isAttribute := getAttributeName(element); isAttribute && container.Kind() == ast.ListKind {
-		return compileSetTest(name, container.AsList().Elements())
-	}
-	text, isString := getConstant(element).(string)
-	name, isAttribute := getAttributeName(container)
-	switch {
-	case isString && isVariable(container):
-		return buildPresenceTest(text)
-	case isString && isAttribute:
-		return buildLookup(name, attributeindex.AllLists, attributeindex.NewTermSet(attributeindex.EncodeElement(text)),
-			buildTypedTest(name, attributes.KindStringList, outcomeError, func(value attributes.Value) bool { return containsElement(value, text) }))
-	default:
-		return undecidedPlan
-	}
-}
-
-func containsElement(list attributes.Value, text string) bool {
-	for element := range list.Elements() {
-		if string(element.Bytes()) == text {
-			return true
-		}
-	}
-	return false
-}
-
-// compileSetTest compiles attributes.name in [elements].
-func compileSetTest(name string, elements []ast.Expr) plan {
-	texts, numbers, booleans := map[string]bool{}, map[float64]bool{}, map[bool]bool{}
-	var terms []attributeindex.Term
-	for _, element := range elements {
-		switch constant := getConstant(element).(type) {
-		case string:
-			texts[constant], terms = true, append(terms, attributeindex.EncodeString(constant))
-		case float64:
-			numbers[constant], terms = true, append(terms, attributeindex.EncodeNumber(constant))
-		case bool:
-			booleans[constant], terms = true, append(terms, attributeindex.EncodeBool(constant))
-		default:
-			return undecidedPlan
-		}
-	}
-	return buildLookup(name, attributeindex.AllValues, attributeindex.NewTermSet(terms...), func(data []byte) outcome {
-		switch value, exists := attributes.Lookup(data, name); {
-		case !exists:
+		if !isText || value.Kind != attributes.KindString {
 			return outcomeError
-		case value.Kind == attributes.KindString:
-			return convertBool(texts[string(value.Bytes())])
-		case value.Kind == attributes.KindDouble:
-			return convertBool(numbers[value.Number().Rounded])
-		default:
-			return convertBool(value.Kind == attributes.KindBool && booleans[value.Bool()])
 		}
-	})
+		return results[1+bytes.Compare(value.Bytes(), text)]
+	}
+	return test
+}
+
+// buildElementTest tests whether a list has an element, or an object a name, that equals element.
+func buildElementTest(element constant, container ast.Expr) valueTest {
+	if element.kind == kindString && container.AsIdent() == attributesVariable {
+		return buildPresenceTest([]string{element.text}, false)
+	}
+	path := getAttributePath(container)
+	if element.kind == kindNone || path == nil {
+		return valueTest{}
+	}
+	return valueTest{
+		operand:   operand{path: path},
+		isIndexed: true, domain: attributeindex.AllContainers, matches: attributeindex.NewTermSet(attributeindex.EncodeElement(element.getTerm())),
+		evaluate: func(value attributes.Value) outcome { return findMember(value, &element) },
+	}
+}
+
+func findMember(container attributes.Value, element *constant) outcome {
+	if !container.IsContainer() {
+		return outcomeError
+	}
+	for member := range container.Members() {
+		if element.equalsValue(member) {
+			return outcomeTrue
+		}
+	}
+	return outcomeFalse
+}
+
+func buildStringTest(call ast.CallExpr) valueTest {
+	o, isOperand := getOperand(call.Target())
+	if !isOperand || o.isTimestamp || len(call.Args()) != 1 || !isStringLiteral(call.Args()[0]) {
+		return valueTest{}
+	}
+	argument := getConstant(call.Args()[0]).text
+	testString, text := stringTests[call.FunctionName()], []byte(argument)
+	test := valueTest{operand: o, evaluate: func(value attributes.Value) outcome {
+		if value.Kind != attributes.KindString {
+			return outcomeError
+		}
+		return convertBool(testString(value.Bytes(), text))
+	}}
+	if call.FunctionName() == overloads.StartsWith {
+		test.isIndexed, test.domain, test.matches = true, attributeindex.AllStrings, attributeindex.NewPrefixSet(argument)
+	}
+	return test
 }

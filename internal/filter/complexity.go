@@ -3,7 +3,6 @@ package filter
 import (
 	"errors"
 	"fmt"
-	"regexp/syntax"
 	"slices"
 
 	"cel.dev/cel-go/common/ast"
@@ -11,16 +10,19 @@ import (
 )
 
 const (
+	// maxNodeCount bounds the time of the type checker.
+	maxNodeCount = 8192
 	// maxTypeConstructorCount bounds the depth of any type in an expression.
 	maxTypeConstructorCount = 64
-	// maxTotalRegexSize bounds the work of compiling all regular expressions of a filter.
-	maxTotalRegexSize = 10 * maxRegexProgramSize
 )
 
 // checkComplexity must precede cel-go's type checker, which has no cost limit. Its time is exponential in
 // the length of [1].map(x, {x: x}).map(x, {x: x})..., and more than quadratic in the depth of a list type.
-// It also compiles each regular expression before it applies maxRegexProgramSize.
 func checkComplexity(parsed *ast.AST) error {
+	if nodeCount := ast.NodeCount(parsed); nodeCount > maxNodeCount {
+		return fmt.Errorf("%d operators and operands exceed the limit of %d for an interpreted filter; "+
+			"write many values as one list of constants, such as attributes.id in [1, 2]", nodeCount, maxNodeCount)
+	}
 	root := ast.NavigateAST(parsed)
 	if len(ast.MatchDescendants(root, hasComputedMapKey)) > 0 {
 		return errors.New("a map has a computed key, expected only literal keys")
@@ -28,38 +30,7 @@ func checkComplexity(parsed *ast.AST) error {
 	if count := len(ast.MatchDescendants(root, isTypeConstructor)); count > maxTypeConstructorCount {
 		return fmt.Errorf("%d maps, computed lists and type() calls exceed the limit of %d", count, maxTypeConstructorCount)
 	}
-	regexSize := 0
-	for _, call := range ast.MatchDescendants(root, ast.FunctionMatcher(overloads.Matches)) {
-		arguments := call.AsCall().Args()
-		if len(arguments) == 0 {
-			continue
-		}
-		pattern, isLiteral := getConstant(arguments[len(arguments)-1]).(string)
-		if !isLiteral {
-			return errors.New("the pattern of matches is not a string literal")
-		}
-		if tree, err := syntax.Parse(pattern, syntax.Perl); err == nil {
-			regexSize += estimateRegexSize(tree)
-		}
-	}
-	if regexSize > maxTotalRegexSize {
-		return fmt.Errorf("the regular expressions expand to %d instructions, expected at most %d", regexSize, maxTotalRegexSize)
-	}
 	return nil
-}
-
-func estimateRegexSize(tree *syntax.Regexp) int {
-	size := 0
-	if tree.Op == syntax.OpLiteral {
-		size = len(tree.Rune)
-	}
-	for _, operand := range tree.Sub {
-		size += estimateRegexSize(operand)
-	}
-	if tree.Op == syntax.OpRepeat {
-		size *= max(tree.Min, tree.Max, 1)
-	}
-	return size + 1
 }
 
 func isComputed(expression ast.Expr) bool { return expression.Kind() != ast.LiteralKind }

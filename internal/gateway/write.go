@@ -69,7 +69,9 @@ func (s *service) prepareWrite(target *collection, request writeRequest, now tim
 		if err := target.admitInsert(now, typed.Rows, prepared.insertBytes); err != nil {
 			return preparedWrite{}, err
 		}
-		prepared.rows, err = buildInsertRows(typed, target.space)
+		if prepared.rows, err = buildInsertRows(typed, target.space); err == nil {
+			err = checkAttributeFormat(s.catalog.Snapshot(), prepared.rows)
+		}
 	case *veclogv1.DeleteRequest:
 		prepared.rows, err = buildDeleteRows(typed.Keys)
 	}

@@ -45,7 +45,11 @@ func (f *rowFilter) matchRow(ctx context.Context, reader *replica.AttributeReade
 	if f.err.Load() != nil || ctx.Err() != nil {
 		return false
 	}
-	isMatch, err := f.compiled.Match(nil, reader.GetAttributes(source, row))
+	var key []byte
+	if f.compiled.ReadsKey() {
+		key = reader.GetKey(source, row)
+	}
+	isMatch, err := f.compiled.Match(key, reader.GetAttributes(source, row))
 	if err != nil {
 		f.err.Store(new(err))
 	}
@@ -60,7 +64,7 @@ func (f *rowFilter) stopEvaluation() {
 }
 
 // needsInterpreter may be called on a nil filter.
-func (f *rowFilter) needsInterpreter() bool { return f != nil && f.compiled.NeedsInterpreter() }
+func (f *rowFilter) needsInterpreter() bool { return f != nil && f.compiled.IsExpensive() }
 
 // getError may be called on a nil filter.
 func (f *rowFilter) getError() error {

@@ -44,24 +44,43 @@ func (r *AttributeReader) GetAttributes(source, row int) []byte {
 	return r.sources[source].GetAttributes(row)
 }
 
+// GetKey returns the key of a row.
+func (r *AttributeReader) GetKey(source, row int) []byte { return r.sources[source].GetKey(row) }
+
 // FilterMasks has the contract of vector.Query.Select. It excludes rows that selector does not select.
 func (r *AttributeReader) FilterMasks(cache *attributeindex.Cache, selector *attributeindex.Selector, source, firstRow int, masks []uint32) {
 	s := &r.sources[source]
 	s.part.attributeIndex.FilterMasks(cache, selector, s, s.part.getEndRow(s.view.applied), firstRow, masks)
 }
 
-// GetAttributes implements attributeindex.Rows. It reports damage to the row's block, and then returns nil.
+// GetKey implements attributeindex.Rows. It returns nil for a damaged row.
+func (s *attributeSource) GetKey(row int) []byte {
+	if !s.verifyRow(row) {
+		return nil
+	}
+	return s.part.fields.GetKey(row)
+}
+
+// GetAttributes implements attributeindex.Rows. It returns nil for a damaged row.
 func (s *attributeSource) GetAttributes(row int) []byte {
+	if !s.verifyRow(row) {
+		return nil
+	}
+	return s.part.fields.GetAttributes(row)
+}
+
+// verifyRow reports damage to the row's block, and then returns false.
+func (s *attributeSource) verifyRow(row int) bool {
 	if checksums := s.part.checksums; checksums != nil {
 		block := row / checksumRowCount
 		bit := uint(s.firstBit + block)
 		if word, mask := &s.reader.verifiedBlocks[bit/64], uint64(1)<<(bit%64); word.Load()&mask == 0 {
 			if actual, expected := checksums.computeValue(s.part.fields, block), checksums.values[block]; actual != expected {
 				_ = s.part.reportMismatch(row, actual, expected, s.view.reportDamage) // View.GetDamage returns it.
-				return nil
+				return false
 			}
 			word.Or(mask)
 		}
 	}
-	return s.part.fields.GetAttributes(row)
+	return true
 }

@@ -1,0 +1,87 @@
+package filter
+
+import (
+	"fmt"
+	"strings"
+
+	"cel.dev/cel-go/common"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/parser"
+)
+
+// maxTokenCount bounds the time and memory of parsing. It allows a list of 50,000 IDs.
+const maxTokenCount = 1 << 17
+
+// NewParser fails only for a negative limit. cel.Env can use only the ANTLR parser, which is far slower.
+var celParser, _ = parser.NewParser(
+	parser.EnablePrattParser(true), parser.EnableVariadicOperatorASTs(true), parser.Macros(parser.AllMacros...),
+	parser.ExpressionSizeCodePointLimit(MaxSize), parser.MaxExpressionNodeCount(2*maxTokenCount))
+
+type parsedExpression struct {
+	source common.Source
+	tree   *ast.AST
+}
+
+func parseExpression(expression string) (parsedExpression, error) {
+	if len(expression) > maxTokenCount {
+		if tokenCount := countTokens(expression); tokenCount > maxTokenCount {
+			return parsedExpression{}, fmt.Errorf("%d tokens exceed the limit of %d", tokenCount, maxTokenCount)
+		}
+	}
+	source := common.NewTextSource(expression)
+	tree, issues := celParser.Parse(source)
+	return parsedExpression{source, tree}, describeFirstIssue(issues.GetErrors())
+}
+
+func describeFirstIssue(issues []*common.Error) error {
+	if len(issues) == 0 {
+		return nil
+	}
+	location := issues[0].Location
+	return fmt.Errorf("line %d, column %d: %.300s", max(location.Line(), 1), location.Column()+1, issues[0].Message)
+}
+
+// countTokens counts each string, word and punctuation character. The parser has no such limit of its own.
+func countTokens(expression string) (tokenCount int) {
+	for offset := 0; offset < len(expression); {
+		start := offset
+		switch character := expression[offset]; {
+		case character <= ' ':
+			offset++
+			continue
+		case character == '"' || character == '\'':
+			prefix := strings.ToLower(expression[max(start-2, 0):start])
+			offset += measureString(expression[start:], strings.HasSuffix(prefix, "r") || prefix == "rb")
+		case strings.HasPrefix(expression[offset:], "//"):
+			comment, _, _ := strings.Cut(expression[offset:], "\n")
+			offset += len(comment)
+		default:
+			for offset++; offset < len(expression) && isWordCharacter(character) && isWordCharacter(expression[offset]); {
+				offset++
+			}
+		}
+		tokenCount++
+	}
+	return tokenCount
+}
+
+func isWordCharacter(character byte) bool {
+	return character-'0' <= 9 || character|0x20-'a' < 26 || character == '_'
+}
+
+// measureString returns the size of the string literal at the start of text, with its quotes.
+func measureString(text string, isRaw bool) int {
+	quote := text[:1]
+	if len(text) >= 3 && text[1] == text[0] && text[2] == text[0] {
+		quote = text[:3]
+	}
+	for offset := len(quote); offset < len(text); offset++ {
+		switch {
+		case text[offset] == '\\' && !isRaw:
+			offset++
+		case text[offset] == quote[0] && strings.HasPrefix(text[offset:], quote):
+			return offset + len(quote)
+		}
+	}
+	return len(text)
+}

@@ -1,0 +1,106 @@
+package filter
+
+import (
+	"fmt"
+	"slices"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/overloads"
+	"cel.dev/cel-go/common/types"
+)
+
+// hasPathFunction is a name that an expression cannot contain.
+const hasPathFunction = "@has_path"
+
+// treeRewriter prepares a parsed expression for the type checker and the interpreter.
+type treeRewriter struct {
+	ast.ExprFactory
+	lastID int64
+	// constantSets holds the right operand of each `in` whose list is constant, by the ID of the call.
+	constantSets map[int64]*constantSet
+	err          error
+}
+
+func rewriteTree(tree *ast.AST) (constantSets map[int64]*constantSet, err error) {
+	r := treeRewriter{ExprFactory: ast.NewExprFactory(), lastID: ast.MaxID(tree), constantSets: map[int64]*constantSet{}}
+	ast.PostOrderVisit(tree.Expr(), ast.NewExprVisitor(r.rewriteNode))
+	return r.constantSets, r.err
+}
+
+func (r *treeRewriter) allocateID() int64 {
+	r.lastID++
+	return r.lastID
+}
+
+func (r *treeRewriter) rewriteNode(expression ast.Expr) {
+	if root, path, isNegated := getPresenceTest(expression); path != nil {
+		if len(path) > 1 || expression.Kind() != ast.SelectKind {
+			expression.SetKindCase(r.buildPresenceTest(root, path, isNegated))
+		}
+		return
+	}
+	r.checkTimestampLiteral(expression)
+	switch function, arguments := expression.AsCall().FunctionName(), expression.AsCall().Args(); function {
+	case operators.Equals, operators.NotEquals, operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals:
+		r.convertTimeLiterals(arguments[0], arguments[1:])
+		r.convertTimeLiterals(arguments[1], arguments[:1])
+	case operators.In:
+		if arguments[1].Kind() == ast.ListKind {
+			r.convertTimeLiterals(arguments[0], arguments[1].AsList().Elements())
+			r.extractConstantSet(expression.ID(), arguments[1])
+		}
+	}
+}
+
+// buildPresenceTest makes a path absent if its parent is. In standard CEL, that is an error.
+func (r *treeRewriter) buildPresenceTest(root ast.Expr, path []string, isNegated bool) ast.Expr {
+	names := make([]ast.Expr, len(path))
+	for index, name := range path {
+		names[index] = r.NewLiteral(r.allocateID(), types.String(name))
+	}
+	test := r.NewCall(r.allocateID(), hasPathFunction, root, r.NewList(r.allocateID(), names, nil))
+	if isNegated {
+		return r.NewCall(r.allocateID(), operators.LogicalNot, test)
+	}
+	return test
+}
+
+func (r *treeRewriter) checkTimestampLiteral(expression ast.Expr) {
+	if argument := getTimestampArgument(expression); argument != nil && argument.Kind() == ast.LiteralKind && r.err == nil &&
+		types.IsError(convertToTimestamp(argument.AsLiteral())) {
+		r.err = fmt.Errorf("invalid timestamp %.64q, expected an ISO 8601 date or time such as 2026-01-31 or 2026-01-31T12:00:00Z", fmt.Sprint(argument.AsLiteral()))
+	}
+}
+
+// convertTimeLiterals makes timestamps of the string literals among operands, if other is a timestamp().
+func (r *treeRewriter) convertTimeLiterals(other ast.Expr, operands []ast.Expr) {
+	for _, operand := range operands {
+		if getTimestampArgument(other) != nil && isStringLiteral(operand) {
+			operand.SetKindCase(r.NewCall(operand.ID(), overloads.TypeConvertTimestamp, r.NewLiteral(r.allocateID(), operand.AsLiteral())))
+			r.checkTimestampLiteral(operand)
+		}
+	}
+}
+
+// extractConstantSet leaves in a constant list one element of each type, which is all that the type checker needs.
+func (r *treeRewriter) extractConstantSet(callID int64, list ast.Expr) {
+	elements := list.AsList().Elements()
+	constants := make([]constant, len(elements))
+	var samples []ast.Expr
+	for index, element := range elements {
+		if constants[index] = getConstant(element); constants[index].kind == kindNone {
+			return
+		}
+		if !slices.ContainsFunc(samples, func(sample ast.Expr) bool { return hasSameType(sample, element) }) {
+			samples = append(samples, element)
+		}
+	}
+	r.constantSets[callID] = newConstantSet(constants)
+	list.SetKindCase(r.NewList(list.ID(), samples, nil))
+}
+
+// hasSameType compares two constants, of which only a timestamp is not a literal.
+func hasSameType(left, right ast.Expr) bool {
+	return left.Kind() == right.Kind() && (left.Kind() != ast.LiteralKind || left.AsLiteral().Type() == right.AsLiteral().Type())
+}
