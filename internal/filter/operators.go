@@ -48,6 +48,9 @@ func (r operatorReplacer) findBinaryOperator(call interpreter.InterpretableCall)
 	case operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals:
 		ordering := orderings[function]
 		return func(left, right ref.Val) ref.Val {
+			if isNaN(left) || isNaN(right) {
+				return types.False
+			}
 			result := compareValues(left, right)
 			if order, isOrdered := result.(types.Int); isOrdered {
 				return types.Bool(ordering[1+order])
@@ -79,12 +82,17 @@ func convertToTimestamp(value ref.Val) ref.Val {
 	return value.ConvertToType(types.TimestampType)
 }
 
-// compareValues returns -1, 0, 1 or an error.
+func isNaN(value ref.Val) bool {
+	number, isDouble := value.(types.Double)
+	return isDouble && math.IsNaN(float64(number))
+}
+
+// compareValues returns -1, 0, 1 or an error. Neither value may be NaN.
 func compareValues(left, right ref.Val) ref.Val {
 	switch a, b := newConstant(left), newConstant(right); {
 	case a.isTime && b.isTime:
 		return types.Int(a.instant.Compare(b.instant))
-	case a.kind == kindNumber && b.kind == kindNumber && !math.IsNaN(a.number.Rounded) && !math.IsNaN(b.number.Rounded):
+	case a.kind == kindNumber && b.kind == kindNumber:
 		return types.Int(a.number.Compare(b.number))
 	}
 	if comparer, isComparer := left.(traits.Comparer); isComparer {

@@ -176,6 +176,7 @@ func TestValueSemantics(t *testing.T) {
 		`attributes.end_ns - attributes.start_ns == 3`:                        outcomeTrue,
 		`attributes.start_ns / 1e9 >= 1.8e9`:                                  outcomeTrue,
 		`attributes.width / attributes.height > 1.2`:                          outcomeTrue,
+		`attributes.width * 0.0 / 0.0 >= 1`:                                   outcomeFalse,
 		`attributes.ratio >= 0.7`:                                             outcomeTrue,
 		`4 in attributes.ids`:                                                 outcomeTrue,
 		`9007199254740992 in attributes.ids`:                                  outcomeFalse,
