@@ -127,7 +127,7 @@ func (s *clientStream) removeCall(id uint64) chan *querypb.SearchResult {
 func (s *clientStream) waitForResult(ctx context.Context, id uint64, results <-chan *querypb.SearchResult, response *querypb.SearchResponse) error {
 	select {
 	case result := <-results:
-		response.Coverage, response.Hits = result.Response.GetCoverage(), result.Response.GetHits()
+		response.Coverage, response.Hits, response.IsApproximate = result.Response.GetCoverage(), result.Response.GetHits(), result.Response.GetIsApproximate()
 		if result.Code != 0 {
 			return status.Error(codes.Code(result.Code), string(result.Message))
 		}

@@ -68,6 +68,18 @@ func echoFilter(_ context.Context, request *querypb.SearchRequest) (*querypb.Sea
 	return &querypb.SearchResponse{Hits: []*querypb.Hit{{Key: request.Filter}}}, nil
 }
 
+func TestEveryResponseFieldReachesTheCaller(t *testing.T) {
+	_, client := startServer(t, func(context.Context, *querypb.SearchRequest) (*querypb.SearchResponse, error) {
+		return &querypb.SearchResponse{Coverage: &querypb.Coverage{}, Hits: []*querypb.Hit{{}}, IsApproximate: true}, nil
+	})
+	response, err := client.Search(t.Context(), newRequest(""))
+	require.NoError(t, err)
+	fields := response.ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		require.True(t, response.ProtoReflect().Has(fields.Get(index)), fields.Get(index).Name())
+	}
+}
+
 func TestConcurrentCallsGetTheirOwnResponsesAndOverflowToUnaryCalls(t *testing.T) {
 	const overflowCount = 20
 	var arrivals, callers sync.WaitGroup
