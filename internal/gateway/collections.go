@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/placement"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -110,20 +111,8 @@ func (s *service) createCollection(ctx context.Context, request *veclogv1.Create
 	if err != nil {
 		return nil, err
 	}
-	// The first sync fails fast without meta nodes, where the create would wait for its whole timeout.
-	snapshot, err := s.collections.syncCatalog(ctx)
-	if err != nil {
+	if schema, err = s.storeSchema(ctx, schema, request.LogGroupCount == nil); err != nil {
 		return nil, err
-	}
-	if request.LogGroupCount == nil {
-		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
-	}
-	schema, err = s.store.CreateCollection(ctx, schema)
-	if errors.Is(err, metastore.ErrConflict) {
-		return nil, newError(codes.AlreadyExists, "%v", err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("create collection %q: %w", request.Name, err)
 	}
 	if _, err := s.collections.syncCatalog(ctx); err != nil {
 		return nil, err
@@ -134,6 +123,36 @@ func (s *service) createCollection(ctx context.Context, request *veclogv1.Create
 		return nil, newError(cause.code, "collection %q was created but is not usable: %v", schema.Name, cause)
 	}
 	return describeSchema(schema), nil
+}
+
+// storeSchema runs for one create at a time, so that each capacity check counts the earlier collections.
+func (s *service) storeSchema(ctx context.Context, schema *metapb.Collection, choosesLogGroupCount bool) (*metapb.Collection, error) {
+	if err := s.createPermit.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.createPermit.Release(1)
+	// The first sync fails fast without meta nodes, where the create would wait for its whole timeout.
+	snapshot, err := s.collections.syncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if choosesLogGroupCount {
+		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
+	}
+	if snapshot.CollectionsByName[schema.Name] == nil {
+		cluster := placement.Inventory{Nodes: snapshot.Nodes, Draining: snapshot.Draining, Collections: snapshot.Collections, Placements: snapshot.Placements}
+		if err := cluster.CheckCapacity(schema); err != nil {
+			return nil, newError(codes.FailedPrecondition, "collection %q does not fit: %v", schema.Name, err)
+		}
+	}
+	stored, err := s.store.CreateCollection(ctx, schema)
+	if errors.Is(err, metastore.ErrConflict) {
+		return nil, newError(codes.AlreadyExists, "%v", err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create collection %q: %w", schema.Name, err)
+	}
+	return stored, nil
 }
 
 func (s *service) listCollections(ctx context.Context, _ *veclogv1.ListCollectionsRequest) (*veclogv1.ListCollectionsResponse, error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -78,7 +79,8 @@ type service struct {
 	// lost, and a fresh view may not include them yet.
 	strongReadDeadline time.Time
 	// draining is closed when the gateway starts to shut down.
-	draining chan struct{}
+	draining     chan struct{}
+	createPermit *semaphore.Weighted
 }
 
 // methodPolicy holds the admission and timeout settings of one API method.
@@ -93,6 +95,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 	s := &service{
 		dependencies: dependencies,
 		collections:  &collectionCache{catalog: dependencies.catalog},
+		createPermit: semaphore.NewWeighted(1),
 		producer:     producer.New(),
 		health:       newReplicaHealth(dependencies.connect),
 		limiters:     limiters,

@@ -14,6 +14,8 @@ const (
 	MaxTopK = 16_384
 	// MaxMessageSize is the limit on the bytes of a request and of a response.
 	MaxMessageSize = 64 << 20
+	// QueryShardBytes is the memory that an empty shard takes on a query node. It limits the shards of a cluster.
+	QueryShardBytes = 16 << 10
 
 	// RetryWindow is the minimum time for which the log recognizes a write, unless its producer releases it.
 	RetryWindow = 5 * time.Minute

@@ -14,6 +14,8 @@ const (
 	markBytesPerShard = 128 << 10
 	// spareMarkCount is the number of marks that a group may keep beyond those that its bytes require.
 	spareMarkCount = 48
+	// snapshotAmortization is the preferred ratio of the bytes that a truncation frees to those that it writes.
+	snapshotAmortization = 4
 )
 
 // mark is a group's state after the entry at index. The marks form a sparse index from positions to Raft
@@ -101,6 +103,9 @@ func chooseTruncation(marks []mark, now time.Time, marginBytes int64, marginTime
 
 // runMaintenance follows the checkpoints, expires retry entries and truncates the log.
 func (g *group) runMaintenance() {
+	if g.appliedIndex == g.drainedIndex {
+		return
+	}
 	if g.appliedIndex > g.getLastMark().index {
 		g.addMark()
 		g.marks = thinMarks(g.marks, g.getMarkBytes())
@@ -120,6 +125,8 @@ func (g *group) runMaintenance() {
 	g.setPinnedLog(g.stampFlushedMarks())
 	if err := g.truncateLog(); err != nil {
 		g.abort(err)
+	} else if len(g.marks) == 1 && g.retryEntryCount == 0 {
+		g.drainedIndex = g.appliedIndex
 	}
 }
 
@@ -137,11 +144,13 @@ func (g *group) stampFlushedMarks() *mark {
 
 func (g *group) truncateLog() error {
 	config := g.node.config
-	marginBytes := min(int64(config.RetentionSize), g.node.getPinnedLimit().Bytes/2) / int64(len(g.node.workers)*len(g.worker.groups))
+	groupCount, spareBytes := int64(len(g.node.workers)*len(g.worker.groups)), g.node.getPinnedLimit().Bytes/2
+	marginBytes := min(int64(config.RetentionSize), spareBytes) / groupCount
 	chosen := chooseTruncation(g.marks, g.worker.now, marginBytes, config.RetentionTime)
-	// A snapshot rewrites the retry tables, so it must free at least as many bytes as they take.
+	// A snapshot rewrites the retry tables, so it must free more bytes than they take: several times more, disk permitting.
+	tableBytes := g.retryEntryCount * retrytable.EncodedEntrySize
 	freedBytes := g.marks[chosen].appliedBytes - g.marks[0].appliedBytes
-	if chosen == 0 || freedBytes < g.retryEntryCount*retrytable.EncodedEntrySize {
+	if chosen == 0 || freedBytes < max(tableBytes, min(snapshotAmortization*tableBytes, spareBytes/groupCount)) {
 		return nil
 	}
 	g.marks = slices.Delete(g.marks, 0, chosen)

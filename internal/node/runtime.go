@@ -193,7 +193,7 @@ func (r *Runtime) ServeUnready() error {
 	r.addCleanup(cancel)
 	r.Registration = r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
-		AddressGeneration: r.AddressGeneration, FeatureVersion: uint32(feature.Latest),
+		AddressGeneration: r.AddressGeneration, MemoryLimitBytes: int64(r.MemoryLimit), FeatureVersion: uint32(feature.Latest),
 	})
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)
 	return nil

@@ -16,16 +16,22 @@ type logConsumer struct {
 	fail context.CancelCauseFunc
 	// paused signals that a memory limit has paused the subscription.
 	paused wait.Signal
+	// firstPause ends with the first such signal.
+	firstPause       context.Context
+	reportFirstPause context.CancelFunc
 }
 
 func newLogConsumer(served *servedShard, fail context.CancelCauseFunc) *logConsumer {
-	return &logConsumer{shard: served, fail: fail, paused: wait.NewSignal()}
+	c := &logConsumer{shard: served, fail: fail, paused: wait.NewSignal()}
+	c.firstPause, c.reportFirstPause = context.WithCancel(context.Background())
+	return c
 }
 
 func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) bool {
 	size := estimateChunkBytes(committed)
 	if !c.shard.memory.tryReserve(c.shard.id.Collection, size) {
 		c.paused.Notify()
+		c.reportFirstPause()
 		return false
 	}
 	defer c.shard.memory.releaseReservation(size)

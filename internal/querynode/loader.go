@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
@@ -42,8 +42,8 @@ type shardLoader struct {
 	done   chan struct{}
 	// watchedManifests holds the latest manifest from the watch that the goroutine has not received.
 	watchedManifests chan manifest.Manifest
-	// damageReports ends the subscription.
-	damageReports chan struct{}
+	// failSubscription ends the latest subscription. It is nil before the first.
+	failSubscription atomic.Pointer[context.CancelCauseFunc]
 	// unloadTime is zero while the placement includes the node. Only followPlacement uses it.
 	unloadTime time.Time
 
@@ -64,7 +64,6 @@ func newShardLoader(shared *dependencies, schema *metapb.Collection, space vecto
 		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
 		done:             make(chan struct{}),
 		watchedManifests: make(chan manifest.Manifest, 1),
-		damageReports:    make(chan struct{}, 1),
 		segments:         make(map[manifest.SegmentID]*replica.Segment),
 	}
 }
@@ -198,10 +197,9 @@ func (l *shardLoader) followLog(ctx context.Context) error {
 	consumer := newLogConsumer(l.shard, fail)
 	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, l.shard.getReplicaApplied(), consumer)
 	defer subscription.Close()
-	var watchers sync.WaitGroup
-	watchers.Go(func() { l.failOnDamage(ctx, fail) })
-	watchers.Go(func() { consumer.resumeAfterPauses(ctx, subscription, l.metrics.pauses) })
-	defer watchers.Wait()
+	l.failOnDamage(fail)
+	// Most shards never pause, and a goroutine is a large part of an idle shard's memory.
+	context.AfterFunc(consumer.firstPause, func() { consumer.resumeAfterPauses(ctx, subscription, l.metrics.pauses) })
 
 	for l.retryOperation(ctx, "handoff", func(ctx context.Context) error { return l.installNextManifest(ctx, fail) }) {
 	}

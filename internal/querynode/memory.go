@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
@@ -38,6 +39,8 @@ type memoryBudget struct {
 	// indexBytes is the sum of collectionIndexBytes. Inserts are refused so that it stays below indexLimit.
 	indexBytes atomic.Int64
 	indexLimit int64
+	// shardCount is the number of shards on the node, whose fixed memory can lower the limit for inserts.
+	shardCount atomic.Int64
 	// indexMutex guards collectionIndexBytes, which is keyed by collection ID and has no zero values.
 	indexMutex           sync.Mutex
 	collectionIndexBytes map[uint64]int64
@@ -127,13 +130,20 @@ func (b *memoryBudget) exceedsIndexShare(collectionID uint64, limit int64) bool 
 	return nodeBytes > share && b.getIndexBytes(collectionID) > share
 }
 
+// getInsertLimit is indexLimit, less what the shards themselves take beyond a quarter of that.
+func (b *memoryBudget) getInsertLimit() int64 {
+	excessBytes := max(b.shardCount.Load()*limits.QueryShardBytes-b.indexLimit/4, 0)
+	return max(b.indexLimit-excessBytes, b.indexLimit/4)
+}
+
 // getInsertRefusal returns the message with which the log must refuse the collection's inserts, or "".
 func (b *memoryBudget) getInsertRefusal(nodeName string, collectionID uint64) string {
-	if !b.exceedsIndexShare(collectionID, b.indexLimit) {
+	limit := b.getInsertLimit()
+	if !b.exceedsIndexShare(collectionID, limit) {
 		return ""
 	}
-	return fmt.Sprintf("the collection's indexes on query node %s take %d bytes, its share of %d (half of --memory-limit); delete rows, raise the limit or add query nodes",
-		nodeName, b.getIndexBytes(collectionID), b.indexLimit)
+	return fmt.Sprintf("the collection's indexes on query node %s take %d bytes, its share of %d (at most half of --memory-limit); delete rows, raise the limit or add query nodes",
+		nodeName, b.getIndexBytes(collectionID), limit)
 }
 
 // isIndexOverrun is the last resort before the process runs out of memory. Refusals cannot prevent an overrun by

@@ -41,3 +41,13 @@ func TestIndexMemoryRefusesAndPausesOnlyLargeCollections(t *testing.T) {
 	require.Empty(t, budget.getInsertRefusal("query-0", large))
 	require.NotContains(t, budget.collectionIndexBytes, uint64(large))
 }
+
+func TestManyShardsLowerTheInsertLimitButPauseNothing(t *testing.T) {
+	budget := newMemoryBudget(1<<30, 1<<20)
+	budget.addIndexBytes(1, 400<<20)
+	budget.shardCount.Store(4096)
+	require.Empty(t, budget.getInsertRefusal("query-0", 1))
+	budget.shardCount.Store(30_000)
+	require.NotEmpty(t, budget.getInsertRefusal("query-0", 1))
+	require.True(t, budget.canApplyRecord(1))
+}

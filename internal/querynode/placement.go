@@ -122,6 +122,11 @@ func (n *queryNode) assignShards(schema *metapb.Collection, placements []*metapb
 // manifest, either from its first read or from the watch.
 func (n *queryNode) applyAssignment(ctx context.Context, next assignment) {
 	previous := *n.assignment.Swap(&next)
+	var shardCount int64
+	for _, collection := range next {
+		shardCount += int64(len(collection.shardIndexes))
+	}
+	n.memory.shardCount.Store(shardCount)
 	for loader := range next.iterateLoaders() {
 		if previous.getLoader(loader.shard.id) == nil {
 			loader.start(ctx)

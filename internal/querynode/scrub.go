@@ -28,17 +28,14 @@ func (l *shardLoader) reportDamage(damage error) {
 	}
 	l.metrics.damagedFiles.Inc()
 	l.logger.Error("a mapped file is damaged; reloading its shard", "error", damage)
-	select {
-	case l.damageReports <- struct{}{}:
-	default:
+	if fail := l.failSubscription.Load(); fail != nil {
+		(*fail)(replica.ErrDamaged)
 	}
 }
 
-// failOnDamage calls fail if damage is reported before ctx ends.
-func (l *shardLoader) failOnDamage(ctx context.Context, fail context.CancelCauseFunc) {
-	select {
-	case <-l.damageReports:
+// failOnDamage arranges for a call of fail once damage is reported, which may already have happened.
+func (l *shardLoader) failOnDamage(fail context.CancelCauseFunc) {
+	if l.failSubscription.Store(&fail); l.shard.isDamaged.Load() {
 		fail(replica.ErrDamaged)
-	case <-ctx.Done():
 	}
 }

@@ -112,6 +112,9 @@ type collection struct {
 }
 
 func (o *collection) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
+	if o.basis.manifest.Version == 1 && o.basis.manifest.Checkpoint == 0 {
+		return nil // Nothing precedes a new shard's first manifest.
+	}
 	listing, err := objects.ListObjects(ctx)
 	if err != nil {
 		return err

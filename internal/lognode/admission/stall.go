@@ -10,14 +10,16 @@ type StallDetector struct {
 	checkpoint uint64
 	// progressTime is when the checkpoint last advanced or was at the head.
 	progressTime time.Time
+	hasBacklog   bool
 	isStalled    bool
 }
 
-// RecordCheckpoint is called periodically.
+// RecordCheckpoint is called periodically while the shard has a backlog.
 func (d *StallDetector) RecordCheckpoint(now time.Time, checkpoint, head uint64, sealInterval time.Duration) {
-	if checkpoint > d.checkpoint || checkpoint >= head || d.progressTime.IsZero() {
+	if checkpoint > d.checkpoint || checkpoint >= head || !d.hasBacklog {
 		d.checkpoint, d.progressTime = checkpoint, now
 	}
+	d.hasBacklog = checkpoint < head
 	d.isStalled = now.Sub(d.progressTime) > sealInterval+stallGracePeriod
 }
 

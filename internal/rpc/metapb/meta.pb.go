@@ -146,8 +146,10 @@ type Node struct {
 	FeatureVersion uint32 `protobuf:"varint,8,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The node's --address-generation. A node with a higher one does not use address.
 	AddressGeneration uint32 `protobuf:"varint,15,opt,name=address_generation,json=addressGeneration,proto3" json:"address_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node's --memory-limit. Zero means unknown.
+	MemoryLimitBytes int64 `protobuf:"varint,16,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -239,6 +241,13 @@ func (x *Node) GetFeatureVersion() uint32 {
 func (x *Node) GetAddressGeneration() uint32 {
 	if x != nil {
 		return x.AddressGeneration
+	}
+	return 0
+}
+
+func (x *Node) GetMemoryLimitBytes() int64 {
+	if x != nil {
+		return x.MemoryLimitBytes
 	}
 	return 0
 }
@@ -695,7 +704,7 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x1einternal/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xa6\x02\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xd4\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -705,7 +714,8 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"\bcapacity\x18\x06 \x01(\rR\bcapacity\x12/\n" +
 	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\x12'\n" +
 	"\x0ffeature_version\x18\b \x01(\rR\x0efeatureVersion\x12-\n" +
-	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\"\x9b\x02\n" +
+	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\x12,\n" +
+	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\"\x9b\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

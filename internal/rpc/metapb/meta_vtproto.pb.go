@@ -53,6 +53,7 @@ func (m *Node) CloneVT() *Node {
 	r.StorageUnreachable = m.StorageUnreachable
 	r.FeatureVersion = m.FeatureVersion
 	r.AddressGeneration = m.AddressGeneration
+	r.MemoryLimitBytes = m.MemoryLimitBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -287,6 +288,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.AddressGeneration != that.AddressGeneration {
+		return false
+	}
+	if this.MemoryLimitBytes != that.MemoryLimitBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -615,6 +619,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryLimitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryLimitBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AddressGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressGeneration))
@@ -1161,6 +1172,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.AddressGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddressGeneration))
 	}
+	if m.MemoryLimitBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MemoryLimitBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1698,6 +1712,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AddressGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryLimitBytes", wireType)
+			}
+			m.MemoryLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryLimitBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3174,6 +3207,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AddressGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryLimitBytes", wireType)
+			}
+			m.MemoryLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryLimitBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
