@@ -211,7 +211,8 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 		return response
 	case *querypb.SearchRequest:
 		coverage, rows := c.readSelection(nodeName, request.Selection)
-		response := &querypb.SearchResponse{Coverage: coverage}
+		// Only one node has an index, and it needs a low target recall.
+		response := &querypb.SearchResponse{Coverage: coverage, IsApproximate: nodeName == "query-1" && !request.Exact && request.TargetRecall == 0.5}
 		for key, row := range rows {
 			difference := vector.AsFloats(row.Vector)[0] - request.Vector[0]
 			response.Hits = append(response.Hits, &querypb.Hit{Key: key, Distance: difference * difference, Attributes: row.Attributes})
