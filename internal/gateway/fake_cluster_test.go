@@ -270,7 +270,7 @@ func newFakeCluster() *fakeCluster {
 	snapshot := &metastore.Snapshot{
 		Nodes: map[string]*metapb.Node{}, LiveNodes: map[string]bool{},
 		Collections: map[uint64]*metapb.Collection{}, CollectionsByName: map[string]*metapb.Collection{},
-		Placements: map[uint64]*metapb.Placement{}, Dropped: map[uint64]bool{},
+		Placements: map[uint64]*metapb.Placement{}, Dropped: map[uint64]bool{}, FeatureVersion: feature.Latest,
 	}
 	for _, name := range []string{"gateway-1", "log-0", "log-1", "query-0", "query-1"} {
 		role, _, _ := strings.Cut(name, "-")
