@@ -178,6 +178,7 @@ func TestValueSemantics(t *testing.T) {
 		`attributes.width / attributes.height > 1.2`:                                          outcomeTrue,
 		`attributes.width * 0.0 / 0.0 >= 1`:                                                   outcomeFalse,
 		`attributes.ids.exists(id, id < 0 || id * 1.0 == 2.0 || [1, 2, 3, 4, 5, 6][3] == id)`: outcomeTrue,
+		`string(timestamp(attributes.embargo)) == attributes.embargo`:                         outcomeTrue,
 		`attributes.ratio >= 0.7`:                                                             outcomeTrue,
 		`4 in attributes.ids`:                                                                 outcomeTrue,
 		`9007199254740992 in attributes.ids`:                                                  outcomeFalse,
