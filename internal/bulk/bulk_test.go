@@ -22,6 +22,7 @@ var testCollection = client.Collection{Name: "photos", Dimension: 1, Metric: cli
 
 // fakeInserter stores the first component of each row that intercept does not list in an error.
 type fakeInserter struct {
+	ImportTarget
 	intercept  func([]client.Row) *client.Error
 	mutex      sync.Mutex
 	components map[string]float32
@@ -161,7 +162,7 @@ func TestSpoolReplaysBatchesFromMemoryAndFile(t *testing.T) {
 	for _, batchCount := range []int{3 * maxMemoryBatchCount, maxMemoryBatchCount + 1, 1} {
 		var expected, actual []client.Row
 		for index := range batchCount {
-			row := client.Row{Key: fmt.Sprint(index), Vector: []float32{float32(index), -0.1, 3}, Attributes: map[string]any{"tags": []string{"a"}, "size": 1.5}}
+			row := client.Row{Key: fmt.Sprint(index), Vector: []float32{float32(index), -0.1, 3}, Attributes: map[string]any{"tags": []string{}, "camera": map[string]any{"serials": []any{int64(1<<53 + 1), 1.5}}}}
 			expected = append(expected, row)
 			require.NoError(t, s.appendRows([]client.Row{row}))
 		}

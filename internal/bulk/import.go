@@ -31,17 +31,23 @@ type Progress struct {
 	Fraction float64
 }
 
-// Inserter is implemented by *client.Client.
-type Inserter interface {
+// ImportTarget is implemented by *client.Client.
+type ImportTarget interface {
+	Count(ctx context.Context, collection string, options ...client.ReadOption) (client.CountResult, error)
+	Get(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
 	Insert(ctx context.Context, collection string, rows []client.Row, options ...client.WriteOption) (client.WriteResult, error)
 }
 
-// ImportOptions configures ImportFile. Both callbacks are required.
+// ImportOptions configures ImportFile. All callbacks are required.
 type ImportOptions struct {
 	rowfile.ReadOptions
 	// SkipRowCount rows at the start of the file are not written.
-	SkipRowCount   int64
-	ReportProgress func(Progress)
+	SkipRowCount int64
+	// ReplacesRows lets a file without keys replace the stored rows whose keys equal its row indexes.
+	ReplacesRows bool
+	// ReportIndexKeys is called before the first write if the file has no keys.
+	ReportIndexKeys func()
+	ReportProgress  func(Progress)
 	// ReportRetry receives the retryable error of an attempt. It is called concurrently.
 	ReportRetry func(error)
 }
@@ -60,7 +66,8 @@ type batch struct {
 
 // importer keeps several batches in flight and completes them in file order.
 type importer struct {
-	inserter   Inserter
+	target     ImportTarget
+	path       string
 	collection client.Collection
 	space      vector.Space
 	options    ImportOptions
@@ -78,11 +85,11 @@ type importer struct {
 
 // ImportFile inserts the rows of a file and returns their number. It stops at the first invalid row,
 // after writing every row before it. An error states which rows were written.
-func ImportFile(ctx context.Context, inserter Inserter, collection client.Collection, path string, options ImportOptions) (rowCount int64, err error) {
+func ImportFile(ctx context.Context, target ImportTarget, collection client.Collection, path string, options ImportOptions) (rowCount int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	i := importer{
-		inserter: inserter, collection: collection, options: options,
+		target: target, path: path, collection: collection, options: options,
 		space: vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric]},
 	}
 	readErr := rowfile.ReadFile(path, options.ReadOptions, func(row rowfile.Row) error { return i.addRow(ctx, row) })
@@ -124,6 +131,15 @@ func (i *importer) describeResumption() string {
 func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	if i.readRowCount++; i.readRowCount <= i.options.SkipRowCount {
 		return ctx.Err()
+	}
+	if row.HasIndexKey && i.readRowCount == i.options.SkipRowCount+1 {
+		if !i.options.ReplacesRows {
+			checker := indexKeyChecker{target: i.target, collection: i.collection, path: i.path, options: i.options}
+			if err := checker.checkKeys(ctx); err != nil {
+				return err
+			}
+		}
+		i.options.ReportIndexKeys()
 	}
 	size, err := validateRow(row.Row, i.space)
 	if err != nil {
@@ -202,7 +218,7 @@ func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 		}
 	})
 	for {
-		_, err := i.inserter.Insert(ctx, i.collection.Name, rows, observer, client.WithExpectedID(i.collection.ID))
+		_, err := i.target.Insert(ctx, i.collection.Name, rows, observer, client.WithExpectedID(i.collection.ID))
 		failure, isClientError := errors.AsType[*client.Error](err)
 		if !isClientError || !errors.Is(err, client.ErrOverloaded) || len(failure.UnknownRows) > 0 {
 			return err

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -24,11 +25,11 @@ type spool struct {
 	fileBatchCount int
 }
 
-// spooledRow has its vector as bytes, because gob encodes each float separately.
+// spooledRow holds bytes, because gob encodes each float separately and turns an empty list into nil.
 type spooledRow struct {
 	Key        string
 	Vector     []byte
-	Attributes map[string]any
+	Attributes []byte
 }
 
 func (s *spool) appendRows(rows []client.Row) (err error) {
@@ -44,7 +45,10 @@ func (s *spool) appendRows(rows []client.Row) (err error) {
 	}
 	spooled := make([]spooledRow, len(rows))
 	for index, row := range rows {
-		spooled[index] = spooledRow{row.Key, vector.AsBytes(row.Vector), row.Attributes}
+		spooled[index] = spooledRow{Key: row.Key, Vector: vector.AsBytes(row.Vector)}
+		if spooled[index].Attributes, err = attributes.EncodeMap(row.Attributes); err != nil {
+			return err
+		}
 	}
 	s.fileBatchCount++
 	return s.encoder.Encode(spooled)
@@ -64,7 +68,11 @@ func (s *spool) replayRows(handleRows rowsHandler) error {
 		}
 		rows := make([]client.Row, len(spooled))
 		for index, row := range spooled {
-			rows[index] = client.Row{Key: row.Key, Vector: vector.AsFloats(row.Vector), Attributes: row.Attributes}
+			values, err := attributes.DecodeMap(row.Attributes)
+			if err != nil {
+				return err
+			}
+			rows[index] = client.Row{Key: row.Key, Vector: vector.AsFloats(row.Vector), Attributes: values}
 		}
 		if err := handleRows(rows); err != nil {
 			return err

@@ -21,18 +21,19 @@ import (
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "import COLLECTION FILE", Short: "Insert the rows of a JSON Lines, Parquet, Arrow or NumPy file", Args: requireArguments,
-		Long: "Insert the rows of a .jsonl, .parquet, .arrow or .npy file into an existing collection.\n\n" +
+		Long: "Insert the rows of a .jsonl, .parquet, .arrow or .npy file, or of a directory of them, into an existing collection.\n\n" +
 			"Every column other than the key and the vector becomes an attribute. If a key repeats, its last row wins.\n" +
 			"The import stops at the first invalid row, after writing every row before it.",
 		Example: "  veclog import photos photos.parquet --key-column id --vector-column embedding\n  veclog import photos embeddings.npy --keys-file keys.txt",
 	}
 	var options bulk.ImportOptions
 	flags := command.Flags()
-	flags.StringVar(&options.KeyColumn, "key-column", rowfile.KeyColumn, "`column` of string or integer keys")
+	flags.StringVar(&options.KeyColumn, "key-column", "", "`column` of string or integer keys; empty for none (default \""+rowfile.KeyColumn+"\", if it exists)")
 	flags.StringVar(&options.VectorColumn, "vector-column", rowfile.VectorColumn, "`column` of vectors")
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-columns", nil, "comma-separated `columns` that do not become attributes")
-	flags.StringVar(&options.KeysFile, "keys-file", "", "text `file` with one key per line for the rows of a .npy file (default: each row's index)")
+	flags.StringVar(&options.KeysFile, "keys-file", "", "text `file` with one key per line for a file without keys (default: each row's index)")
 	flags.StringVar(&options.KeyPrefix, "key-prefix", "", "`text` that precedes every key")
+	flags.BoolVar(&options.ReplacesRows, "replace", false, "let a file without keys replace the stored rows whose keys equal its row indexes")
 	flags.Int64Var(&options.SkipRowCount, "skip-rows", 0, "number of rows to skip at the start of the file, to continue an earlier import")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		if options.SkipRowCount < 0 {
@@ -42,10 +43,11 @@ func newImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if options.KeyPrefix == "" && !flags.Changed("key-prefix") {
-			if err := bulk.CheckIndexKeys(ctx, c, collection.Name, arguments[1], options.ReadOptions); err != nil {
-				return err
-			}
+		options.HasNoKeyColumn = options.KeyColumn == "" && flags.Changed("key-column")
+		// An explicitly empty --key-prefix was the first spelling of --replace.
+		options.ReplacesRows = options.ReplacesRows || options.KeyPrefix == "" && flags.Changed("key-prefix")
+		options.ReportIndexKeys = func() {
+			fmt.Fprintf(os.Stderr, "The input has no keys, so each row's index is its key, starting with %q.\n", rowfile.FormatIndexKey(options.KeyPrefix, options.SkipRowCount))
 		}
 		display := newProgressDisplay()
 		options.ReportProgress, options.ReportRetry = display.showProgress, display.showRetry

@@ -11,7 +11,7 @@ import (
 )
 
 // The Arrow library allocates whatever lengths a file states, and running out of memory is not recoverable.
-// This file turns an implausible length into a panic first, which convertPanics reports.
+// This file turns an implausible length into a panic first, which visitFile reports.
 
 const (
 	minAllocationLimit  = 1 << 30
@@ -56,7 +56,7 @@ func (a limitedAllocator) checkSize(size int) {
 
 // verifySchemaLengths checks each list in the schema of an IPC file or stream.
 func verifySchemaLengths(content []byte) {
-	const lengthSize, continuationMarker = 4, "\xff\xff\xff\xff"
+	const lengthSize = 4
 	message, schemaSlot := bytes.TrimPrefix(content, []byte(continuationMarker))[lengthSize:], flatbuffers.VOffsetT(messageHeaderSlot)
 	if bytes.HasPrefix(content, ipc.Magic) {
 		footerEnd := len(content) - len(ipc.Magic) - lengthSize

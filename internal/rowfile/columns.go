@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,31 +14,54 @@ import (
 // ReadOptions maps the columns of a file, or the members of its JSON objects, to rows. Every column
 // other than the key and the vector is an attribute, and a column named "attributes" holds several.
 type ReadOptions struct {
-	KeyColumn, VectorColumn string
-	IgnoredColumns          []string
+	// KeyColumn must exist if it is set. Otherwise the file may lack keys, and a row's key is then its index.
+	KeyColumn string
+	// HasNoKeyColumn makes every column but the vector an attribute.
+	HasNoKeyColumn bool
+	VectorColumn   string
+	IgnoredColumns []string
 	// KeyPrefix precedes every key.
 	KeyPrefix string
-	// KeysFile holds the keys of a .npy file, one per line. Without it, a row's key is its index.
+	// KeysFile holds the keys of a file that has none, one per line.
 	KeysFile string
+
+	// partitionValues holds the columns that the current file has in its path.
+	partitionValues map[string]any
 }
 
-func (o ReadOptions) applyDefaults() ReadOptions {
-	o.KeyColumn, o.VectorColumn = cmp.Or(o.KeyColumn, KeyColumn), cmp.Or(o.VectorColumn, VectorColumn)
-	return o
+// identifierPattern matches the names of columns that may be meant as the key, such as Key, photo_id and photoId.
+var identifierPattern = regexp.MustCompile(`(?i:(^|[^a-z])(key|id|uuid|pk))\s*$|[a-z](Key|Id|ID)$`)
+
+func (o ReadOptions) isKey(column string) bool {
+	return !o.HasNoKeyColumn && column == cmp.Or(o.KeyColumn, KeyColumn)
+}
+
+func (o ReadOptions) isVector(column string) bool {
+	return column == cmp.Or(o.VectorColumn, VectorColumn)
 }
 
 func (o ReadOptions) isIgnored(column string) bool {
-	// pandas stores an unnamed index in columns with this prefix.
-	return slices.Contains(o.IgnoredColumns, column) || column != o.KeyColumn && strings.HasPrefix(column, "__index_level_")
+	return slices.Contains(o.IgnoredColumns, column) || strings.HasPrefix(column, unnamedIndexPrefix) && !o.isKey(column)
 }
 
-// checkColumns requires the key and the vector among columns.
-func (o ReadOptions) checkColumns(columns []string) error {
-	if !slices.Contains(columns, o.KeyColumn) {
-		return fmt.Errorf("no column %q among %.64q; select the key with --key-column", o.KeyColumn, columns[:min(len(columns), 20)])
+// checkColumns requires the vector among columns, and the key unless the file can be taken to have none.
+func (o ReadOptions) checkColumns(columns, pandasIndexColumns []string) error {
+	shownColumns := columns[:min(len(columns), 20)]
+	if _, isPartition := o.partitionValues[cmp.Or(o.KeyColumn, KeyColumn)]; !isPartition && !o.HasNoKeyColumn && !slices.ContainsFunc(columns, o.isKey) {
+		if o.KeyColumn != "" {
+			return fmt.Errorf("no column %q among %.64q; select the key with --key-column", o.KeyColumn, shownColumns)
+		}
+		if o.KeyPrefix == "" && o.KeysFile == "" {
+			for _, column := range slices.Concat(pandasIndexColumns, columns) {
+				if slices.Contains(pandasIndexColumns, column) || identifierPattern.MatchString(column) {
+					return fmt.Errorf("no column %q among %.64q; select the key with --key-column, such as --key-column %.64q, or use row indexes with --key-prefix or --key-column=",
+						KeyColumn, shownColumns, column)
+				}
+			}
+		}
 	}
-	if !slices.Contains(columns, o.VectorColumn) {
-		return fmt.Errorf("no column %q among %.64q; select the vector with --vector-column", o.VectorColumn, columns[:min(len(columns), 20)])
+	if !slices.ContainsFunc(columns, o.isVector) {
+		return fmt.Errorf("no column %q among %.64q; select the vector with --vector-column", cmp.Or(o.VectorColumn, VectorColumn), shownColumns)
 	}
 	return nil
 }
@@ -45,31 +69,42 @@ func (o ReadOptions) checkColumns(columns []string) error {
 // setColumn stores the value of any column but the vector. A value is nil, a string, a json.Number, a float64, a bool,
 // or a []any or map[string]any of those.
 func (o ReadOptions) setColumn(row *client.Row, column string, value any) (err error) {
-	switch column {
-	case o.KeyColumn:
-		row.Key, err = o.formatKey(value)
+	switch {
+	case o.isKey(column):
+		row.Key, err = formatKey(value)
 		return err
-	case attributesColumn:
+	case column == attributesColumn:
 		return addAttributeObject(row, value)
 	default:
 		return addAttribute(row, column, value)
 	}
 }
 
-func (o ReadOptions) formatKey(value any) (string, error) {
+// setMissingColumn is setColumn for a value from outside the file's columns, which take precedence.
+func (o ReadOptions) setMissingColumn(row *client.Row, column string, value any) error {
+	if _, exists := row.Attributes[column]; exists || o.isIgnored(column) || o.isKey(column) && row.Key != "" {
+		return nil
+	}
+	return o.setColumn(row, column, value)
+}
+
+func formatKey(value any) (string, error) {
 	key, _ := value.(string)
 	if number, isNumber := value.(json.Number); isNumber && strings.Trim(string(number), "-0123456789") == "" {
 		key = string(number)
 	}
+	if _, isFloat := value.(float64); isFloat {
+		return "", fmt.Errorf("key is the floating-point number %v, expected a string or an integer; convert the column", value)
+	}
 	if key == "" {
 		return "", fmt.Errorf("key is %s, expected a non-empty string or an integer", formatValue(value))
 	}
-	return o.KeyPrefix + key, nil
+	return key, nil
 }
 
 func addAttributeObject(row *client.Row, value any) (err error) {
 	if text, isText := value.(string); isText {
-		if value, err = ParseAttributes([]byte(text)); err != nil {
+		if value, err = parseValue(text); err != nil {
 			return err
 		}
 	}

@@ -9,10 +9,12 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/jsonvector"
 )
 
@@ -24,8 +26,7 @@ type jsonParser struct {
 	columns    []string
 }
 
-// ParseAttributes decodes a JSON object. Numbers stay json.Number, so that the client can reject an
-// integer that float64 would round.
+// ParseAttributes decodes a JSON object. Numbers stay json.Number, so that large integers keep their digits.
 func ParseAttributes(text []byte) (map[string]any, error) {
 	var p jsonParser
 	p.decoder.Reset(bytes.NewBuffer(text))
@@ -36,15 +37,52 @@ func ParseAttributes(text []byte) (map[string]any, error) {
 	return members, p.checkEnd()
 }
 
+// parseValue decodes the JSON text in a column. Blank text is null.
+func parseValue(text string) (any, error) {
+	if strings.TrimSpace(text) == "" {
+		return nil, nil
+	}
+	var p jsonParser
+	p.decoder.Reset(bytes.NewBuffer(replaceNaN([]byte(text))))
+	value, err := p.readValue()
+	if err != nil {
+		return nil, fmt.Errorf("value is %.64q, expected JSON text: %w", text, err)
+	}
+	return value, p.checkEnd()
+}
+
+// replaceNaN turns each NaN outside a string into null. Python's json module writes it for a missing number.
+func replaceNaN(text []byte) []byte {
+	const marker = "NaN"
+	if !bytes.Contains(text, []byte(marker)) {
+		return text
+	}
+	var replaced []byte
+	copiedSize, isInString := 0, false
+	for index := 0; index < len(text); index++ {
+		switch character := text[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case character == marker[0] && !isInString && bytes.HasPrefix(text[index:], []byte(marker)):
+			replaced = append(append(replaced, text[copiedSize:index]...), "null"...)
+			index += len(marker) - 1
+			copiedSize = index + 1
+		}
+	}
+	return append(replaced, text[copiedSize:]...)
+}
+
 func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row, err error) {
-	p.decoder.Reset(bytes.NewBuffer(line))
+	p.decoder.Reset(bytes.NewBuffer(replaceNaN(line)))
 	p.columns = p.columns[:0]
 	err = p.readMembers(func(column string) (err error) {
 		if options.isIgnored(column) {
 			return p.decoder.SkipValue()
 		}
 		p.columns = append(p.columns, column)
-		if column == options.VectorColumn {
+		if options.isVector(column) {
 			row.Vector, err = p.readVector()
 			return err
 		}
@@ -60,13 +98,13 @@ func (p *jsonParser) parseRow(line []byte, options ReadOptions) (row client.Row,
 	if err := p.checkEnd(); err != nil {
 		return row, fmt.Errorf("%w; expected LF or CRLF after each object", err)
 	}
-	return row, options.checkColumns(p.columns)
+	return row, options.checkColumns(p.columns, nil)
 }
 
 func (p *jsonParser) checkEnd() error {
 	offset := p.decoder.InputOffset()
 	if _, err := p.decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return fmt.Errorf("unexpected text after the JSON object, which ends at byte %d", offset)
+		return fmt.Errorf("unexpected text after the JSON value, which ends at byte %d", offset)
 	}
 	return nil
 }
@@ -110,6 +148,13 @@ func (p *jsonParser) readObject() (map[string]any, error) {
 }
 
 func (p *jsonParser) readVector() ([]float32, error) {
+	if p.decoder.PeekKind() == '"' {
+		token, err := p.decoder.ReadToken()
+		if err != nil {
+			return nil, err
+		}
+		return parseVectorText(token.String())
+	}
 	if components, isParsed := jsonvector.ParseArray(p.decoder.UnreadBuffer()); isParsed {
 		_, err := p.decoder.ReadValue() // Checks the syntax.
 		return components, err
@@ -120,12 +165,8 @@ func (p *jsonParser) readVector() ([]float32, error) {
 		if err != nil {
 			return err
 		}
-		component, err := strconv.ParseFloat(string(text), 32)
-		if err != nil {
-			return fmt.Errorf("component %d is %.32s, expected a number in the float32 range", len(p.components), text)
-		}
-		p.components = append(p.components, float32(component))
-		return nil
+		p.components, err = appendComponent(p.components, string(text))
+		return err
 	})
 	return slices.Clone(p.components), err
 }
@@ -156,17 +197,34 @@ func (p *jsonParser) readValue() (any, error) {
 	}
 }
 
-// formatAttributes returns attributes in a form that survives an import. encoding/json would write a
-// large number as an integer, which is rejected above 2^53, and a nil list as null, which is skipped.
-func formatAttributes(attributes map[string]any) map[string]any {
-	formatted := make(map[string]any, len(attributes))
-	for name, value := range attributes {
-		if number, isNumber := value.(float64); isNumber && math.Abs(number) > 1<<53 {
-			value = json.Number(strconv.FormatFloat(number, 'e', -1, 64))
-		} else if list, isList := value.([]string); isList && list == nil {
-			value = []string{}
+// formatAttribute returns a value in a form that survives an import. encoding/json would write a large double as an
+// integer, which is imported as an exact one, and a nil list as null, which is skipped.
+func formatAttribute(value any) any {
+	switch typed := value.(type) {
+	case float64:
+		if math.Abs(typed) > attributes.MaxSafeInteger {
+			return json.Number(strconv.FormatFloat(typed, 'e', -1, 64))
 		}
-		formatted[name] = value
+	case []string:
+		if typed == nil {
+			return []string{}
+		}
+	case []any:
+		formatted := make([]any, len(typed))
+		for index, element := range typed {
+			formatted[index] = formatAttribute(element)
+		}
+		return formatted
+	case map[string]any:
+		return formatAttributes(typed)
+	}
+	return value
+}
+
+func formatAttributes(values map[string]any) map[string]any {
+	formatted := make(map[string]any, len(values))
+	for name, value := range values {
+		formatted[name] = formatAttribute(value)
 	}
 	return formatted
 }

@@ -51,13 +51,28 @@ type jsonLine struct {
 	err  error
 }
 
+func getLine(scanner *bufio.Scanner) (text []byte, isBlank bool) {
+	// Concatenated files can have a byte order mark on any line.
+	text = bytes.TrimPrefix(scanner.Bytes(), []byte("\uFEFF"))
+	return text, len(bytes.TrimSpace(text)) == 0
+}
+
+func countJSONLines(source inputFile) (rowCount int64, err error) {
+	scanner := newLineScanner(source)
+	for scanner.Scan() {
+		if _, isBlank := getLine(scanner); !isBlank {
+			rowCount++
+		}
+	}
+	return rowCount, scanner.Err()
+}
+
 func readJSONLines(source inputFile, options ReadOptions, handleRow func(Row) error) error {
 	scanner, location := newLineScanner(source), Location{Number: 1, IsLine: true}
 	var chunk []jsonLine
 	for chunkSize := 0; scanner.Scan(); location.Number++ {
-		// Concatenated files can have a byte order mark on any line.
-		text := bytes.TrimPrefix(scanner.Bytes(), []byte("\uFEFF"))
-		if len(bytes.TrimSpace(text)) == 0 {
+		text, isBlank := getLine(scanner)
+		if isBlank {
 			continue
 		}
 		chunk, chunkSize = append(chunk, jsonLine{text: bytes.Clone(text), row: Row{Location: location}}), chunkSize+len(text)
@@ -88,7 +103,12 @@ func parseChunk(source inputFile, chunk []jsonLine, options ReadOptions, handleR
 	workers.Wait()
 	// A named pipe has no offset or size, and so no progress.
 	offset, _ := source.Seek(0, io.SeekCurrent)
+	// Otherwise a first line that lacks its key by mistake would be written under its index.
+	hasKeys := slices.ContainsFunc(chunk, func(line jsonLine) bool { return line.row.Key != "" })
 	for _, line := range chunk {
+		if line.err == nil && line.row.Key == "" && hasKeys {
+			line.err = errMissingKey
+		}
 		if syntaxErr, ok := errors.AsType[*jsontext.SyntacticError](line.err); ok {
 			return fmt.Errorf("%s: invalid JSON at byte %d: %w; expected one JSON object per line", line.row.Location, syntaxErr.ByteOffset, syntaxErr.Err)
 		} else if line.err != nil {

@@ -1,15 +1,12 @@
 package rowfile
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -26,8 +23,8 @@ const (
 	numPyBlockSize = 8 << 20
 )
 
-// numPyHeaderPattern matches the Python dictionary that numpy.save writes for a matrix.
-var numPyHeaderPattern = regexp.MustCompile(`^\{'descr': ?'([<>|])(\w+)', ?'fortran_order': ?(True|False), ?'shape': ?\((\d{1,12}), ?(\d{1,12}),? ?\)`)
+// numPyHeaderPattern matches the Python dictionary that numpy.save writes for a matrix. Python 2 ends integers with L.
+var numPyHeaderPattern = regexp.MustCompile(`^\{'descr': ?'([<>|])(\w+)', ?'fortran_order': ?(True|False), ?'shape': ?\((\d{1,12})L?, ?(\d{1,12})L?,? ?\)`)
 
 type numPyType struct {
 	size   int64
@@ -42,8 +39,17 @@ var numPyTypes = map[string]numPyType{
 	"f8": {8, func(order binary.ByteOrder, data []byte) float32 {
 		return float32(math.Float64frombits(order.Uint64(data)))
 	}},
+	// NumPy has no name for the bfloat16 of ml_dtypes. It writes "<V2", and "|V2" for two arbitrary bytes.
+	"V2": {2, func(order binary.ByteOrder, data []byte) float32 {
+		return math.Float32frombits(uint32(order.Uint16(data)) << 16)
+	}},
+	"b1": {1, func(_ binary.ByteOrder, data []byte) float32 { return float32(data[0]) }},
 	"i1": {1, func(_ binary.ByteOrder, data []byte) float32 { return float32(int8(data[0])) }},
 	"u1": {1, func(_ binary.ByteOrder, data []byte) float32 { return float32(data[0]) }},
+	"i2": {2, func(order binary.ByteOrder, data []byte) float32 { return float32(int16(order.Uint16(data))) }},
+	"u2": {2, func(order binary.ByteOrder, data []byte) float32 { return float32(order.Uint16(data)) }},
+	"u4": {4, func(order binary.ByteOrder, data []byte) float32 { return float32(order.Uint32(data)) }},
+	"u8": {8, func(order binary.ByteOrder, data []byte) float32 { return float32(order.Uint64(data)) }},
 	"i4": {4, func(order binary.ByteOrder, data []byte) float32 { return float32(int32(order.Uint32(data))) }},
 	"i8": {8, func(order binary.ByteOrder, data []byte) float32 { return float32(int64(order.Uint64(data))) }},
 }
@@ -71,8 +77,8 @@ func openNumPyMatrix(source inputFile) (*numPyMatrix, error) {
 	}
 	header, _, _ = bytes.Cut(header, []byte("\n"))
 	match := numPyHeaderPattern.FindStringSubmatch(string(header))
-	if match == nil || numPyTypes[match[2]].size == 0 {
-		return nil, fmt.Errorf("the array is %.120q, expected floats with shape (rows, dimension)", bytes.TrimSpace(header))
+	if match == nil || numPyTypes[match[2]].size == 0 || match[1] == "|" && numPyTypes[match[2]].size > 1 {
+		return nil, fmt.Errorf("the array is %.120q, expected numbers with shape (rows, dimension); convert it with astype('float32') and reshape", bytes.TrimSpace(header))
 	}
 	m := &numPyMatrix{elementType: numPyTypes[match[2]], byteOrder: binary.LittleEndian, isColumnMajor: match[3] == "True"}
 	if match[1] == ">" {
@@ -111,37 +117,19 @@ func (m *numPyMatrix) readBlock(firstRow, rowCount int64) ([]float32, error) {
 	return components, nil
 }
 
-func readNumPy(source inputFile, options ReadOptions, handleRow func(Row) error) error {
+func countNumPyRows(source inputFile) (int64, error) {
 	matrix, err := openNumPyMatrix(source)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if options.KeysFile == "" {
-		return matrix.readRows(func(row Row) error {
-			row.Key = options.KeyPrefix + strconv.FormatInt(row.Location.Number, 10)
-			return handleRow(row)
-		})
-	}
-	keysFile, err := os.Open(options.KeysFile)
-	if err != nil {
-		return err
-	}
-	defer keysFile.Close()
-	keys, err := newKeyScanner(keysFile, matrix.rowCount)
-	if err != nil {
-		return fmt.Errorf("%s: %w", options.KeysFile, err)
-	}
-	return matrix.readRows(func(row Row) error {
-		if !keys.Scan() {
-			return fmt.Errorf("%s: %w", options.KeysFile, cmp.Or(keys.Err(), io.ErrUnexpectedEOF))
-		}
-		row.Key = options.KeyPrefix + keys.Text()
-		return handleRow(row)
-	})
+	return matrix.rowCount, nil
 }
 
-// readRows calls handleRow with rows that lack a key.
-func (m *numPyMatrix) readRows(handleRow func(Row) error) error {
+func readNumPy(source inputFile, _ ReadOptions, handleRow func(Row) error) error {
+	m, err := openNumPyMatrix(source)
+	if err != nil {
+		return err
+	}
 	var row Row
 	for row.Location.Number < m.rowCount {
 		block, err := m.readBlock(row.Location.Number, min(numPyBlockSize/(4*m.dimension), m.rowCount-row.Location.Number))
@@ -157,30 +145,4 @@ func (m *numPyMatrix) readRows(handleRow func(Row) error) error {
 		}
 	}
 	return nil
-}
-
-// newKeyScanner counts the keys first, because a header or a missing line would give every later vector the wrong key.
-func newKeyScanner(file *os.File, expectedCount int64) (*bufio.Scanner, error) {
-	scanner, keyCount := newLineScanner(file), int64(0)
-	for lineNumber := int64(1); scanner.Scan(); lineNumber++ {
-		trimmed := bytes.TrimSpace(scanner.Bytes())
-		if len(trimmed) == 0 {
-			continue
-		}
-		if keyCount++; keyCount != lineNumber {
-			return nil, fmt.Errorf("line %d is blank, expected a key", keyCount)
-		}
-		// Keeping or trimming the space could both store the row under a key that its owner does not know.
-		if len(trimmed) != len(scanner.Bytes()) {
-			return nil, fmt.Errorf("line %d: key %.64q starts or ends with white space; remove it, or import a .jsonl file to keep it", lineNumber, scanner.Bytes())
-		}
-	}
-	if err := scanner.Err(); err != nil {
-		return nil, err
-	}
-	if keyCount != expectedCount {
-		return nil, fmt.Errorf("the file has %d keys, expected one line for each of %d rows", keyCount, expectedCount)
-	}
-	_, err := file.Seek(0, io.SeekStart)
-	return newLineScanner(file), err
 }

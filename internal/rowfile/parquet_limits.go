@@ -10,20 +10,31 @@ import (
 	"github.com/klauspost/compress/snappy"
 )
 
-// checkedSnappyCodec rejects a page whose own length exceeds the one in its header, which the library
-// has limited. The library's codec would allocate up to 4 GiB for it.
-type checkedSnappyCodec struct{ compress.Codec }
+// checkedCodec accepts a version 2 page of only nulls, whose values Spark writes as no bytes at all. It also rejects a Snappy
+// page whose own length exceeds the one in its header, which the library has limited; its codec would allocate up to 4 GiB.
+type checkedCodec struct {
+	compress.Codec
+	compression compress.Compression
+}
 
 func init() {
-	if codec, err := compress.GetCodec(compress.Codecs.Snappy); err == nil {
-		compress.RegisterCodec(compress.Codecs.Snappy, checkedSnappyCodec{codec})
+	codecs := compress.Codecs
+	for _, compression := range []compress.Compression{codecs.Snappy, codecs.Gzip, codecs.Brotli, codecs.Zstd, codecs.Lz4Raw} {
+		if codec, err := compress.GetCodec(compression); err == nil {
+			compress.RegisterCodec(compression, checkedCodec{codec, compression})
+		}
 	}
 }
 
 // DecodeWithError implements compress.ErrorCodec.
-func (c checkedSnappyCodec) DecodeWithError(output, input []byte) ([]byte, error) {
-	if size, err := snappy.DecodedLen(input); err == nil && size > len(output) {
-		return nil, fmt.Errorf("a page has %d bytes, expected %d", size, len(output))
+func (c checkedCodec) DecodeWithError(output, input []byte) ([]byte, error) {
+	if len(input) == 0 {
+		return output[:0], nil
+	}
+	if c.compression == compress.Codecs.Snappy {
+		if size, err := snappy.DecodedLen(input); err == nil && size > len(output) {
+			return nil, fmt.Errorf("a page has %d bytes, expected %d", size, len(output))
+		}
 	}
 	return compress.Decode(c.Codec, output, input)
 }

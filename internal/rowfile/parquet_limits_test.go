@@ -50,3 +50,13 @@ func TestDamagedParquetLengthAllocatesLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyPageNeedsNoCompressionHeader(t *testing.T) {
+	for _, compression := range []compress.Compression{compress.Codecs.Snappy, compress.Codecs.Gzip, compress.Codecs.Brotli, compress.Codecs.Zstd, compress.Codecs.Lz4Raw} {
+		codec, err := compress.GetCodec(compression)
+		require.NoError(t, err)
+		decoded, err := compress.Decode(codec, nil, nil)
+		require.NoError(t, err, compression)
+		require.Empty(t, decoded)
+	}
+}

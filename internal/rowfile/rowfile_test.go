@@ -36,7 +36,11 @@ func encodeRows(t require.TestingT, path string, dimension int, rows []client.Ro
 }
 
 func TestRowsRoundTripExactly(t *testing.T) {
-	values := rapid.OneOf(rapid.String().AsAny(), rapid.Float64().AsAny(), rapid.Just(1e17).AsAny(), rapid.Bool().AsAny(), rapid.SliceOf(rapid.String()).AsAny())
+	scalars := rapid.OneOf(rapid.String().AsAny(), rapid.Float64().AsAny(), rapid.Just(1e17).AsAny(), rapid.Bool().AsAny(), rapid.SliceOf(rapid.String()).AsAny(),
+		rapid.Int64Min(1<<53+1).AsAny(), rapid.Int64Max(-1<<53-1).AsAny(), rapid.Uint64Min(1<<63).AsAny(), rapid.Just("NaN \\\" NaN").AsAny())
+	values := rapid.OneOf(scalars, rapid.Custom(func(t *rapid.T) any {
+		return map[string]any{"object": rapid.MapOfN(rapid.String(), scalars, 1, 3).Draw(t, "object"), "list": []any{true, scalars.Draw(t, "element")}}
+	}))
 	names := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{KeyColumn, VectorColumn, attributesColumn}))
 	for _, name := range []string{"rows.jsonl", "rows.parquet", "rows.arrow"} {
 		path := filepath.Join(t.TempDir(), name)
@@ -96,7 +100,12 @@ func TestInvalidJSONLineIsNamedAfterEarlierRows(t *testing.T) {
 	for line, expectedText := range map[string]string{
 		`{"key": "a", "vector": [1, "2"]}`:                            `component 1 is "2"`,
 		`{"key": "a", "vector": [1e39]}`:                              "component 0 is 1e39",
-		`{"key": "a", "vector": [NaN]}`:                               "invalid JSON at byte 24",
+		`{"key": "a", "vector": [NaN]}`:                               "component 0 is null or NaN",
+		`{"key": "a", "vector": [Infinity]}`:                          "invalid JSON at byte 24",
+		`{"key": "a", "vector": "[1. 2. ... 9.]"}`:                    "component 2 is ...",
+		`{"key": "a", "vector": "[1,5 2,5]"}`:                         "component 1 is 5 2",
+		`{"key": "a", "vector": "1,2"}`:                               "such as [1, 2]",
+		`{"vector": [1]}`:                                             "no key, although other rows have one",
 		`{"key": "a", "vector": [1`:                                   "invalid JSON",
 		`{"key": "a", "vector": null}`:                                "expected a list of numbers",
 		`{"key": 1.5, "vector": [1]}`:                                 "key is 1.5",
@@ -141,6 +150,7 @@ func TestNumPyKeys(t *testing.T) {
 
 func FuzzReadFile(f *testing.F) {
 	f.Add(columnMajorNumPyFile)
+	f.Add(`{"vector": "{1, 2}", "price": NaN}`)
 	f.Add(`{"key": "a", "vector": [1], "attributes": "{\"tags\": [\"x\"]}"}`)
 	directory := f.TempDir()
 	f.Fuzz(func(t *testing.T, content string) {

@@ -15,17 +15,25 @@ import (
 	"github.com/x448/float16"
 )
 
-// decodeVector returns a copy of one element of a column of numeric lists.
+// decodeVector returns a copy of one element of a column of numeric lists, or of their text.
 func decodeVector(column arrow.Array, index int) ([]float32, error) {
 	if extension, isExtension := column.(array.ExtensionArray); isExtension {
 		column = extension.Storage()
 	}
+	if column.IsNull(index) {
+		return nil, errors.New("value is null, expected a list of numbers")
+	}
+	switch typed := column.(type) {
+	case *array.Binary:
+		return parseVectorText(typed.ValueString(index))
+	case *array.Dictionary:
+		return decodeVector(typed.Dictionary(), typed.GetValueIndex(index))
+	case *array.String, *array.LargeString, *array.StringView:
+		return parseVectorText(column.ValueStr(index))
+	}
 	list, isList := column.(array.ListLike)
 	if !isList || !isNumeric(list.ListValues()) {
 		return nil, fmt.Errorf("type is %s, expected a list of numbers", column.DataType())
-	}
-	if list.IsNull(index) {
-		return nil, errors.New("value is null, expected a list of numbers")
 	}
 	values := list.ListValues()
 	start, end, err := getElementRange(list, index)
@@ -35,7 +43,7 @@ func decodeVector(column arrow.Array, index int) ([]float32, error) {
 	if values.NullN() > 0 {
 		for offset := start; offset < end; offset++ {
 			if values.IsNull(offset) {
-				return nil, fmt.Errorf("component %d is null or NaN, expected a number", offset-start)
+				return nil, newNullComponentError(offset - start)
 			}
 		}
 	}
@@ -73,7 +81,7 @@ func isFloat(id arrow.Type) bool { return id == arrow.FLOAT16 || arrow.IsFloatin
 func getElementRange(list array.ListLike, index int) (start, end int, err error) {
 	first, last := list.ValueOffsets(index)
 	if first < 0 || first > last || last > int64(list.ListValues().Len()) {
-		return 0, 0, fmt.Errorf("the file is damaged: list offsets are %d and %d in %d values", first, last, list.ListValues().Len())
+		return 0, 0, fmt.Errorf("the file is corrupt: list offsets are %d and %d in %d values", first, last, list.ListValues().Len())
 	}
 	return int(first), int(last), nil
 }
@@ -88,10 +96,21 @@ func decodeValue(column arrow.Array, index int) (any, error) {
 		return nil, nil
 	case *array.Boolean:
 		return typed.Value(index), nil
-	case *array.String, *array.LargeString, *array.StringView, *array.Timestamp, *array.Date32, *array.Date64, *array.Time32, *array.Time64, *extensions.UUIDArray:
+	case *array.String, *array.LargeString, *array.StringView, *extensions.UUIDArray:
 		return strings.Clone(column.ValueStr(index)), nil
+	case *array.Timestamp, *array.Date32, *array.Date64, *array.Time32, *array.Time64, *array.Duration, *array.DayTimeInterval, *array.MonthDayNanoInterval:
+		return decodeTime(column, index)
+	case *extensions.JSONArray:
+		return parseValue(typed.Storage().ValueStr(index))
+	case *extensions.Bool8Array:
+		return typed.Value(index), nil
 	case array.ExtensionArray:
+		if converted, isConverted := typed.ExtensionType().(*convertedType); isConverted {
+			return converted.decode(typed.Storage(), index)
+		}
 		return decodeValue(typed.Storage(), index)
+	case *array.RunEndEncoded:
+		return decodeValue(typed.Values(), typed.GetPhysicalIndex(index))
 	case *array.Dictionary:
 		return decodeValue(typed.Dictionary(), typed.GetValueIndex(index))
 	case *array.Struct:
@@ -104,7 +123,7 @@ func decodeValue(column arrow.Array, index int) (any, error) {
 	if isFloat(column.DataType().ID()) {
 		text := column.ValueStr(index)
 		if column.DataType().ID() == arrow.FLOAT16 {
-			text = fmt.Sprint(decodeComponent(column, index))
+			text = formatFloat16(decodeComponent(column, index))
 		}
 		// Through its shortest text, the float32 0.1 becomes 0.1. pandas represents a missing number as NaN.
 		number, err := strconv.ParseFloat(text, 64)
@@ -119,10 +138,24 @@ func decodeValue(column arrow.Array, index int) (any, error) {
 	return nil, fmt.Errorf("type %s is not supported; convert the column, or skip it with --ignore-columns", column.DataType())
 }
 
+// formatFloat16 returns the shortest text that rounds to the float16 value, as NumPy prints it.
+func formatFloat16(value float32) string {
+	const maxDigitCount = 5
+	for digitCount := 1; ; digitCount++ {
+		text := strconv.FormatFloat(float64(value), 'g', digitCount, 32)
+		if parsed, _ := strconv.ParseFloat(text, 32); digitCount == maxDigitCount || float16.Fromfloat32(float32(parsed)).Float32() == value {
+			return text
+		}
+	}
+}
+
 func decodeStruct(column *array.Struct, index int) (members map[string]any, err error) {
 	members = make(map[string]any, column.NumField())
 	for fieldIndex := range column.NumField() {
 		name := column.DataType().(*arrow.StructType).Field(fieldIndex).Name
+		if _, exists := members[name]; exists {
+			return nil, fmt.Errorf("field %.64q occurs twice", name)
+		}
 		if members[name], err = decodeValue(column.Field(fieldIndex), index); err != nil {
 			return nil, err
 		}
@@ -138,7 +171,9 @@ func decodeMap(column *array.Map, index int) (map[string]any, error) {
 	}
 	members := make(map[string]any, len(names))
 	for offset, name := range names {
-		members[fmt.Sprint(name)] = values[offset]
+		if members[fmt.Sprint(name)] = values[offset]; len(members) <= offset {
+			return nil, fmt.Errorf("map key %s occurs twice", formatValue(name))
+		}
 	}
 	return members, nil
 }

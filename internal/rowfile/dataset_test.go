@@ -1,0 +1,119 @@
+package rowfile
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+)
+
+func writeFiles(t *testing.T, contentsByPath map[string]string) (directory string) {
+	directory = t.TempDir()
+	for path, content := range contentsByPath {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, path), []byte(content), 0o600))
+	}
+	return directory
+}
+
+func readPath(path string, options ReadOptions) (rows []client.Row, err error) {
+	err = ReadFile(path, options, func(row Row) error {
+		rows = append(rows, row.Row)
+		return nil
+	})
+	return rows, err
+}
+
+func formatLine(key string) string { return fmt.Sprintf(`{"key": %q, "vector": [1]}`, key) }
+
+func TestDirectoryIsReadInNaturalOrder(t *testing.T) {
+	target := filepath.Join(writeFiles(t, map[string]string{"blob": `{"vector": [11]}`}), "blob")
+	directory := writeFiles(t, map[string]string{"part-10.json": `{"vector": [10]}`, "part-9.json": `{"vector": [9]}`, "part-0.json": "", "_SUCCESS": "", ".part-9.json.crc": "x"})
+	require.NoError(t, os.Symlink(target, filepath.Join(directory, "part-11.json")))
+	rows, err := readPath(directory, ReadOptions{})
+	require.NoError(t, err)
+	require.Equal(t, []client.Row{{Key: "0", Vector: []float32{9}}, {Key: "1", Vector: []float32{10}}, {Key: "2", Vector: []float32{11}}}, rows)
+	rowCount, err := CountRows(directory)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, rowCount)
+}
+
+func TestInvalidDirectoryIsNamed(t *testing.T) {
+	for expectedText, files := range map[string]map[string]string{
+		"no data file":                    {"_SUCCESS": ""},
+		`"a.jsonl" and "b.csv"`:           {"a.jsonl": formatLine("a"), "b.csv": "b,1"},
+		"Delta Lake":                      {"a.jsonl": formatLine("a"), "_delta_log/0.json": ""},
+		"unfinished job":                  {"a.jsonl": formatLine("a"), "_temporary/b.jsonl": ""},
+		"x/b.jsonl: line 1: invalid JSON": {"a.jsonl": formatLine("a"), "x/b.jsonl": "{"},
+		"line 1 of b.jsonl: no key":       {"a.jsonl": formatLine("a"), "b.jsonl": `{"vector": [1]}`},
+		"earlier rows have none":          {"a.jsonl": `{"vector": [1]}`, "b.jsonl": formatLine("b")},
+	} {
+		_, err := readPath(writeFiles(t, files), ReadOptions{})
+		require.ErrorContains(t, err, expectedText)
+	}
+}
+
+func TestPartitionColumnsComeFromThePath(t *testing.T) {
+	paths := []string{
+		"year=2024/zip=01234/safe=true/city=S%C3%A3o%20Paulo%2FSP/a.jsonl",
+		"year=2025/zip=99999/safe=false/city=" + nullPartitionValue + "/b.jsonl",
+	}
+	directory := writeFiles(t, map[string]string{paths[0]: formatLine("a"), paths[1]: `{"key": "b", "vector": [1], "year": "own"}`})
+	expected := []client.Row{
+		{Key: "a", Vector: []float32{1}, Attributes: map[string]any{"year": json.Number("2024"), "zip": "01234", "safe": true, "city": "São Paulo/SP"}},
+		{Key: "b", Vector: []float32{1}, Attributes: map[string]any{"year": "own", "zip": "99999", "safe": false}},
+	}
+	for path, expectedRows := range map[string][]client.Row{"": expected, paths[0]: expected[:1], paths[1]: expected[1:], "year=2025": expected[1:]} {
+		rows, err := readPath(filepath.Join(directory, path), ReadOptions{})
+		require.NoError(t, err)
+		require.Equal(t, expectedRows, rows, path)
+	}
+
+	t.Chdir(filepath.Join(directory, filepath.Dir(paths[0])))
+	rows, err := readPath("a.jsonl", ReadOptions{KeyColumn: "zip", IgnoredColumns: []string{"year", "safe", "city"}})
+	require.NoError(t, err)
+	require.Equal(t, []client.Row{{Key: "01234", Vector: []float32{1}, Attributes: map[string]any{"key": "a"}}}, rows)
+}
+
+func TestKeySelection(t *testing.T) {
+	keysFile := filepath.Join(writeFiles(t, map[string]string{"keys.txt": "listed\n"}), "keys.txt")
+	for _, test := range []struct {
+		members                    string
+		options                    ReadOptions
+		expectedKey, expectedError string
+	}{
+		{members: `"title": "x", "valid": true`, expectedKey: "0"},
+		{members: `"photo_id": 7`, expectedError: `--key-column "photo_id"`},
+		{members: `"photoId": 7`, expectedError: `--key-column "photoId"`},
+		{members: `"Key ": 7`, expectedError: `--key-column "Key "`},
+		{members: `"owner_id": 7`, options: ReadOptions{KeyPrefix: "p"}, expectedKey: "p0"},
+		{members: `"owner_id": 7`, options: ReadOptions{KeysFile: keysFile}, expectedKey: "listed"},
+		{members: `"key": "C major"`, options: ReadOptions{HasNoKeyColumn: true}, expectedKey: "0"},
+		{members: `"key": "a"`, options: ReadOptions{KeysFile: keysFile}, expectedError: "--keys-file applies only"},
+		{members: `"title": "x"`, options: ReadOptions{KeyColumn: "name", KeyPrefix: "p"}, expectedError: `no column "name"`},
+		{members: `"title": "x"}` + "\n" + `{"key": "b", "vector": [1]`, expectedError: "line 1: no key"},
+	} {
+		rows, err := readContent(t, filepath.Join(t.TempDir(), "rows.jsonl"), `{"vector": [1], `+test.members+"}", test.options)
+		if test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError)
+			require.Empty(t, rows)
+			continue
+		}
+		require.NoError(t, err, test.members)
+		require.Equal(t, test.expectedKey, rows[0].Key)
+	}
+}
+
+func TestJSONLinesMarkersAndVectorText(t *testing.T) {
+	for _, text := range []string{"[1.0,-2.5]", " {1, -25e-1} ", "(1, -2.5)", `[ 1.\n -2.5]`} {
+		line := `{"key": "NaN", "price": NaN, "note": "\\\" NaN", "vector": "` + text + `", "attributes": "{\"sizes\": [NaN, 2], \"width\": NaN}"}`
+		rows, err := readContent(t, filepath.Join(t.TempDir(), "rows.jsonl"), line, ReadOptions{})
+		require.NoError(t, err)
+		require.Equal(t, []client.Row{{Key: "NaN", Vector: []float32{1, -2.5}, Attributes: map[string]any{"note": `\" NaN`, "sizes": []any{nil, json.Number("2")}}}}, rows)
+	}
+}

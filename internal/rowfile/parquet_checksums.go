@@ -1,0 +1,85 @@
+package rowfile
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/apache/arrow-go/v18/parquet/metadata"
+	"github.com/apache/thrift/lib/go/thrift"
+)
+
+// These are field IDs of PageHeader in parquet.thrift.
+const (
+	compressedPageSizeField = 3
+	pageChecksumField       = 4
+)
+
+// checksumVerifier checks the optional CRC-32 of each page, which the library neither checks nor exposes.
+type checksumVerifier struct {
+	source     inputFile
+	pages      *bufio.Reader
+	copyBuffer []byte
+}
+
+func newChecksumVerifier(source inputFile) checksumVerifier {
+	return checksumVerifier{source, bufio.NewReader(nil), make([]byte, 256<<10)}
+}
+
+func newThriftProtocol(transport thrift.TTransport) thrift.TProtocol {
+	return thrift.NewTCompactProtocolConf(transport, &thrift.TConfiguration{})
+}
+
+func (v checksumVerifier) verifyChunk(chunk *metadata.ColumnChunkMetaData) error {
+	start := chunk.DataPageOffset()
+	if chunk.HasDictionaryPage() && chunk.DictionaryPageOffset() > 0 {
+		start = min(start, chunk.DictionaryPageOffset())
+	}
+	section := io.NewSectionReader(v.source, start, v.source.size-start)
+	for offset := int64(0); offset < chunk.TotalCompressedSize() && chunk.NumValues() > 0; {
+		if _, err := section.Seek(offset, io.SeekStart); err != nil {
+			return err
+		}
+		v.pages.Reset(section)
+		fields, isValid := v.readPageHeader()
+		pageSize := int64(fields[compressedPageSizeField])
+		if !isValid || pageSize < 0 {
+			return nil // The library reports the header, unless these bytes follow the last page.
+		}
+		readSize, _ := section.Seek(0, io.SeekCurrent)
+		pageOffset := readSize - int64(v.pages.Buffered())
+		if expected, exists := fields[pageChecksumField]; exists {
+			checksum := crc32.NewIEEE()
+			if _, err := io.CopyBuffer(checksum, io.LimitReader(v.pages, pageSize), v.copyBuffer); err != nil {
+				return err
+			}
+			if checksum.Sum32() != uint32(expected) {
+				return fmt.Errorf("the page at byte %d has the checksum %08x, expected %08x", start+offset, checksum.Sum32(), uint32(expected))
+			}
+		}
+		offset = pageOffset + pageSize
+	}
+	return nil
+}
+
+// readPageHeader returns the 32-bit fields of a page header by ID.
+func (v checksumVerifier) readPageHeader() (fields map[int16]int32, isValid bool) {
+	ctx, protocol := context.Background(), newThriftProtocol(&thrift.StreamTransport{Reader: v.pages})
+	fields = map[int16]int32{}
+	for {
+		_, fieldType, id, err := protocol.ReadFieldBegin(ctx)
+		switch {
+		case err != nil || fieldType == thrift.STOP:
+			return fields, err == nil
+		case fieldType == thrift.I32:
+			fields[id], err = protocol.ReadI32(ctx)
+		default:
+			err = protocol.Skip(ctx, fieldType)
+		}
+		if err != nil {
+			return nil, false
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package rowfile
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/parquet"
+	"github.com/apache/arrow-go/v18/parquet/compress"
+	"github.com/apache/arrow-go/v18/parquet/file"
+	"github.com/apache/arrow-go/v18/parquet/metadata"
+	"github.com/apache/arrow-go/v18/parquet/pqarrow"
+)
+
+const (
+	parquetBatchRowCount = 1024
+	// Only PyArrow reads Hadoop's LZ4, and only DuckDB reads its own overflowing 32-bit deltas.
+	pyArrowRewriteCommand = `python -c "import pyarrow.parquet as pq; pq.write_table(pq.read_table('OLD.parquet'), 'NEW.parquet')"`
+	duckDBRewriteCommand  = `duckdb -c "COPY (FROM 'OLD.parquet') TO 'NEW.parquet'"`
+)
+
+func countParquetRows(source inputFile) (int64, error) {
+	footer, err := readParquetFooter(source)
+	if err != nil {
+		return 0, err
+	}
+	return footer.NumRows, nil
+}
+
+func readParquet(source inputFile, options ReadOptions, handleRow func(Row) error) error {
+	footer, err := readParquetFooter(source)
+	if err != nil {
+		return err
+	}
+	var leafIndexes []int
+	for index := range footer.Schema.NumColumns() {
+		if !options.isIgnored(footer.Schema.ColumnRoot(index).Name()) {
+			leafIndexes = append(leafIndexes, index)
+		}
+	}
+	encodings, err := verifyColumnChunks(source, footer.FileMetaData, leafIndexes)
+	if err != nil {
+		return err
+	}
+	reader, err := openRecordReader(source, footer, leafIndexes)
+	if err != nil {
+		return err
+	}
+	defer reader.Release()
+	var readRowCount int64
+	readBatch := func() (arrow.RecordBatch, error) {
+		batch, err := reader.Read()
+		switch {
+		case err == nil:
+			readRowCount += batch.NumRows()
+		case err != io.EOF: //nolint:errorlint // The library wraps io.EOF to report a truncated file.
+			err = fmt.Errorf("%w; the file is corrupt, or uses an unsupported form of one of its encodings %s; in that case rewrite it with %s", err, encodings, duckDBRewriteCommand)
+		case readRowCount != footer.NumRows:
+			err = fmt.Errorf("invalid Parquet file: it holds %d rows, expected %d", readRowCount, footer.NumRows)
+		}
+		return batch, err
+	}
+	keyValues := footer.KeyValueMetadata()
+	schemaMetadata := arrow.NewMetadata(keyValues.Keys(), keyValues.Values())
+	return table{
+		schema: arrow.NewSchema(reader.Schema().Fields(), &schemaMetadata), readBatch: readBatch,
+		getProgress: func(_ int, rowCount int64) float64 { return float64(rowCount) / float64(footer.NumRows) },
+		countRows:   func() (int64, error) { return footer.NumRows, nil },
+	}.readRows(options, handleRow)
+}
+
+func openRecordReader(source inputFile, footer parquetFooter, leafIndexes []int) (pqarrow.RecordReader, error) {
+	allocator := newLimitedAllocator(source.size)
+	properties := parquet.NewReaderProperties(allocator)
+	// Otherwise the library loads a whole column of a row group, which pandas makes a million rows long.
+	properties.BufferedStreamEnabled = true
+	parquetFile, err := file.NewParquetReader(source, file.WithReadProps(properties), file.WithMetadata(footer.FileMetaData))
+	if err != nil {
+		return nil, fmt.Errorf("invalid Parquet file: %w", err)
+	}
+	verifyStoredArrowSchema(parquetFile)
+	fileReader, err := pqarrow.NewFileReader(parquetFile, pqarrow.ArrowReadProperties{BatchSize: parquetBatchRowCount}, allocator)
+	if err != nil {
+		return nil, fmt.Errorf("unsupported Parquet schema: %w", err)
+	}
+	footer.applyConvertedTypes(fileReader.Manifest)
+	reader, err := fileReader.GetRecordReader(context.Background(), leafIndexes, nil)
+	if err != nil {
+		return nil, fmt.Errorf("invalid Parquet file: %w", err)
+	}
+	return reader, nil
+}
+
+// verifyColumnChunks checks the compression and the checksums of the given columns, and returns their encodings.
+func verifyColumnChunks(source inputFile, footer *metadata.FileMetaData, leafIndexes []int) ([]string, error) {
+	encodings, verifier := map[string]bool{}, newChecksumVerifier(source)
+	for groupIndex := range footer.NumRowGroups() {
+		for _, leafIndex := range leafIndexes {
+			chunk, err := footer.RowGroup(groupIndex).ColumnChunk(leafIndex)
+			if err != nil {
+				return nil, fmt.Errorf("invalid Parquet file: %w", err)
+			}
+			column := footer.Schema.ColumnRoot(leafIndex).Name()
+			if _, err := compress.GetCodec(chunk.Compression()); err != nil {
+				return nil, fmt.Errorf("column %.64q has the unsupported compression %s; rewrite it with %s", column, chunk.Compression(), pyArrowRewriteCommand)
+			}
+			if err := verifier.verifyChunk(chunk); err != nil {
+				return nil, fmt.Errorf("the file is corrupt: column %.64q of row group %d: %w", column, groupIndex, err)
+			}
+			for _, encoding := range chunk.Encodings() {
+				encodings[encoding.String()] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(encodings)), nil
+}

@@ -1,0 +1,42 @@
+# Ordinary import files
+
+Files from pandas, PyArrow, DuckDB and Spark were refused, and a few were imported wrongly with exit status 0.
+
+## Files without keys
+
+Only key `0` was compared, and only without a prefix, although `part1` + `0` and `part` + `10` are the same key.
+
+| Option | Assessment |
+|---|---|
+| Look up each batch before sending it | A conflict in the last batch leaves a partial import |
+| Compare the whole file first | Decodes every file twice |
+| Count the rows, look up the keys alone, and compare rows only if one exists | Chosen. An empty collection costs one count |
+
+The check is not atomic with the writes, so two simultaneous imports can still collide.
+
+Taking row indexes whenever `key` is missing would turn a forgotten `--key-column id` into a successful import under useless keys.
+Always requiring a flag would treat a table differently from `.npy`. So import refuses only if no key flag is given and a column is
+named like an identifier or is a pandas index. Using that index by default was rejected: `pandas.concat` repeats its labels.
+
+## Parquet
+
+arrow-go neither checks nor exposes page checksums, so a first pass reads the page headers with the Thrift library.
+
+It also panics on an unknown logical type, refuses durations, ends INT96 at the year 2262 and reads JSON as binary. All four are
+schema problems: the footer is edited so that the library reads the storage type, and an extension type carries the conversion to any
+depth. No page decoder was written. That leaves Hadoop's LZ4 and DuckDB's overflowing 32-bit deltas, which get a command that converts
+them. parquet-go reads the former, but a second Parquet library for a deprecated codec was not worth it. The first message advised
+PyArrow for both; PyArrow refuses DuckDB's file too.
+
+A partition's type is not stored. Inferring it from one file's path would make `zip=12345` a number and `zip=01234` text, so all
+directories of the level decide.
+
+## Found by trying other writers
+
+- PyArrow writes an INT96 time before 1970 with a negative time of day, which arrow-go's `ToTime` takes as unsigned. The first
+  version stored a wrong time; the test that compares import with the Python client caught it.
+- A pandas period arrived as its ordinal, 648 for January 2024, and fastparquet writes a duration as a time of day, which would wrap at 24
+  hours. Periods and such times are refused.
+- A part of a DataFrame keeps the index range of the whole, so numbering its rows from the range's start would give wrong keys.
+- The HTTP API's JSON writes the double 1e17 as an integer, which import reads as an exact one, so export keeps its own formatting.
+- Of 50 variants of a JSON Lines file and 12 of a keys file, none was misread, and 13 were rejected with the cause.
