@@ -10,6 +10,27 @@
 - Failover needs no monitor thread: a caller that has waited 100 ms sends the probe itself.
 - A forked child would share the producer ID and repeat its sequence numbers, so use after a fork raises an error.
 
+## Fork
+
+A forked child that created its own `Client` blocked past its timeout. Each count below is children that returned / raised / hung or
+crashed, on a shared, loaded machine.
+
+The first guess was a grpcio version. It is the build: ten PyPI releases from 1.66 to 1.86 worked with an idle client in the parent,
+and conda-forge's 1.71 never did, because it does not restart its threads. With calls in progress, 4 of 24 children failed on
+PyPI's 1.73 to 1.78. Closing the client first was not enough either: gRPC shuts down in the background, and a fork at that moment
+inherits its lock.
+
+| Option | Result |
+|---|---|
+| `GRPC_ENABLE_FORK_SUPPORT=1` | On conda-forge's build, no child succeeded |
+| Always raise in a child | Not built: it breaks worker pools that work today |
+| Test gRPC in the child with a 10 ms call | It can block in channel creation |
+| The same in a thread, for 1 s | Open parent: 3 clean errors and 37 crashes at exit. Just closed: 21 / 0 / 19; the thread seems to block with the GIL |
+| Never touch gRPC unless the child has more than one thread and no call was in progress; delay a fork until 0.5 s after the last close | Chosen. Open parent: 0 / 40 / 0 on conda-forge, 40 / 0 / 0 on PyPI. Just closed or collected: 80 / 0 / 0 on each |
+
+The delay is a guess at gRPC's shutdown time, which nothing reports. Separately, every wait now ends 0.5 s after its deadline even if
+gRPC never completes the call.
+
 ## Rows that were never sent
 
 The first version reported the rows of every transport failure as unknown, even with no gateway running. grpcio does not

@@ -8,6 +8,7 @@ dependencies:
   # The generator's version sets the oldest protobuf runtime that the package supports.
   - grpcio-tools=1.71
   - hatchling
+  - ml_dtypes
   - mypy=2.3
   - numpy
   - pandas

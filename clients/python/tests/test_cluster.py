@@ -74,6 +74,8 @@ def test_invalid_row_is_named_by_index_in_call(client: veclog.Client, collection
 
 
 def test_invalid_arguments_write_nothing(client: veclog.Client, collection: str) -> None:
+    cyclic_attributes: dict[str, object] = {}
+    cyclic_attributes["parent"] = cyclic_attributes
     cases: list[tuple[Any, Any, Any, str]] = [
         ("ab", [[1, 2], [3, 4]], None, "expected a list of strings"),
         ([7], [[1, 2]], None, "keys[0] is 7"),
@@ -85,8 +87,13 @@ def test_invalid_arguments_write_nothing(client: veclog.Client, collection: str)
         (["a"], [[1, 2, 3]], None, "expected dimension 2"),
         (["a"], [[1, 2]], [], "attributes has 0 elements"),
         (["a"], [[1, 2]], {"width": 1}, "expected a dict or None"),
-        (["a"], [[1, 2]], [{"id": 2**53 + 1}], "store it as a string"),
-        (["a"], [[1, 2]], [{"exif": {"iso": 100}}], "rows[0].attributes['exif']"),
+        (["a"], [[1, 2]], [{"id": 2**64}], "store it as a string"),
+        (["a"], [[1, 2]], [{"exif": {"raw": [1, b"x"]}}], "rows[0].attributes['exif']['raw'][1]: value is b'x'"),
+        (["a"], [[1, 2]], [{"exif": {7: 1}}], "attributes['exif'][7]: the name is not a string"),
+        (["a"], [[1, 2]], [{"size": np.float32("inf")}], "size"),
+        (["a"], [[1, 2]], [{"taken": np.datetime64("10000-01-01T00")}], "expected a year from 1 to 9999"),
+        (["a"], [[1, 2]], [cyclic_attributes], "nesting exceeds"),
+        (["a"], np.zeros((1, 2), "V2"), None, "expected numbers"),
     ]
     for keys, vectors, attributes, expected_text in cases:
         with pytest.raises(veclog.InvalidArgumentError, match=re.escape(expected_text)):
@@ -222,3 +229,26 @@ def test_empty_batches_change_nothing(client: veclog.Client, collection: str) ->
         client.insert(collection, [], [[1, 2]])
     with pytest.raises(veclog.InvalidArgumentError, match="vectors has 0 rows"):
         client.insert(collection, ["a"], [])
+
+
+def test_missing_value_markers_are_absent(client: veclog.Client, collection: str) -> None:
+    markers = [None, np.nan, np.float32("nan"), pandas.NA, pandas.NaT, np.datetime64("NaT", "s"), np.ma.masked]
+    values = {"list": [*markers, 2**60 + 1], **{str(index): marker for index, marker in enumerate(markers)}}
+    client.insert(collection, ["a", "b"], [[1, 2], [3, 4]], pandas.Series([values, np.nan]))
+    rows = client.get(collection, ["a", "b"])
+    assert (rows.attributes, rows.vectors.tolist()) == ([{"list": [2**60 + 1]}, {}], [[1, 2], [3, 4]])
+    assert client.search(collection, key="a", top_k=1).attributes == rows.attributes[:1]
+
+
+def test_index_calls(client: veclog.Client, collection: str) -> None:
+    client.insert(collection, ["a"], [[1, 2]])
+    created = client.create_index(collection)
+    assert (created.state, created.target_recall) == ("untrained", 0.95)
+    client.create_index(collection, target_recall=0.8)
+    assert client.describe_index(collection).target_recall == 0.8
+    assert client.search(collection, key="a", exact=True).exact
+    with pytest.raises(veclog.InvalidArgumentError, match="target_recall"):
+        client.search(collection, key="a", target_recall=2)
+    client.drop_index(collection)
+    with pytest.raises(veclog.NotFoundError):
+        client.describe_index(collection)

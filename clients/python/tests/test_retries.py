@@ -175,3 +175,31 @@ def test_unsent_rows_are_refused(is_listening: bool, was_connected: bool) -> Non
             with pytest.raises(veclog.UnavailableError) as raised:
                 client.delete("photos", KEYS)
     assert (raised.value.refused_rows, raised.value.unknown_rows) == ([0, 1, 2], [])
+
+
+def test_close_frees_the_producer_once_and_ignores_failure() -> None:
+    requests: list[api.CloseProducerRequest] = []
+    producer_ids: list[bytes] = []
+
+    def handle_delete(request: bytes, _: grpc.ServicerContext) -> bytes:
+        producer_ids.append(api.DeleteRequest.FromString(request).producer.id)
+        return SUCCESS
+
+    def handle_close(request: bytes, context: grpc.ServicerContext) -> bytes:
+        requests.append(api.CloseProducerRequest.FromString(request))
+        return set_failure(context, REPLY_LOST)
+
+    with connect_to_gateway(Delete=handle_delete, CloseProducer=handle_close) as client:
+        client.delete("photos", KEYS)
+        client.delete("photos", KEYS)
+        client.delete("videos", KEYS, request_id="no-producer", expected_id="2")
+        client.close()
+    assert requests == [api.CloseProducerRequest(collection="photos", producer_id=producer_ids[0], expected_id="1")]
+
+
+def test_approximate_result_is_marked() -> None:
+    def handle_search(request: bytes, _: grpc.ServicerContext) -> bytes:
+        return api.SearchResponse(exact=api.SearchRequest.FromString(request).exact).SerializeToString()
+
+    with connect_to_gateway(Search=handle_search) as client:
+        assert [client.search("photos", [1], exact=exact).exact for exact in (False, True)] == [False, True]

@@ -10,10 +10,24 @@ from ._errors import (
     UnavailableError,
     VeclogError,
 )
-from ._types import Attributes, Collection, Consistency, CountResult, GetResult, Hit, Metric, SearchResult, Shard
+from ._types import (
+    Attributes,
+    AttributeValue,
+    Collection,
+    Consistency,
+    CountResult,
+    GetResult,
+    Hit,
+    Index,
+    IndexState,
+    Metric,
+    SearchResult,
+    Shard,
+)
 
 __all__ = [
     "AccessDeniedError",
+    "AttributeValue",
     "Attributes",
     "Client",
     "Collection",
@@ -22,6 +36,8 @@ __all__ = [
     "CountResult",
     "GetResult",
     "Hit",
+    "Index",
+    "IndexState",
     "InvalidArgumentError",
     "Metric",
     "NotFoundError",

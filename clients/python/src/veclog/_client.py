@@ -15,10 +15,11 @@ from numpy.typing import ArrayLike
 
 from . import _conversion as conversion
 from . import veclog_pb2 as api
+from ._attributes import decode_attributes
 from ._errors import InvalidArgumentError, NotFoundError
 from ._session import Session
 from ._transport import Response, Transport, run_with_retries
-from ._types import Collection, Consistency, CountResult, GetResult, Metric, SearchResult, Shard
+from ._types import Collection, Consistency, CountResult, GetResult, Index, Metric, SearchResult, Shard
 from ._writer import Writer
 
 ReadResponse = TypeVar("ReadResponse", api.SearchResponse, api.GetResponse, api.CountResponse)
@@ -27,6 +28,7 @@ _MAX_REQUEST_ROW_COUNT = 10_000
 # Keeps a request below 64 MiB even if every row has the largest attributes.
 _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES = 1000
 _MAX_REQUEST_COMPONENT_COUNT = 1 << 20
+_CLOSE_SECONDS = 1.0
 
 
 class Client:
@@ -72,8 +74,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close the connections."""
-        self._transport.close()
+        """Free this client's entries in the cluster's retry tables, within 1 s, and close the connections."""
+        self._transport.close("CloseProducer", self._writer.build_close_requests(), min(self._timeout, _CLOSE_SECONDS))
 
     def create_collection(
         self,
@@ -122,6 +124,23 @@ class Client:
         self._session.remove_collections(name, {int(request.expected_id, 16)})
         self._writer.discard_collection_id(name)
 
+    def create_index(self, collection: str, *, target_recall: float | None = None) -> Index:
+        """Add an approximate index, which trains by itself, and return at once. A repeat changes only target_recall.
+
+        target_recall is the share of the 10 nearest neighbors that a search should return on average, by default 0.95.
+        """
+        request = api.CreateIndexRequest(collection=collection, target_recall=target_recall)
+        return conversion.decode_index(self._call_method("CreateIndex", request, api.Index))
+
+    def describe_index(self, collection: str) -> Index:
+        """Return the state of a collection's index, or raise NotFoundError if it has none."""
+        request = api.DescribeIndexRequest(collection=collection)
+        return conversion.decode_index(self._call_method("DescribeIndex", request, api.Index))
+
+    def drop_index(self, collection: str) -> None:
+        """Remove a collection's index, which makes its searches exact. Dropping a missing index succeeds."""
+        self._call_method("DropIndex", api.DropIndexRequest(collection=collection), api.DropIndexResponse)
+
     def insert(
         self,
         collection: str,
@@ -140,7 +159,7 @@ class Client:
             collection: The name of the collection.
             keys: One string for each row. If a key repeats, its last row wins.
             vectors: Real numbers with shape (row_count, dimension). They are stored as float32.
-            attributes: For each row, None or a mapping to strings, numbers, booleans and lists of strings.
+            attributes: For each row, None or a mapping to strings, numbers, booleans, times, lists and mappings.
             request_id: Lets a later call, from any process, resend the same rows safely for 5 minutes.
             expected_id: If not empty, raise NotFoundError unless the collection has this ID.
         """
@@ -195,12 +214,15 @@ class Client:
         top_k: int = 10,
         filter: str | None = None,
         max_distance: float | None = None,
+        exact: bool = False,
+        target_recall: float | None = None,
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
     ) -> SearchResult:
-        """Return the exact top_k nearest neighbors of vector, or of the stored row with key.
+        """Return the top_k nearest neighbors of vector, or of the stored row with key.
 
-        filter is a CEL expression over `attributes`, applied before top-k. max_distance is inclusive.
+        filter is a CEL expression over `attributes` and `key`, applied before top-k. max_distance is inclusive.
+        If the collection has an index, exact bypasses it and target_recall overrides its own.
         """
         request = api.SearchRequest(
             collection=collection,
@@ -208,6 +230,8 @@ class Client:
             top_k=top_k,
             filter=filter,
             max_distance=max_distance,
+            exact=exact,
+            target_recall=target_recall,
             consistency=consistency,
         )
         if vector is not None:
@@ -216,8 +240,9 @@ class Client:
         return SearchResult(
             keys=[hit.key for hit in response.hits],
             distances=np.array([hit.distance for hit in response.hits], np.float32),
-            attributes=[conversion.decode_attributes(hit.attributes) for hit in response.hits],
+            attributes=[decode_attributes(hit) for hit in response.hits],
             position=response.position,
+            exact=response.exact,
         )
 
     def get(
@@ -233,7 +258,7 @@ class Client:
         request = api.GetRequest(collection=collection, keys=key_list, consistency=consistency)
         response = self._run_read("Get", request, api.GetResponse, positions) if key_list else api.GetResponse()
         found_keys = [row.key for row in response.rows]
-        attributes = [conversion.decode_attributes(row.attributes) for row in response.rows]
+        attributes = [decode_attributes(row) for row in response.rows]
         return GetResult(found_keys, conversion.extract_vectors(response.rows), attributes, response.position)
 
     def count(

@@ -1,23 +1,23 @@
 """Conversion between Python values and protobuf messages."""
 
-import math
 import reprlib
+import typing
 from collections.abc import Iterable, Mapping, Sequence
 from typing import cast
 
 import numpy as np
 from google.protobuf.any_pb2 import Any
-from google.protobuf.struct_pb2 import Struct, Value
 from numpy.typing import ArrayLike, NDArray
 
 from . import veclog_pb2 as api
+from ._attributes import encode_attributes
 from ._errors import InvalidArgumentError
 from ._token import append_varint
-from ._types import Attributes, Collection, Metric
+from ._types import Collection, Index, IndexState, Metric
 
-_MAX_EXACT_INTEGER = 1 << 53
 _LENGTH_DELIMITED_WIRE_TYPE = 2
 _WIRE_FLOAT = np.dtype("<f4")
+_NON_VECTOR_FIELDS: list[typing.Any] = [field.name for field in api.Row.DESCRIPTOR.fields if field.name != "vector"]
 
 
 def convert_strings(name: str, values: Iterable[str]) -> list[str]:
@@ -83,52 +83,8 @@ def build_insert_request(keys: Sequence[str], attributes: Sequence[Mapping[str, 
     add_row = request.rows.add
     rows = [add_row(key=key) for key in keys]
     for index, values in enumerate(attributes):
-        if values is not None and not isinstance(values, Mapping):
-            raise InvalidArgumentError(f"rows[{index}].attributes is {reprlib.repr(values)}, expected a dict or None")
-        fields = rows[index].attributes.fields
-        for name, value in (values or {}).items():
-            try:
-                # None and NaN are how tables represent an attribute that a row does not have.
-                if value is not None and not (isinstance(value, float | np.floating) and math.isnan(value)):
-                    _encode_attribute(fields[name], value)
-            except (TypeError, ValueError) as error:
-                raise InvalidArgumentError(f"rows[{index}].attributes[{name!r}]: {error}") from None
+        encode_attributes(rows[index], values, index)
     return request
-
-
-def _encode_attribute(message: Value, value: object) -> None:
-    if isinstance(value, np.generic | np.ndarray) and value.dtype.kind not in "mM":
-        value = value.tolist()
-    if isinstance(value, str):
-        message.string_value = value
-    elif isinstance(value, bool):
-        message.bool_value = value
-    elif isinstance(value, int) and abs(value) > _MAX_EXACT_INTEGER:
-        raise ValueError(f"integer {value} exceeds 2^53 and would be rounded; store it as a string")
-    elif isinstance(value, int | float):
-        message.number_value = value
-    elif isinstance(value, list | tuple) and all(isinstance(element, str) for element in value):
-        message.list_value.SetInParent()
-        message.list_value.extend(value)
-    else:
-        raise TypeError(f"value is {reprlib.repr(value)}, expected a string, number, boolean or list of strings")
-
-
-def decode_attributes(message: Struct) -> Attributes:
-    """Decode the attributes of one row."""
-    return {name: _decode_attribute(value) for name, value in sorted(message.fields.items())}
-
-
-def _decode_attribute(message: Value) -> str | float | bool | list[str]:
-    match message.WhichOneof("kind"):
-        case "string_value":
-            return message.string_value
-        case "bool_value":
-            return message.bool_value
-        case "number_value":
-            return message.number_value
-        case _:
-            return [element.string_value for element in message.list_value.values]
 
 
 def extract_vectors(rows: Sequence[api.Row]) -> NDArray[np.float32]:
@@ -138,8 +94,8 @@ def extract_vectors(rows: Sequence[api.Row]) -> NDArray[np.float32]:
     for row in rows:
         # The encoding of a row with no other field ends with its raw components. Reading the
         # repeated field instead would create a Python float for each of them.
-        row.ClearField("key")
-        row.ClearField("attributes")
+        for name in _NON_VECTOR_FIELDS:
+            row.ClearField(name)
         row.DiscardUnknownFields()
         packed += row.SerializeToString()[-dimension * _WIRE_FLOAT.itemsize :]
     return np.frombuffer(packed, _WIRE_FLOAT).astype(np.float32, copy=False).reshape(len(rows), dimension)
@@ -154,4 +110,16 @@ def decode_collection(message: api.Collection) -> Collection:
         shard_count=message.shard_count,
         seal_interval_seconds=message.seal_interval.ToTimedelta().total_seconds(),
         id=message.id,
+    )
+
+
+def decode_index(message: api.Index) -> Index:
+    """Decode the state of an index."""
+    return Index(
+        state=cast(IndexState, message.state),
+        target_recall=message.target_recall,
+        measured_recall=message.measured_recall,
+        progress=message.progress,
+        list_count=message.list_count,
+        error=message.error,
     )

@@ -33,6 +33,7 @@ _CHANNEL_OPTIONS = (
     ("grpc.http2.ping_timeout_ms", 5000),
     ("grpc.http2.max_pings_without_data", 0),
 )
+_METHOD_PREFIX = "/veclog.v1.Veclog/"
 _HEALTH_METHOD = "/grpc.health.v1.Health/Check"
 # The encoding of HealthCheckResponse{status: NOT_SERVING}.
 _NOT_SERVING = b"\x08\x02"
@@ -153,25 +154,34 @@ class Transport:
         self._gateways = [_Gateway(address, credentials) for address in addresses]
         self._metadata = (("authorization", f"Bearer {api_key}"),) if api_key else ()
         self._call_numbers = itertools.count(_jitter.randrange(len(addresses)))
-        self._process_id = os.getpid()
+        self._process_id, self._is_closed = os.getpid(), False
 
     def check_process(self) -> None:
         """Raise in a forked child, which would repeat its parent's sequence numbers and may inherit held locks."""
         if os.getpid() != self._process_id:
             raise RuntimeError("a Client cannot be used after fork; create one in each process")
 
-    def close(self) -> None:
-        """Close the connections, unless they belong to the parent of this process."""
-        if os.getpid() == self._process_id:
-            for gateway in self._gateways:
-                gateway.channel.close()
-            self._release_runtime()
+    def close(self, last_method: str, last_requests: Sequence[Message], timeout: float) -> None:
+        """Send each request once, ignoring failures, and close the connections. A forked child leaves them open."""
+        if os.getpid() != self._process_id or self._is_closed:
+            return
+        self._is_closed, deadline = True, time.monotonic() + timeout
+        calls = [
+            self._pick_gateway().start_call(
+                _METHOD_PREFIX + last_method, request.SerializeToString(), timeout, self._metadata
+            )
+            for request in last_requests
+        ]
+        for call in calls:
+            _wait_for_call(call, deadline - time.monotonic())
+        for gateway in self._gateways:
+            gateway.channel.close()
+        self._release_runtime()
 
     def call_method(self, method: str, request: Message, response_class: type[Response], deadline: float) -> Response:
         """Call an idempotent method, with retries until the monotonic deadline."""
         return run_with_retries(lambda: self.send_request(method, request, response_class, deadline), deadline)
 
-    @grpc_runtime.track_call()
     def send_request(
         self,
         method: str,
@@ -181,11 +191,12 @@ class Transport:
         encoded_fields: EncodedFields = (),
     ) -> Response:
         """Make one attempt, which ends by the monotonic deadline. encoded_fields are appended to request."""
-        gateway = self._pick_gateway()
-        if not gateway.is_connected:
-            self._wait_for_connection(gateway, deadline)
-        encoded = b"".join([request.SerializeToString(), *encoded_fields])
-        return response_class.FromString(self._run_call(gateway, f"/veclog.v1.Veclog/{method}", encoded, deadline))
+        with grpc_runtime.track_call():
+            gateway = self._pick_gateway()
+            if not gateway.is_connected:
+                self._wait_for_connection(gateway, deadline)
+            encoded = b"".join([request.SerializeToString(), *encoded_fields])
+            return response_class.FromString(self._run_call(gateway, _METHOD_PREFIX + method, encoded, deadline))
 
     def _wait_for_connection(self, gateway: _Gateway, deadline: float) -> None:
         """Connect with a probe, because a request that times out while gRPC connects cannot be known to be unsent."""

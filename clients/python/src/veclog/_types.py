@@ -1,6 +1,6 @@
 """The values that a Client returns."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -9,7 +9,9 @@ from numpy.typing import NDArray
 
 Metric = Literal["l2", "cosine", "dot"]
 Consistency = Literal["bounded", "strong"]
-Attributes = dict[str, str | float | bool | list[str]]
+IndexState = Literal["untrained", "building", "ready"]
+AttributeValue = str | float | bool | Sequence["AttributeValue"] | Mapping[str, "AttributeValue"]
+Attributes = dict[str, AttributeValue]
 
 
 @dataclass(frozen=True)
@@ -22,6 +24,18 @@ class Collection:
     shard_count: int
     seal_interval_seconds: float
     id: str
+
+
+@dataclass(frozen=True)
+class Index:
+    """The approximate index of a collection. `measured_recall` and `list_count` are 0 before the first training."""
+
+    state: IndexState
+    target_recall: float
+    measured_recall: float
+    progress: float
+    list_count: int
+    error: str
 
 
 @dataclass(frozen=True)
@@ -53,6 +67,8 @@ class SearchResult:
     distances: NDArray[np.float32]
     attributes: list[Attributes]
     position: str
+    # False if the index was used, so that the hits may omit a neighbor.
+    exact: bool = True
 
     def __len__(self) -> int:
         return len(self.keys)

@@ -87,7 +87,7 @@ class _Producer:
     """Numbers requests so that the log can recognize a retry and reject a late attempt."""
 
     def __init__(self) -> None:
-        self._id = os.urandom(16)
+        self.id = os.urandom(16)
         self._lock = threading.Lock()
         self._last_sequence = 0
         self._pending_sequences: collections.deque[int] = collections.deque()
@@ -107,7 +107,7 @@ class _Producer:
         age_ms = int(1000 * min(age_seconds, _MAX_WRITE_SECONDS))
         with self._lock:
             lowest_pending = self._pending_sequences[0]
-        return api.Producer(id=self._id, sequence=sequence, lowest_pending_sequence=lowest_pending, retry_age_ms=age_ms)
+        return api.Producer(id=self.id, sequence=sequence, lowest_pending_sequence=lowest_pending, retry_age_ms=age_ms)
 
 
 class Writer:
@@ -118,6 +118,8 @@ class Writer:
         self._producer = _Producer()
         self._resend_window = ResendWindow()
         self._ids_by_name: dict[str, str] = {}
+        # The collections whose retry tables may hold the producer.
+        self._written_names_by_id: dict[str, str] = {}
         _raise_malloc_thresholds()
 
     def write_rows(
@@ -176,6 +178,13 @@ class Writer:
             self._session.add_position(collection, position)
         return position
 
+    def build_close_requests(self) -> list[api.CloseProducerRequest]:
+        """Return the requests that free the producer's retry table entries, which otherwise expire after 5 minutes."""
+        return [
+            api.CloseProducerRequest(collection=name, producer_id=self._producer.id, expected_id=collection_id)
+            for collection_id, name in self._written_names_by_id.copy().items()
+        ]
+
     def discard_collection_id(self, name: str) -> None:
         """Make the next write to the collection look up its ID."""
         self._ids_by_name.pop(name, None)
@@ -215,6 +224,7 @@ class Writer:
 
         def run_attempt() -> None:
             if not request.request_id:
+                self._written_names_by_id[request.expected_id] = request.collection
                 # The monotonic clock stops while the machine is suspended, but the log's retry window does not.
                 age_seconds = max(time.monotonic() - start_time, time.time() - start_wall_time)
                 request.producer.CopyFrom(self._producer.build_header(sequence, age_seconds))
