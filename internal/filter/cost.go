@@ -19,6 +19,8 @@ const (
 	maxRowMemory = 1 << 17
 
 	bytesPerCostUnit = 32
+	// trackedElementsPerCostUnit covers the memory tracker, which measures the result of map() after every iteration.
+	trackedElementsPerCostUnit = 128
 	// timeZoneCost covers time.LoadLocation, which cel-go calls for every conversion.
 	timeZoneCost = 500
 )
@@ -45,6 +47,12 @@ func (e costEstimator) CallCost(function, _ string, arguments []ref.Val, _ ref.V
 		cost += uint64(getByteCount(argument) / bytesPerCostUnit)
 	}
 	switch function {
+	case chargeFunction:
+		cost = uint64(arguments[1].(types.Uint))
+	case operators.Add:
+		if list, isList := arguments[0].(traits.Lister); isList {
+			cost += uint64(list.Size().(types.Int)) / trackedElementsPerCostUnit
+		}
 	case overloads.Matches:
 		cost = e.patterns.getMatchCost(arguments[0], arguments[1])
 	case overloads.Contains:

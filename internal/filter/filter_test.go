@@ -82,18 +82,21 @@ func TestInvalidExpressions(t *testing.T) {
 		strings.Repeat(" ", MaxSize) + "true":                          "exceeds the limit",
 		strings.Repeat("[", 5000) + "true" + strings.Repeat("]", 5000): "recursion",
 
-		"[1]" + strings.Repeat(".map(x, {x: x})", 30) + " == []":                     "computed key",
-		"[1]" + strings.Repeat(".map(x, [[[[x]]]])", 30) + " == []":                  "exceed the limit of 64",
-		`attributes.a.matches("` + strings.Repeat("a{1000}", 2000) + `")`:            "regular expressions expand",
-		`attributes.a.matches("(?i)` + strings.Repeat("[B-\U0001e942]", 2000) + `")`: "to parse, expected at most",
-		`attributes.a.matches(r"(?si:` + strings.Repeat(`[B-\x{1e942}]`, 5) + `)")`:  "to parse, expected at most",
-		`attributes.a.matches(r"[` + strings.Repeat(`\pL`, 200) + `]")`:              "to parse, expected at most",
-		`attributes.a.matches("` + strings.Repeat("a", 17_000) + `")`:                "to parse, expected at most",
-		"attributes.a in [" + strings.Repeat("1,", 70_000) + "]":                     "tokens exceed the limit",
-		strings.Repeat("attributes.a > 1 || ", 2000) + "true":                        "tests exceed the limit",
-		"size([" + strings.Repeat("1,", 10_000) + "]) > 0":                           "operators and operands exceed the limit",
-		`attributes.a.matches(attributes.b)`:                                         "not a string literal",
-		`attributes.a.matches()`:                                                     "no matching overload",
+		"[1]" + strings.Repeat(".map(x, {x: x})", 30) + " == []":                           "computed key",
+		"[1]" + strings.Repeat(".map(x, [[[[x]]]])", 30) + " == []":                        "exceed the limit of 64",
+		`attributes.a.matches("` + strings.Repeat("a{1000}", 2000) + `")`:                  "regular expressions expand",
+		`attributes.a.matches("(?i)` + strings.Repeat("[B-\U0001e942]", 2000) + `")`:       "to parse, expected at most",
+		`attributes.a.matches(r"(?si:` + strings.Repeat(`[B-\x{1e942}]`, 5) + `)")`:        "to parse, expected at most",
+		`attributes.a.matches(r"[` + strings.Repeat(`\pL`, 200) + `]")`:                    "to parse, expected at most",
+		`attributes.a.matches("` + strings.Repeat("a", 17_000) + `")`:                      "to parse, expected at most",
+		"attributes.a in [" + strings.Repeat("1,", 70_000) + "]":                           "tokens exceed the limit",
+		strings.Repeat("attributes.a > 1 || ", 2000) + "true":                              "tests exceed the limit",
+		"size([" + strings.Repeat("1,", 10_000) + "]) > 0":                                 "operators and operands exceed the limit",
+		`attributes.a.matches("` + strings.Repeat(strings.Repeat(".", 5000)+"|", 2) + `")`: "to parse, expected at most",
+		"size(attributes" + strings.Repeat(".a", 30) + ") > 0":                             "a path has",
+		"size(attributes." + strings.Repeat("a", 50_000) + ") > 0":                         "bytes of names and strings",
+		`attributes.a.matches(attributes.b)`:                                               "not a string literal",
+		`attributes.a.matches()`:                                                           "no matching overload",
 	} {
 		_, err := Compile(expression)
 		require.ErrorContains(t, err, expected)
@@ -104,6 +107,8 @@ func TestExpensiveEvaluationIsAnError(t *testing.T) {
 	data := encodeMap(t, map[string]any{"tags": slices.Repeat([]any{""}, 16_000), "text": "abcdefgh"})
 	for expression, expected := range map[string]error{
 		`attributes.tags.exists(a, a == "x")`:                                                         nil,
+		`attributes.tags.all(a, ` + strings.Repeat("true && ", 100) + `true)`:                         errTooExpensive,
+		`[1, 2].exists(a, a in [` + strings.Repeat("a + 1, ", 10) + `] || attributes.missing)`:        nil,
 		`attributes.tags.all(a, !("x" in attributes.tags))`:                                           errTooExpensive,
 		`attributes.tags.all(a, [attributes.tags] == [attributes.tags])`:                              errTooExpensive,
 		`attributes.tags.all(a, timestamp("2024-01-01").getHours("Europe/Berlin") == 1)`:              errTooExpensive,

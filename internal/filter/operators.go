@@ -2,6 +2,7 @@ package filter
 
 import (
 	"math"
+	"time"
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/functions"
@@ -73,13 +74,19 @@ func (r operatorReplacer) findBinaryOperator(call interpreter.InterpretableCall)
 }
 
 func convertToTimestamp(value ref.Val) ref.Val {
-	if text, isString := value.(types.String); isString {
-		if instant, isTime := attributes.ParseTime([]byte(text)); isTime {
-			return types.Timestamp{Time: instant}
-		}
+	text, isString := value.(types.String)
+	if !isString {
+		return value.ConvertToType(types.TimestampType)
+	}
+	instant, isTime := attributes.ParseTime([]byte(text))
+	if !isTime {
 		return types.NewErr("timestamp argument is not an ISO 8601 date or time")
 	}
-	return value.ConvertToType(types.TimestampType)
+	// Standard CEL keeps the offset of RFC 3339 text, and string() shows it.
+	if withOffset, err := time.Parse(time.RFC3339, string(text)); err == nil {
+		instant = instant.In(withOffset.Location())
+	}
+	return types.Timestamp{Time: instant}
 }
 
 func isNaN(value ref.Val) bool {

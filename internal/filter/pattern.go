@@ -80,6 +80,14 @@ func compilePatterns(parsed *ast.AST) (patternSet, error) {
 // estimateParseCost is an upper bound. It takes every hyphen for a range that starts at code point 0.
 func estimateParseCost(source string) int {
 	cost := byteParseCost*len(source) + unicodeClassParseCost*(strings.Count(source, `\p`)+strings.Count(source, `\P`))
+	if strings.Contains(source, "|") {
+		// The parser factors the common prefix out of alternatives in quadratic time. A run of literals is one step.
+		stepCount := 0
+		for _, opening := range []string{".", "[", `\`, "{", "("} {
+			stepCount += strings.Count(source, opening)
+		}
+		cost += stepCount * stepCount / 4
+	}
 	if cost > maxParseCost || !caseFoldingFlag.MatchString(source) {
 		return cost
 	}

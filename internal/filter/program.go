@@ -24,6 +24,8 @@ var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 		cel.Variable(keyVariable, cel.StringType),
 		cel.Function(hasPathFunction, cel.Overload(hasPathFunction, []*cel.Type{cel.DynType, cel.ListType(cel.StringType)}, cel.BoolType,
 			cel.BinaryBinding(hasPath))),
+		cel.Function(chargeFunction, cel.Overload(chargeFunction, []*cel.Type{cel.BoolType, cel.UintType}, cel.BoolType,
+			cel.BinaryBinding(func(value, _ ref.Val) ref.Val { return value }))),
 		cel.CrossTypeNumericComparisons(true),
 		cel.ASTValidators(cel.ValidateDurationLiterals()),
 	)

@@ -10,8 +10,15 @@ import (
 	"cel.dev/cel-go/common/types"
 )
 
-// hasPathFunction is a name that an expression cannot contain.
-const hasPathFunction = "@has_path"
+// An expression cannot contain these function names.
+const (
+	hasPathFunction = "@has_path"
+	// chargeFunction returns its first argument, and costs its second.
+	chargeFunction = "@charge"
+)
+
+// maxFreeLiteralCount is the number of literals that the cost of a loop iteration already covers.
+const maxFreeLiteralCount = 8
 
 // treeRewriter prepares a parsed expression for the type checker and the interpreter.
 type treeRewriter struct {
@@ -40,6 +47,9 @@ func (r *treeRewriter) rewriteNode(expression ast.Expr) {
 		}
 		return
 	}
+	if expression.Kind() == ast.ComprehensionKind {
+		r.chargeForLiterals(expression.AsComprehension())
+	}
 	r.checkTimestampLiteral(expression)
 	switch function, arguments := expression.AsCall().FunctionName(), expression.AsCall().Args(); function {
 	case operators.Equals, operators.NotEquals, operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals:
@@ -50,6 +60,21 @@ func (r *treeRewriter) rewriteNode(expression ast.Expr) {
 			r.convertTimeLiterals(arguments[0], arguments[1].AsList().Elements())
 			r.extractConstantSet(expression.ID(), arguments[1])
 		}
+	}
+}
+
+// chargeForLiterals makes each iteration of loop pay for the literals in its body, which are free in cel-go's cost model.
+func (r *treeRewriter) chargeForLiterals(loop ast.ComprehensionExpr) {
+	literalCount := 0
+	ast.PostOrderVisit(loop.LoopStep(), ast.NewExprVisitor(func(expression ast.Expr) {
+		if expression.Kind() == ast.LiteralKind {
+			literalCount++
+		}
+	}))
+	if condition := loop.LoopCondition(); literalCount > maxFreeLiteralCount {
+		original := r.CopyExpr(condition)
+		original.RenumberIDs(func(int64) int64 { return r.allocateID() })
+		condition.SetKindCase(r.NewCall(condition.ID(), chargeFunction, original, r.NewLiteral(r.allocateID(), types.Uint(literalCount))))
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
+	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
@@ -211,7 +212,8 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 		return response
 	case *querypb.SearchRequest:
 		coverage, rows := c.readSelection(nodeName, request.Selection)
-		response := &querypb.SearchResponse{Coverage: coverage}
+		// Only one node has an index, and it needs a low target recall.
+		response := &querypb.SearchResponse{Coverage: coverage, IsApproximate: nodeName == "query-1" && !request.Exact && request.TargetRecall == 0.5}
 		for key, row := range rows {
 			difference := vector.AsFloats(row.Vector)[0] - request.Vector[0]
 			response.Hits = append(response.Hits, &querypb.Hit{Key: key, Distance: difference * difference, Attributes: row.Attributes})
@@ -269,7 +271,7 @@ func newFakeCluster() *fakeCluster {
 	snapshot := &metastore.Snapshot{
 		Nodes: map[string]*metapb.Node{}, LiveNodes: map[string]bool{},
 		Collections: map[uint64]*metapb.Collection{}, CollectionsByName: map[string]*metapb.Collection{},
-		Placements: map[uint64]*metapb.Placement{}, Dropped: map[uint64]bool{},
+		Placements: map[uint64]*metapb.Placement{}, Dropped: map[uint64]bool{}, FeatureVersion: feature.Latest,
 	}
 	for _, name := range []string{"gateway-1", "log-0", "log-1", "query-0", "query-1"} {
 		role, _, _ := strings.Cut(name, "-")

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 )
+
+func TestSearchIsExactUnlessANodeUsedItsIndex(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	for options, isExact := range map[string]bool{`"exact": false`: true, `"target_recall": 0.5`: false, `"target_recall": 0.5, "exact": true`: true} {
+		require.Equal(t, isExact, gateway.postJSON("/items/search", `{"vector": [0, 0], `+options+`}`, http.StatusOK)["exact"], options)
+	}
+}
 
 func TestIndexStateFollowsTheBuild(t *testing.T) {
 	first, second := &metapb.Codebook{Id: 1}, &metapb.Codebook{Id: 2}

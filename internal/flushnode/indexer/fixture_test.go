@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -50,8 +48,10 @@ type fixture struct {
 	// logs holds each shard's rows by position minus 1.
 	logs      [][]record.Row
 	manifests []manifest.Manifest
-	nodes     []*testNode
-	sequence  uint64
+	// keys caches the keys of the compactions' inputs and outputs, if the test sets it.
+	keys     *compaction.KeyCache
+	nodes    []*testNode
+	sequence uint64
 }
 
 // testNode is an Indexer that owns every shard.
@@ -63,8 +63,13 @@ type testNode struct {
 }
 
 func newFixture(t *testing.T, shardCount uint32) *fixture {
+	return newFixtureInStore(t, shardCount, "file://"+t.TempDir())
+}
+
+func newFixtureInStore(t *testing.T, shardCount uint32, storeURL string) *fixture {
 	t.Parallel()
-	f := &fixture{Server: metatest.Start(t), t: t, storeURL: "file://" + t.TempDir(), logs: make([][]record.Row, shardCount)}
+	f := &fixture{Server: metatest.Start(t), t: t, storeURL: storeURL, logs: make([][]record.Row, shardCount)}
+	f.keys = compaction.NewKeyCache(nil)
 	var err error
 	f.store, err = objectstore.Open(f.storeURL, nil)
 	require.NoError(t, err)
@@ -112,7 +117,7 @@ func (f *fixture) startNode(changes ...func(*Config)) *testNode {
 	ctx, cancel := context.WithCancel(context.Background())
 	collection := node.NewCollection(f.schema)
 	for shardIndex, current := range f.manifests {
-		node.shards = append(node.shards, collection.OpenShard(ctx, uint32(shardIndex), current, compaction.NewKeyCache(nil)))
+		node.shards = append(node.shards, collection.OpenShard(ctx, uint32(shardIndex), current, f.keys))
 	}
 	var running sync.WaitGroup
 	running.Go(func() { collection.Run(ctx) })
@@ -187,7 +192,7 @@ func (f *fixture) fillShards(rowCount int) {
 }
 
 func (f *fixture) compactSegments(shardIndex, first, limit int) {
-	ctx, current, objects := f.t.Context(), f.manifests[shardIndex], compaction.NewStore(f.getObjects(shardIndex))
+	ctx, current, objects := f.t.Context(), f.manifests[shardIndex], compaction.Store{Objects: f.getObjects(shardIndex), Keys: f.keys}
 	job := compaction.Job{Segments: current.Segments, Window: compaction.Window{First: first, Limit: limit}, Exhaustive: true, MemoryLimit: 1 << 20}
 	selection, err := job.SelectRows(ctx, objects)
 	require.NoError(f.t, err)
@@ -292,14 +297,14 @@ func (f *fixture) verifyFiles(reference *metapb.Codebook) {
 				for _, position := range columns.Positions {
 					if row := f.logs[shardIndex][position-1]; !row.Deleted {
 						list := encoder.EncodeRow(arrow.GetData[float32](row.Vector), encoded)
-						expected = append(expected, fmt.Sprint(position, list, encoded))
+						expected = append(expected, fmt.Sprintf("%d %d %x", position, list, encoded))
 					}
 				}
 				return nil
 			}))
 			require.NoError(f.t, files.VisitBlocks(ctx, entry, func(block *indexfile.Block) error {
 				for row, position := range block.Positions {
-					actual = append(actual, fmt.Sprint(position, block.Lists[row], block.GetEntry(row)))
+					actual = append(actual, fmt.Sprintf("%d %d %x", position, block.Lists[row], block.GetEntry(row)))
 				}
 				return nil
 			}))
@@ -310,10 +315,9 @@ func (f *fixture) verifyFiles(reference *metapb.Codebook) {
 
 // corruptObject inverts the byte at a fraction of the object's size.
 func (f *fixture) corruptObject(key string, fraction float64) {
-	path := filepath.Join(strings.TrimPrefix(f.storeURL, "file://"), key)
-	data, err := os.ReadFile(path)
+	data, err := objectstore.ReadAll(f.t.Context(), f.store, key)
 	require.NoError(f.t, err)
 	data[int(fraction*float64(len(data)))] ^= 0xff
-	require.NoError(f.t, os.WriteFile(path+".new", data, 0o600))
-	require.NoError(f.t, os.Rename(path+".new", path))
+	require.NoError(f.t, f.store.Delete(f.t.Context(), key))
+	require.NoError(f.t, objectstore.CreateFromBytes(f.t.Context(), f.store, key, data))
 }

@@ -13,11 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/disk"
 	"github.com/gunnarsen-visual/veclog/internal/faults"
 	"github.com/gunnarsen-visual/veclog/internal/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore/s3test"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -144,16 +147,18 @@ func TestOutdatedRequestTrainsOnTheRemainingRows(t *testing.T) {
 	f.verifyFiles(codebook)
 }
 
-func TestSealIsEncodedFromItsBufferAndCompactionCopies(t *testing.T) {
-	f := newFixture(t, 1)
+func TestSealsAndCompactionsNeedNoReadOfASegment(t *testing.T) {
+	f, keyDirectory := newFixture(t, 1), t.TempDir()
+	f.keys = compaction.NewKeyCache(&compaction.KeyDisk{
+		MaxSize: 1 << 30, MaxFileCount: 100, CreateFile: func() (compaction.File, error) { return disk.CreateUnlinkedFile(keyDirectory) },
+	})
 	node, codebook := f.startTrainedNode(200)
-	node.Faults.SetRules(faults.Rule{Point: objectstore.FaultGet, Action: faults.Fail})
+	node.Faults.SetRules(faults.Rule{Point: objectstore.FaultGet, Subject: manifest.GetShardPrefix(f.getShardID(0)), Action: faults.Fail})
 	f.sealRows(0, true, append(generateRows(150, 5000, 1), generateDeletes(0, 10)...))
 	f.verifyFiles(codebook)
 	f.waitForRowCounts(node, 5050, 0)
 	require.EqualValues(t, 4850, node.Counters.BufferedRows.Load())
 
-	node.Faults.SetRules()
 	f.compactSegments(0, 1, 3)
 	f.waitForRowCounts(node, 5050, 4900)
 	f.compactSegments(0, 0, 2)
@@ -304,9 +309,9 @@ func TestIdleCollectionMakesNoRequests(t *testing.T) {
 
 // Two nodes both act as the owner of everything, and are replaced at random times, while the store fails some requests.
 func TestRandomSchedulesConverge(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed, storeURL := range []string{"file://" + t.TempDir(), "file://" + t.TempDir(), s3test.CreateFakeBucket(t)} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			f, random := newFixture(t, 2), rand.New(rand.NewPCG(seed, 0))
+			f, random := newFixtureInStore(t, 2, storeURL), rand.New(rand.NewPCG(uint64(seed), 0))
 			f.fillShards(100)
 			f.requestTraining(200)
 			startNode := func() *testNode {

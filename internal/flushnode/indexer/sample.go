@@ -11,12 +11,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
+
+// sampleBatchRowCount rows share one acquisition of the sampler's mutex, whose handoff between threads costs more than a row.
+const sampleBatchRowCount = 128
 
 // sampler reads a uniform sample of a collection's live sealed rows. Keys are hashed, so it takes whole shards in
 // random order, and a random part of the last.
@@ -93,20 +96,29 @@ func (s *sampler) readShard(ctx context.Context, shardIndex uint32, segments []m
 	if claimedRowCount = s.claimRows(unvisitedRowCount); claimedRowCount == 0 {
 		return 0, 0, nil
 	}
-	values := make([]float32, c.schema.Dimension)
+	pending := make([]float32, 0, sampleBatchRowCount*c.schema.Dimension)
+	defer func() { s.addRows(pending) }()
 	err = selection.VisitRows(ctx, objects, func(_ uint64, row record.Row) error {
 		// This is Knuth's selection sampling, which gives every subset of the claimed size the same probability.
 		if rand.Int64N(unvisitedRowCount) < claimedRowCount-addedRowCount {
-			copy(vector.AsBytes(values), row.Vector)
-			s.mutex.Lock()
-			s.addRow(values)
-			s.mutex.Unlock()
+			if pending = append(pending, cast.Slice[float32](row.Vector)...); len(pending) == cap(pending) {
+				s.addRows(pending)
+				pending = pending[:0]
+			}
 			addedRowCount++
 		}
 		unvisitedRowCount--
 		return nil
 	})
 	return claimedRowCount, addedRowCount, err
+}
+
+func (s *sampler) addRows(vectors []float32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for vector := range slices.Chunk(vectors, int(s.collection.schema.Dimension)) {
+		s.addRow(vector)
+	}
 }
 
 func (c *Collection) getObjects(shardIndex uint32) bucket.Shard {

@@ -30,7 +30,7 @@ func AppendAttributes(buffer []byte, row *veclogv1.Row) ([]byte, error) {
 	return append(buffer, encoded...), nil
 }
 
-func compactRow(row *veclogv1.Row) error {
+func encodeRowAttributes(row *veclogv1.Row) error {
 	if row.Attributes == nil && row.ExactIntegers == nil {
 		return nil
 	}
@@ -52,7 +52,7 @@ func unmarshalCompactly(data []byte, request *veclogv1.InsertRequest) error {
 			return err
 		}
 		if index := len(request.Rows) - 1; index >= 0 {
-			if err := compactRow(request.Rows[index]); err != nil {
+			if err := encodeRowAttributes(request.Rows[index]); err != nil {
 				return prependPath(err, "rows[%d]", index)
 			}
 		}

@@ -142,7 +142,7 @@ func (d *jsonDecoder) readMessage(message protoreflect.Message) error {
 		return nil
 	})
 	if row, isRow := message.Interface().(*veclogv1.Row); isRow && d.compactsRows && err == nil {
-		return compactRow(row)
+		return encodeRowAttributes(row)
 	}
 	return err
 }
