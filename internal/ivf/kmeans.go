@@ -5,8 +5,11 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 )
 
 const (
@@ -40,15 +43,29 @@ type clustering struct {
 }
 
 // runBatches calls work for consecutive ranges of the indexes below count, on up to workerCount goroutines.
+// A single worker is the caller. Several run at a low priority, because a training is background work.
 func runBatches(ctx context.Context, workerCount, count, batchSize int, work func(start, end int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(workerCount)
-	for start := 0; start < count; start += batchSize {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
+	var nextBatch atomic.Int64
+	runWorker := func() error {
+		for ctx.Err() == nil {
+			start := int(nextBatch.Add(1)-1) * batchSize
+			if start >= count {
+				return nil
+			}
+			if err := work(start, min(start+batchSize, count)); err != nil {
 				return err
 			}
-			return work(start, min(start+batchSize, count))
+		}
+		return ctx.Err()
+	}
+	if workerCount = min(workerCount, (count+batchSize-1)/batchSize); workerCount <= 1 {
+		return cmp.Or(runWorker(), group.Wait())
+	}
+	for range workerCount {
+		group.Go(func() error {
+			processors.LowerThreadPriority()
+			return runWorker()
 		})
 	}
 	return group.Wait()

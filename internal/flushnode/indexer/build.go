@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
@@ -26,6 +27,7 @@ func isBuilding(index *metapb.Index) bool {
 // The stage is all the state there is, so any node can take over at any time.
 func (c *Collection) buildIndex(ctx context.Context, index *metapb.Index) {
 	if index.NextCodebook == nil {
+		processors.LowerThreadPriority()
 		c.retryOperation(ctx, "train_index", c.schema.Name, func(ctx context.Context) error { return c.publishCodebook(ctx, index) })
 		return
 	}

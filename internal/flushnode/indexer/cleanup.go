@@ -11,8 +11,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
-type settingKey struct{ targetRecall float64 }
-
 // recordSetting stores in the bucket whether the collection has an index, so that a restore can create it again.
 func (c *Collection) recordSetting(ctx context.Context, snapshot *metastore.Snapshot) {
 	c.retryOperation(ctx, "write_index_setting", c.schema.Name, func(ctx context.Context) error {

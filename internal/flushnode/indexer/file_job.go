@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/segment"
@@ -46,7 +47,7 @@ func (j *fileJob) run(ctx context.Context, active *activeCodebook) error {
 		return err
 	}
 	defer c.uploadPermits.Release(1)
-	lowerThreadPriority()
+	processors.LowerThreadPriority()
 	files := indexfile.Shard{Store: c.Store, ID: j.shard.id, Layout: getLayout(active.reference, codebook)}
 	err = errEntryMissing
 	if j.isCoveredBySources() {

@@ -14,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cast"
 	"github.com/gunnarsen-visual/veclog/internal/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 )
@@ -52,7 +53,7 @@ func (c *Collection) readSample(ctx context.Context, manifests map[uint32]manife
 			}
 		}
 		readers.Go(func() error {
-			lowerThreadPriority()
+			processors.LowerThreadPriority()
 			s.recordShard(s.readShard(ctx, shardIndex, manifests[shardIndex].Segments))
 			return nil
 		})

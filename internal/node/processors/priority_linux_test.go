@@ -1,4 +1,4 @@
-package indexer
+package processors
 
 import (
 	"runtime"
@@ -20,7 +20,7 @@ func TestLowPriorityStaysWithItsGoroutine(t *testing.T) {
 	var goroutines sync.WaitGroup
 	for range 8 {
 		goroutines.Go(func() {
-			lowerThreadPriority()
+			LowerThreadPriority()
 			assert.Equal(t, min(normalNiceness+workerNiceness, 19), getThreadNiceness(t))
 		})
 		goroutines.Go(func() {
