@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -142,15 +143,23 @@ func (g *group) stampFlushedMarks() *mark {
 	return &g.marks[max(flushedCount-1, 0)]
 }
 
+// getMinFreedBytes returns how much a truncation must free to be worth its snapshot, which rewrites the retry tables:
+// several times their size, if spareBytes permits. The result varies by replica and by snapshot, because groups
+// with equal loads would otherwise write large snapshots at the same moment.
+func (g *group) getMinFreedBytes(spareBytes int64) int64 {
+	tableBytes := g.retryEntryCount * retrytable.EncodedEntrySize
+	meanBytes := max(tableBytes, min(snapshotAmortization*tableBytes, spareBytes))
+	variation := rand.New(rand.NewPCG(g.marks[0].index, g.replicaID<<32+uint64(g.id.Index))).Float64()
+	return int64(float64(meanBytes) * (0.5 + variation))
+}
+
 func (g *group) truncateLog() error {
 	config := g.node.config
 	groupCount, spareBytes := int64(len(g.node.workers)*len(g.worker.groups)), g.node.getPinnedLimit().Bytes/2
 	marginBytes := min(int64(config.RetentionSize), spareBytes) / groupCount
 	chosen := chooseTruncation(g.marks, g.worker.now, marginBytes, config.RetentionTime)
-	// A snapshot rewrites the retry tables, so it must free more bytes than they take: several times more, disk permitting.
-	tableBytes := g.retryEntryCount * retrytable.EncodedEntrySize
 	freedBytes := g.marks[chosen].appliedBytes - g.marks[0].appliedBytes
-	if chosen == 0 || freedBytes < max(tableBytes, min(snapshotAmortization*tableBytes, spareBytes/groupCount)) {
+	if chosen == 0 || freedBytes < g.getMinFreedBytes(spareBytes/groupCount) {
 		return nil
 	}
 	g.marks = slices.Delete(g.marks, 0, chosen)
