@@ -35,12 +35,14 @@ type Config struct {
 	// MapLocalObjects maps the large segments of a file:// store on the node's own file system, instead
 	// of copying them. See journal/disk-bandwidth.md.
 	MapLocalObjects bool
+	// IndexTrainingRowCount is the size of a collection at which its index is first trained.
+	IndexTrainingRowCount int64
 }
 
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
 	return Config{SealSource: sealSourceAuto, MapLocalObjects: true, GrowingMemoryLimit: 640 << 20, MaxPendingReads: 4096, MaxConcurrentScans: 2,
-		ScrubRate: 32 << 20, ScrubInterval: time.Minute}
+		ScrubRate: 32 << 20, ScrubInterval: time.Minute, IndexTrainingRowCount: 150_000}
 }
 
 // RegisterFlags adds a flag for each field, with the current value as its default.
@@ -54,6 +56,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 		"map large segments in place, without a cache copy, if the object store is a directory on the same local file system")
 	flags.Var(&c.ScrubRate, "scrub-rate", "bytes per second at which mapped files are verified in the background")
 	flags.DurationVar(&c.ScrubInterval, "scrub-interval", c.ScrubInterval, "pause before each verification of all mapped files")
+	flags.Int64Var(&c.IndexTrainingRowCount, "index-training-rows", c.IndexTrainingRowCount,
+		"rows at which a collection's index is first trained; smaller collections are searched exactly")
 	flags.IntVar(&c.MaxPendingReads, "max-pending-reads", c.MaxPendingReads,
 		"reads that may be waiting or running; further reads get a retryable error")
 	flags.IntVar(&c.MaxConcurrentScans, "max-concurrent-scans", c.MaxConcurrentScans,
@@ -70,6 +74,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--seal-source is %q, expected auto, download or reencode", c.SealSource)
 	case c.ScrubRate < 1 || c.ScrubInterval <= 0:
 		return fmt.Errorf("--scrub-rate is %s and --scrub-interval is %s, expected positive values", c.ScrubRate, c.ScrubInterval)
+	case c.IndexTrainingRowCount < 1:
+		return fmt.Errorf("--index-training-rows is %d, expected at least 1", c.IndexTrainingRowCount)
 	case c.MaxPendingReads < 1:
 		return fmt.Errorf("--max-pending-reads is %d, expected at least 1", c.MaxPendingReads)
 	case c.MaxConcurrentScans < 1:

@@ -49,7 +49,7 @@ func sendLiveRows(view replica.View, stream querypb.Query_ExportShardServer) err
 		rows := &list.Rows[sourceIndex]
 		for rowIndex := source.Start; rowIndex < source.End; rowIndex++ {
 			// Visibility depends on the row's stored position.
-			if err := verifier.VerifyRow(rows, rowIndex); err != nil {
+			if err := verifier.VerifyRow(rows.GetStoredRow(rowIndex)); err != nil {
 				return status.Error(codes.Unavailable, err.Error())
 			}
 			if !rows.IsVisible(rowIndex) {

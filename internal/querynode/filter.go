@@ -6,6 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/filter"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
@@ -32,7 +33,13 @@ func compileRowFilter(expression string) (*rowFilter, error) {
 // attachToQuery makes the attribute indexes exclude rows in bulk. The expression itself decides about the
 // remaining rows that would enter the top-k.
 func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, reader *replica.AttributeReader, cache *attributeindex.Cache) {
-	query.Accept = func(source, row int) bool { return f.matchRow(ctx, reader, source, row) }
+	query.Accept = func(source, row int) bool {
+		var key []byte
+		if f.compiled.ReadsKey() {
+			key = reader.GetKey(source, row)
+		}
+		return f.matchFields(ctx, key, reader.GetAttributes(source, row))
+	}
 	if selector := f.compiled.GetSelector(); selector != nil {
 		query.Select = func(source, firstRow int, masks []uint32) {
 			reader.FilterMasks(cache, selector, source, firstRow, masks)
@@ -40,16 +47,18 @@ func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, read
 	}
 }
 
-// matchRow evaluates nothing once the search has failed or the scan is canceled.
-func (f *rowFilter) matchRow(ctx context.Context, reader *replica.AttributeReader, source, row int) bool {
+// attachToListQuery is attachToQuery for a search of the inverted lists.
+func (f *rowFilter) attachToListQuery(ctx context.Context, query *liveindex.Query) {
+	query.Selector = f.compiled.GetSelector()
+	query.Accept = func(row replica.StoredRow) bool { return f.matchFields(ctx, row.GetKey(), row.GetAttributes()) }
+}
+
+// matchFields evaluates nothing once the search has failed or is canceled.
+func (f *rowFilter) matchFields(ctx context.Context, key, attributes []byte) bool {
 	if f.err.Load() != nil || ctx.Err() != nil {
 		return false
 	}
-	var key []byte
-	if f.compiled.ReadsKey() {
-		key = reader.GetKey(source, row)
-	}
-	isMatch, err := f.compiled.Match(key, reader.GetAttributes(source, row))
+	isMatch, err := f.compiled.Match(key, attributes)
 	if err != nil {
 		f.err.Store(new(err))
 	}

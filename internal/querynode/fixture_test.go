@@ -100,6 +100,7 @@ func (f *fixture) startNode() *fixture {
 		logger:     slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 		log:        f.log,
 		manifests:  f.meta.Store,
+		objects:    f.objects,
 		cache:      diskcache.New(f.cacheDirectory, f.objects, &f.faults, memory.segmentLimit),
 		memory:     memory,
 

@@ -10,10 +10,10 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
@@ -24,6 +24,8 @@ const (
 	manifestReadTimeout = 2 * time.Second
 	// checkpointTimeout is when a lagging replica stops replaying the log and rebuilds at the checkpoint.
 	checkpointTimeout = 2 * time.Second
+	// reloadWaitTimeout is how long a handoff can be delayed by the wait for a reload slot.
+	reloadWaitTimeout = 200 * time.Millisecond
 )
 
 var (
@@ -37,6 +39,7 @@ type shardLoader struct {
 	*dependencies
 	shard  *servedShard
 	schema *metapb.Collection
+	index  *liveindex.Collection
 	logger *slog.Logger
 	cancel context.CancelFunc
 	done   chan struct{}
@@ -52,14 +55,20 @@ type shardLoader struct {
 	installedVersion uint64
 	// segments holds one reference to each loaded segment, so that a retry resumes a partial load.
 	segments map[manifest.SegmentID]*replica.Segment
+	// omitsCodes applies to every loaded segment. The exact search's codes are omitted while the lists serve.
+	omitsCodes bool
 	// loadCount is the number of successful segment loads.
 	loadCount int
 }
 
-func newShardLoader(shared *dependencies, schema *metapb.Collection, space vector.Space, shardIndex uint32) *shardLoader {
+func newShardLoader(shared *dependencies, collection *assignedCollection, shardIndex uint32) *shardLoader {
+	schema := collection.schema
+	served := newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}, collection.space, shared.memory)
+	served.index = collection.index.AddShard(shardIndex, served.acquireReplicaView)
 	return &shardLoader{
 		dependencies:     shared,
-		shard:            newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}, space, shared.memory),
+		shard:            served,
+		index:            collection.index,
 		schema:           schema,
 		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
 		done:             make(chan struct{}),
@@ -90,7 +99,12 @@ func (l *shardLoader) start(ctx context.Context) {
 
 func (l *shardLoader) run(ctx context.Context) {
 	defer close(l.done)
+	defer l.shard.index.Close()
 	defer l.unloadShard()
+	if l.index.WaitUntilStarted(ctx) != nil {
+		return
+	}
+	l.omitsCodes = l.index.IsServing()
 	for l.retryOperation(ctx, "rebuild", l.rebuildReplica) {
 		err := l.followLog(ctx)
 		if ctx.Err() != nil || errors.Is(err, logclient.ErrDropped) {
@@ -152,7 +166,7 @@ func (l *shardLoader) rebuildReplica(ctx context.Context) error {
 	// A rebuild can take seconds, so it runs on the detached replica and not under the shard's mutex.
 	detached := l.shard.swapReplica(nil)
 	if detached == nil {
-		config := l.getReplicaConfig(l.shard.space, l.schema.ShardCount)
+		config := l.getReplicaConfig(l.getSpace(), l.schema.ShardCount)
 		config.ReportDamage = l.reportDamage
 		detached = replica.New(config)
 	}
@@ -160,6 +174,9 @@ func (l *shardLoader) rebuildReplica(ctx context.Context) error {
 		detached.Rebuild(m, segments)
 		l.metrics.rebuilds.Inc()
 	}
+	view := detached.AcquireView()
+	defer view.Release()
+	l.shard.index.AddRebuiltRows(ctx, &view)
 	l.installedVersion = detached.Manifest().Version
 	l.shard.swapReplica(detached)
 	return nil
@@ -213,6 +230,10 @@ func (l *shardLoader) installNextManifest(ctx context.Context, requestRebuild co
 		select {
 		case m := <-l.watchedManifests:
 			l.observeManifest(m)
+		case <-l.shard.index.ServingChanged:
+			if err := l.reloadSegments(ctx); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -280,21 +301,20 @@ func (l *shardLoader) loadSegment(ctx context.Context, entry manifest.Segment) (
 			return loaded, nil
 		}
 	}
-	return l.cache.LoadSegment(ctx, l.shard.id, l.shard.space, entry)
+	return l.cache.LoadSegment(ctx, l.shard.id, l.getSpace(), entry)
 }
 
 // reencodeSeal returns nil if the growing rows do not cover entry, or do not reproduce its checksum.
 func (l *shardLoader) reencodeSeal(ctx context.Context, entry manifest.Segment) *replica.Segment {
-	var view *replica.View
-	l.shard.accessReplica(func(r *replica.Replica) { view = new(r.AcquireView()) })
-	if view == nil {
+	view, isAttached := l.shard.acquireReplicaView()
+	if !isAttached {
 		return nil
 	}
 	defer view.Release()
 	if !view.CanWriteSeal(entry) {
 		return nil
 	}
-	loaded, err := l.cache.ReencodeSeal(ctx, l.shard.id, l.shard.space, entry, *view, l.getFeatureVersion())
+	loaded, err := l.cache.ReencodeSeal(ctx, l.shard.id, l.getSpace(), entry, view, l.getFeatureVersion())
 	if err != nil && ctx.Err() == nil {
 		l.logger.Info("cannot re-encode a seal; downloading it", "segment", entry.GetName(), "error", err)
 	}
@@ -315,5 +335,6 @@ func (l *shardLoader) unloadShard() {
 	if detached := l.shard.swapReplica(nil); detached != nil {
 		detached.Close()
 	}
+	l.shard.index.Reset()
 	l.releaseSegmentsExcept(manifest.Manifest{})
 }

@@ -24,7 +24,8 @@ func TestBackoffGrowsOnlyWithoutProgress(t *testing.T) {
 		logger: slog.New(slog.DiscardHandler), metrics: f.node.metrics, memory: f.node.memory,
 		cache: diskcache.New(t.TempDir(), f.objects, &f.faults, 0),
 	}
-	loader := newShardLoader(shared, f.schema, f.getShard(0).space, 0)
+	loader := newShardLoader(shared, f.node.getAssignment()[f.schema.Id], 0)
+	defer loader.shard.index.Close()
 	defer loader.unloadShard()
 	for range 2 {
 		_, err := loader.loadSegments(t.Context(), f.manifests[0])

@@ -47,6 +47,8 @@ type memoryBudget struct {
 	// segmentLimit bounds the sealed segments that cannot be mapped.
 	segmentLimit     int64
 	attributeIndexes *attributeindex.Cache
+	// summaryLimit bounds the attribute summaries in inverted lists.
+	summaryLimit int64
 	// responseLimit bounds the responses that are being built or sent.
 	responseLimit int64
 	// heapLimit is the garbage collector's limit, which does not count mapped chunks.
@@ -57,7 +59,7 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b := &memoryBudget{spillThreshold: min(maxSpillThreshold, memoryLimit/4), indexLimit: memoryLimit / 2, segmentLimit: memoryLimit / 16}
 	b.attributeIndexes = attributeindex.NewCache(memoryLimit / 16)
 	b.spillNeeded, b.collectionIndexBytes = wait.NewSignal(), map[uint64]int64{}
-	b.responseLimit = memoryLimit / 16
+	b.summaryLimit, b.responseLimit = memoryLimit/16, memoryLimit/16
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	b.heapLimit = memoryLimit - b.growingLimit
 	return b
@@ -73,6 +75,9 @@ func (b *memoryBudget) getMaxChunkSize(shardCount uint32) int {
 func (b *memoryBudget) getSpillFileSize() int64 {
 	return min(b.spillThreshold/4/spillWriterCount, maxSpillFileSize)
 }
+
+// getListLimit returns what the key indexes leave of their limit to the inverted lists.
+func (b *memoryBudget) getListLimit() int64 { return b.indexLimit - b.indexBytes.Load() }
 
 func (b *memoryBudget) getGrowingBytes() int64 { return b.allocator.allocatedBytes.Load() }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
@@ -58,6 +59,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		logger:     runtime.Logger,
 		log:        logClientReader{logClient},
 		manifests:  runtime.Meta,
+		objects:    objects,
 		cache:      cache,
 		memory:     memory,
 
@@ -95,6 +97,7 @@ type dependencies struct {
 	logger     *slog.Logger
 	log        logReader
 	manifests  *metastore.Store
+	objects    objectstore.Store
 	cache      *diskcache.Cache
 	memory     *memoryBudget
 
@@ -102,11 +105,16 @@ type dependencies struct {
 
 	metrics *metrics
 	// rebuildSlots bounds the key indexes that are being built, which the memory budget does not yet count.
-	rebuildSlots   *semaphore.Weighted
+	rebuildSlots *semaphore.Weighted
+	// reloadSlots bounds the shards that load their segments again to add or remove the exact search's codes.
+	reloadSlots    *semaphore.Weighted
 	reencodesSeals bool
 }
 
-const maxConcurrentRebuilds = 8
+const (
+	maxConcurrentRebuilds = 8
+	maxConcurrentReloads  = 2
+)
 
 func (d *dependencies) getReplicaConfig(space vector.Space, shardCount uint32) replica.Config {
 	// A random seed keeps clients from choosing keys that collide.
@@ -133,6 +141,7 @@ type queryNode struct {
 	scanner            *vector.Scanner
 	interpreterScanner *vector.Scanner
 	searches           *searchQueue
+	indexes            *liveindex.Node
 	responses          *responselimit.Limiter
 	// releaseSlots is a semaphore with an element for each scanInput that is being released.
 	releaseSlots chan struct{}
@@ -143,9 +152,13 @@ type queryNode struct {
 
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
 	shared.metrics, shared.rebuildSlots = newMetrics(factory), semaphore.NewWeighted(maxConcurrentRebuilds)
-	shared.reencodesSeals = config.shouldReencodeSeals()
+	shared.reloadSlots, shared.reencodesSeals = semaphore.NewWeighted(maxConcurrentReloads), config.shouldReencodeSeals()
 	n := &queryNode{dependencies: shared, name: name, config: config, uptime: clock.NewUptime(shared.readClocks), scanner: newScanner(), interpreterScanner: newInterpreterScanner()}
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
+	n.indexes = liveindex.NewNode(liveindex.Config{
+		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
+		GetMemoryLimit: shared.memory.getListLimit, SummaryMemoryLimit: shared.memory.summaryLimit, TrainingRowCount: config.IndexTrainingRowCount,
+	})
 	n.releaseSlots = make(chan struct{}, maxPendingReleases)
 	n.responses = responselimit.New(shared.memory.responseLimit, n.refuseResponse)
 	n.assignment.Store(&assignment{})
@@ -154,7 +167,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 }
 
 func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportReady func()) {
-	n.applyAssignment(ctx, n.buildAssignment(catalog.Snapshot(), time.Now()))
+	n.applyAssignment(ctx, n.buildAssignment(ctx, catalog.Snapshot(), time.Now()))
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		if n.waitUntilReady(ctx) {

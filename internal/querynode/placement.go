@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -20,8 +21,10 @@ type assignment map[uint64]*assignedCollection
 
 type assignedCollection struct {
 	schema *metapb.Collection
-	// space keeps its center tracker for as long as the node holds any shard of the collection.
-	space vector.Space
+	// space, with its center tracker, index and searcher last for as long as the node holds any shard of the collection.
+	space    vector.Space
+	index    *liveindex.Collection
+	searcher Searcher
 	// shardIndexes lists the shards that the node holds, in ascending order.
 	shardIndexes []uint32
 	// loaders is indexed by shard, and nil for a shard of other nodes.
@@ -59,7 +62,7 @@ func (n *queryNode) followPlacement(ctx context.Context, catalog *metastore.Cata
 	defer n.applyAssignment(ctx, assignment{})
 	for ctx.Err() == nil {
 		snapshot := catalog.Snapshot()
-		n.applyAssignment(ctx, n.buildAssignment(snapshot, time.Now()))
+		n.applyAssignment(ctx, n.buildAssignment(ctx, snapshot, time.Now()))
 		n.removeUnassignedCacheFiles()
 		select {
 		case <-snapshot.Changed():
@@ -79,22 +82,30 @@ func (a assignment) startUnloadTimer() <-chan time.Time {
 	return nil
 }
 
-func (n *queryNode) buildAssignment(snapshot *metastore.Snapshot, now time.Time) assignment {
+func (n *queryNode) buildAssignment(ctx context.Context, snapshot *metastore.Snapshot, now time.Time) assignment {
 	next := assignment{}
 	for collectionID, schema := range snapshot.Collections {
-		if collection := n.assignShards(schema, snapshot.Placements[collectionID].GetShards(), now); len(collection.shardIndexes) > 0 {
+		if collection := n.assignShards(ctx, schema, snapshot, now); len(collection.shardIndexes) > 0 {
+			collection.index.SetMetadata(snapshot.Indexes[collectionID], n.isIndexLeader(snapshot, collectionID))
 			next[collectionID] = collection
 		}
 	}
 	return next
 }
 
+// isIndexLeader is true on the first live replica of the collection's first shard.
+func (n *queryNode) isIndexLeader(snapshot *metastore.Snapshot, collectionID uint64) bool {
+	replicas := snapshot.Placements[collectionID].GetShards()[0].QueryNodes
+	index := slices.IndexFunc(replicas, func(name string) bool { return snapshot.LiveNodes[name] || name == n.name })
+	return index >= 0 && replicas[index] == n.name
+}
+
 // assignShards reuses the loaders of shards that the node already holds.
-func (n *queryNode) assignShards(schema *metapb.Collection, placements []*metapb.ShardPlacement, now time.Time) *assignedCollection {
-	current := n.getAssignment()[schema.Id]
+func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection, snapshot *metastore.Snapshot, now time.Time) *assignedCollection {
+	current, placements := n.getAssignment()[schema.Id], snapshot.Placements[schema.Id].GetShards()
 	next := &assignedCollection{schema: schema, loaders: make([]*shardLoader, len(placements)), isServing: make([]bool, len(placements))}
 	if current != nil {
-		next.space = current.space
+		next.space, next.index, next.searcher = current.space, current.index, current.searcher
 	} else {
 		next.space = newSpace(schema)
 	}
@@ -104,7 +115,11 @@ func (n *queryNode) assignShards(schema *metapb.Collection, placements []*metapb
 		next.isServing[shardIndex] = slices.Contains(placement.QueryNodes, n.name)
 		switch isPlaced := next.isServing[shardIndex] || slices.Contains(placement.LoadingQueryNodes, n.name); {
 		case isPlaced && loader == nil:
-			loader = newShardLoader(n.dependencies, schema, next.space, shardIndex)
+			if next.index == nil {
+				next.index = n.indexes.StartCollection(ctx, schema, next.space, snapshot.Indexes[schema.Id])
+				next.searcher = indexSearcher{index: next.index, exact: n.searches, getScanner: n.getScanner}
+			}
+			loader = newShardLoader(n.dependencies, next, shardIndex)
 		case isPlaced:
 			loader.unloadTime = time.Time{}
 		case loader != nil && loader.unloadTime.IsZero():
@@ -136,6 +151,11 @@ func (n *queryNode) applyAssignment(ctx context.Context, next assignment) {
 		if next.getLoader(loader.shard.id) == nil {
 			loader.cancel()
 			<-loader.done
+		}
+	}
+	for collectionID, collection := range previous {
+		if next[collectionID] == nil {
+			collection.index.Stop()
 		}
 	}
 }

@@ -22,6 +22,9 @@ type searchQuery struct {
 	// filter is nil if every row matches.
 	filter        *rowFilter
 	responseLimit int
+	isExact       bool
+	// targetRecall is 0 for that of the index.
+	targetRecall float64
 }
 
 func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
@@ -33,7 +36,9 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 	}
 	query := vector.Query{Vector: request.Vector, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
 	filter, err := compileRowFilter(request.Filter)
-	return searchQuery{Query: query, filter: filter, responseLimit: getResponseLimit(request.Selection)}, err
+	return searchQuery{
+		Query: query, filter: filter, responseLimit: getResponseLimit(request.Selection), isExact: request.Exact, targetRecall: request.TargetRecall,
+	}, err
 }
 
 // scanInput is one view of each covered shard, with their rows listed for the scanner.
@@ -46,15 +51,40 @@ type scanInput struct {
 
 var scanInputPool = sync.Pool{New: func() any { return new(scanInput) }}
 
-// acquireScanInput omits a shard that has become unreadable since it was selected.
-func acquireScanInput(shards []*servedShard) (*scanInput, *querypb.Coverage) {
-	input, coverage := scanInputPool.Get().(*scanInput), newCoverage(len(shards))
+// acquireViews fills buffer with views that do not move, and calls visit for each. It omits a shard that has become
+// unreadable since it was selected.
+func acquireViews(shards []*servedShard, buffer []replica.View, visit func(*servedShard, *replica.View)) ([]replica.View, *querypb.Coverage) {
+	views, coverage := slices.Grow(buffer[:0], len(shards)), newCoverage(len(shards))
 	for _, served := range shards {
 		if view, _, isReadable := served.acquireView(nil); isReadable {
-			input.views = append(input.views, view)
+			views = append(views, view)
 			addCoverage(coverage, served, view.Applied())
+			visit(served, &views[len(views)-1])
 		}
 	}
+	return views, coverage
+}
+
+// releaseViews returns the emptied buffer.
+func releaseViews(views []replica.View) []replica.View {
+	replica.ReleaseAll(views)
+	clear(views)
+	return views[:0]
+}
+
+// checkDamage covers every report for the replicas, because another read may have indexed damaged attributes.
+func checkDamage(views []replica.View) error {
+	for index := range views {
+		if err := views[index].GetDamage(); err != nil {
+			return status.Error(codes.Unavailable, err.Error())
+		}
+	}
+	return nil
+}
+
+func acquireScanInput(shards []*servedShard) (input *scanInput, coverage *querypb.Coverage) {
+	input = scanInputPool.Get().(*scanInput)
+	input.views, coverage = acquireViews(shards, input.views, func(*servedShard, *replica.View) {})
 	input.sources.Reset(input.views)
 	return input, coverage
 }
@@ -62,9 +92,7 @@ func acquireScanInput(shards []*servedShard) (*scanInput, *querypb.Coverage) {
 func (s *scanInput) release() {
 	s.sources.Reset(nil)
 	s.attributes.Reset(&s.sources)
-	replica.ReleaseAll(s.views)
-	clear(s.views)
-	s.views = s.views[:0]
+	s.views = releaseViews(s.views)
 	scanInputPool.Put(s)
 }
 
@@ -89,6 +117,13 @@ func (n *queryNode) waitForReleases() {
 	}
 }
 
+func (n *queryNode) getScanner(filter *rowFilter) *vector.Scanner {
+	if filter.needsInterpreter() {
+		return n.interpreterScanner
+	}
+	return n.scanner
+}
+
 // scanShards is the node's scanFunc.
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
 	input, coverage := acquireScanInput(shards)
@@ -104,40 +139,33 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
-	scanner := n.scanner
-	if queries[0].filter.needsInterpreter() {
-		scanner = n.interpreterScanner
-	}
+	scanner := n.getScanner(queries[0].filter)
 	hits, err := scanner.Search(ctx, space, scanQueries, input.sources.Sources)
 	if err != nil {
 		return slices.Repeat([]searchResult{{err: status.FromContextError(err).Err()}}, len(queries))
 	}
-	// Another scan may have built an attribute index from damaged rows, so this covers every report for the replica.
-	for index := range input.views {
-		if err := input.views[index].GetDamage(); err != nil {
-			return slices.Repeat([]searchResult{{err: status.Error(codes.Unavailable, err.Error())}}, len(queries))
-		}
+	if err := checkDamage(input.views); err != nil {
+		return slices.Repeat([]searchResult{{err: err}}, len(queries))
 	}
 	results := make([]searchResult, len(queries))
 	scanner.VisitResults(hits, func(index int) {
 		if filterErr := queries[index].filter.getError(); filterErr != nil {
 			results[index].err = status.Error(codes.InvalidArgument, filterErr.Error())
 		} else {
-			results[index].response, results[index].err = input.buildResponse(coverage, hits[index], queries[index].responseLimit)
+			results[index].response, results[index].err = buildResponse(coverage, input.sources.LocateHits(hits[index]), queries[index].responseLimit)
 		}
 	})
 	return results
 }
 
 // buildResponse copies the keys and attributes of the final hits, because the response outlives the views.
-func (s *scanInput) buildResponse(coverage *querypb.Coverage, hits []vector.Hit, responseLimit int) (*querypb.SearchResponse, error) {
-	if err := new(replica.RowVerifier).VerifyHits(&s.sources, hits); err != nil {
+func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, responseLimit int) (*querypb.SearchResponse, error) {
+	if err := new(replica.RowVerifier).VerifyHits(hits); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	size := 0
 	for _, hit := range hits {
-		rows := &s.sources.Rows[hit.Source]
-		size += len(rows.GetKey(hit.Row)) + len(rows.GetAttributes(hit.Row))
+		size += len(hit.GetKey()) + len(hit.GetAttributes())
 	}
 	if err := checkResponseSize(size, responseLimit); err != nil {
 		return nil, err
@@ -145,10 +173,10 @@ func (s *scanInput) buildResponse(coverage *querypb.Coverage, hits []vector.Hit,
 	response := &querypb.SearchResponse{Coverage: coverage, Hits: make([]*querypb.Hit, len(hits))}
 	messages, fields := make([]querypb.Hit, len(hits)), make([]byte, 0, size)
 	for index, hit := range hits {
-		rows, message := &s.sources.Rows[hit.Source], &messages[index]
-		fields = append(fields[len(fields):], rows.GetKey(hit.Row)...)
+		message := &messages[index]
+		fields = append(fields[len(fields):], hit.GetKey()...)
 		message.Key, message.Distance = unsafe.String(unsafe.SliceData(fields), len(fields)), hit.Distance
-		fields = append(fields[len(fields):], rows.GetAttributes(hit.Row)...)
+		fields = append(fields[len(fields):], hit.GetAttributes()...)
 		message.Attributes = fields
 		response.Hits[index] = message
 	}

@@ -79,9 +79,9 @@ func newSearchQueue(scan scanFunc, maxConcurrentScans int) *searchQueue {
 	return &searchQueue{scan: scan, maxConcurrentScans: maxConcurrentScans, collections: make(map[queueKey]*collectionQueue)}
 }
 
-// runSearch answers query from shards, which belong to one collection and must not be empty.
-func (q *searchQueue) runSearch(ctx context.Context, space vector.Space, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
-	batch, queryIndex := q.joinBatch(space, shards, query)
+// Search implements Searcher with exact answers.
+func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
+	batch, queryIndex := q.joinBatch(shards[0].space, shards, query)
 	select {
 	case <-batch.done:
 		return batch.results[queryIndex].response, batch.results[queryIndex].err

@@ -7,19 +7,18 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 )
 
 // selectShards returns those selected shards whose every later view qualifies, in the order of the
-// selection. It waits for the others until the wait timeout. schema is nil if the node holds none.
-func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selection) (schema *metapb.Collection, shards []*servedShard, err error) {
+// selection. It waits for the others until the wait timeout. collection is nil if the node holds none.
+func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selection) (collection *assignedCollection, shards []*servedShard, err error) {
 	shardIndexes, minimumPositions := selection.GetShards(), selection.GetMinimumPositions()
 	if len(minimumPositions) != len(shardIndexes) {
 		return nil, nil, status.Errorf(codes.InvalidArgument, "selection has %d minimum_positions, expected one for each of %d shards",
 			len(minimumPositions), len(shardIndexes))
 	}
-	collection := n.getAssignment()[selection.GetCollectionId()]
+	collection = n.getAssignment()[selection.GetCollectionId()]
 	if collection == nil {
 		return nil, nil, nil
 	}
@@ -42,7 +41,7 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 			shards = append(shards, loader.shard)
 		}
 	}
-	return collection.schema, shards, nil
+	return collection, shards, nil
 }
 
 func newCoverage(capacity int) *querypb.Coverage {

@@ -51,7 +51,7 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 		return nil, err
 	}
 	defer finish()
-	_, shards, err := n.selectShards(ctx, request.Selection)
+	collection, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	defer query.filter.stopEvaluation()
-	return n.searches.runSearch(ctx, shards[0].space, shards, query)
+	return collection.searcher.Search(ctx, shards, query)
 }
 
 // StreamSearches implements querypb.QueryServer.
@@ -78,7 +78,7 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 		return nil, err
 	}
 	defer finish()
-	schema, shards, err := n.selectShards(ctx, request.Selection)
+	collection, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	}
 	keysByShard := make(map[uint32][]string)
 	for _, key := range request.Keys {
-		shardIndex := shard.RouteKey(key, schema.ShardCount)
+		shardIndex := shard.RouteKey(key, collection.schema.ShardCount)
 		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
 	}
 	responseSize, responseLimit := 0, getResponseLimit(request.Selection)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
@@ -19,6 +20,7 @@ type servedShard struct {
 	memory *memoryBudget
 	// space is that of the assignedCollection.
 	space vector.Space
+	index *liveindex.Shard
 
 	// applied is the highest position that the shard has ever applied. No view below it is handed
 	// out, so a requirement that was once met holds for every later view.
@@ -155,12 +157,20 @@ func (s *servedShard) getReplicaApplied() (position uint64) {
 }
 
 // applyRecord ignores a record that a closed subscription delivers while the replica is detached.
-func (s *servedShard) applyRecord(firstPosition uint64, committed record.Record) (err error) {
-	s.accessReplica(func(r *replica.Replica) {
-		err = r.Apply(firstPosition, committed)
-		s.publishProgressLocked()
+func (s *servedShard) applyRecord(firstPosition uint64, committed record.Record) error {
+	return s.index.ApplyRecord(firstPosition, committed, func() (err error) {
+		s.accessReplica(func(r *replica.Replica) {
+			err = r.Apply(firstPosition, committed)
+			s.publishProgressLocked()
+		})
+		return err
 	})
-	return err
+}
+
+// acquireReplicaView returns a view of the attached replica, which need not be readable.
+func (s *servedShard) acquireReplicaView() (view replica.View, isAttached bool) {
+	s.accessReplica(func(r *replica.Replica) { view, isAttached = r.AcquireView(), true })
+	return view, isAttached
 }
 
 func (s *servedShard) observeHead(head uint64, requestTime time.Duration) {

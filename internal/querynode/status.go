@@ -50,6 +50,13 @@ func (n *queryNode) GetStatus(_ context.Context, request *querypb.GetStatusReque
 			response.Shards = append(response.Shards, shardStatus)
 		}
 	}
+	for collectionID, collection := range n.getAssignment() {
+		if request.CollectionId == 0 || request.CollectionId == collectionID {
+			if indexStatus := collection.index.GetStatus(); indexStatus != nil {
+				response.Indexes = append(response.Indexes, indexStatus)
+			}
+		}
+	}
 	return response, nil
 }
 

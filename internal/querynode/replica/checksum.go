@@ -63,20 +63,25 @@ type RowVerifier struct {
 }
 
 // VerifyRow returns ErrDamaged, after calling Config.ReportDamage, if the row's stored bytes have changed.
-func (v *RowVerifier) VerifyRow(rows *SourceRows, row int) error {
-	return v.verifyPartRow(rows.part, row, rows.view.reportDamage)
+func (v *RowVerifier) VerifyRow(row StoredRow) error {
+	return v.verifyPartRow(row.part, row.row, row.view.reportDamage)
+}
+
+// VerifyFields is VerifyRow for the position, key and attributes only.
+func (v *RowVerifier) VerifyFields(row StoredRow) error {
+	return v.verifyPartFields(row.part, row.row, row.view.reportDamage)
 }
 
 // VerifyHits is VerifyRow for every hit. The rows are scattered and each spans about eight pages, so a short loop
 // first loads a group of them, which lets the CPU overlap their cache and TLB misses.
-func (v *RowVerifier) VerifyHits(sources *SourceList, hits []vector.Hit) error {
+func (v *RowVerifier) VerifyHits(hits []Hit) error {
 	const groupSize = 32
 	for group := range slices.Chunk(hits, groupSize) {
 		for _, hit := range group {
-			v.prefetchedSum += sources.Rows[hit.Source].part.prefetchRow(hit.Row)
+			v.prefetchedSum += hit.part.prefetchRow(hit.row)
 		}
 		for _, hit := range group {
-			if err := v.VerifyRow(&sources.Rows[hit.Source], hit.Row); err != nil {
+			if err := v.VerifyRow(hit.StoredRow); err != nil {
 				return err
 			}
 		}
@@ -96,10 +101,7 @@ func (p *part) prefetchRow(row int) byte {
 	return sum + data[len(data)-1] + p.checksums.vectorValues[row*crc32.Size] + byte(p.checksums.values[row/checksumRowCount])
 }
 
-func (p *part) getVectorBytes(row int) []byte {
-	dimension := p.block.GetDimension()
-	return vector.AsBytes(p.vectors[row*dimension:][:dimension])
-}
+func (p *part) getVectorBytes(row int) []byte { return vector.AsBytes(p.getVector(row)) }
 
 // VerifyPosition is VerifyRow for a position that is live in view.
 func (v *RowVerifier) VerifyPosition(view View, position uint64) error {
@@ -121,15 +123,22 @@ func (v *RowVerifier) verifyPartRow(p *part, row int, reportDamage func(error)) 
 		return nil
 	}
 	actual := crc32.Checksum(p.getVectorBytes(row), checksumTable)
-	expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:])
-	blockChecksum := &p.checksums.values[row/checksumRowCount]
-	if actual == expected && blockChecksum != v.lastChecksum {
-		actual, expected = p.checksums.computeValue(p.fields, row/checksumRowCount), *blockChecksum
-	}
-	if actual != expected {
+	if expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:]); actual != expected {
 		return p.reportMismatch(row, actual, expected, reportDamage)
 	}
-	v.lastChecksum = blockChecksum
+	return v.verifyPartFields(p, row, reportDamage)
+}
+
+func (v *RowVerifier) verifyPartFields(p *part, row int, reportDamage func(error)) error {
+	if p.checksums == nil {
+		return nil
+	}
+	if expected := &p.checksums.values[row/checksumRowCount]; expected != v.lastChecksum {
+		if actual := p.checksums.computeValue(p.fields, row/checksumRowCount); actual != *expected {
+			return p.reportMismatch(row, actual, *expected, reportDamage)
+		}
+		v.lastChecksum = expected
+	}
 	return nil
 }
 

@@ -50,6 +50,15 @@ func (r *Replica) Install(m manifest.Manifest, segments []*Segment) error {
 	return nil
 }
 
+// ReplaceSegments makes later views read other loads of the installed manifest's segments.
+func (r *Replica) ReplaceSegments(segments []*Segment) {
+	assertSegmentsMatch(r.layout.manifest, segments)
+	r.replaceLayout(r.layout.manifest, slices.Clone(segments), r.layout.chunks)
+}
+
+// SetOmitsCodes sets vector.Space.OmitsCodes for later chunks.
+func (r *Replica) SetOmitsCodes(omitsCodes bool) { r.config.Space.OmitsCodes = omitsCodes }
+
 func (r *Replica) getGrowingSize() (size int) {
 	for _, c := range r.layout.chunks {
 		size += c.getUsedSize()

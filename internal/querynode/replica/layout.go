@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
-	"sort"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -44,6 +44,11 @@ const openEndRow = -1
 
 func (p *part) getPosition(row int) uint64 { return p.fields.getPosition(row) }
 
+func (p *part) getVector(row int) []float32 {
+	dimension := p.block.GetDimension()
+	return p.vectors[row*dimension:][:dimension:dimension]
+}
+
 // getEndRow resolves openEndRow for a view at applied.
 func (p *part) getEndRow(applied uint64) int {
 	if p.endRow != openEndRow {
@@ -66,6 +71,8 @@ type layout struct {
 	chunks []*Chunk
 	// parts ascend by position and hold each stored insert exactly once.
 	parts []part
+	// firstPositions[i] is parts[i].firstPosition. A search of it touches fewer cache lines.
+	firstPositions []uint64
 }
 
 func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layout {
@@ -92,6 +99,10 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layou
 	if len(chunks) > 0 && !chunks[len(chunks)-1].isSpilled {
 		l.parts[len(l.parts)-1].endRow = openEndRow
 	}
+	l.firstPositions = make([]uint64, len(l.parts))
+	for index := range l.parts {
+		l.firstPositions[index] = l.parts[index].firstPosition
+	}
 	l.initialize(func() {
 		ReleaseAll(segments)
 		ReleaseAll(chunks)
@@ -101,7 +112,7 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layou
 
 // findPart returns the last part that starts at or before position, or nil.
 func (l *layout) findPart(position uint64) *part {
-	next := sort.Search(len(l.parts), func(index int) bool { return l.parts[index].firstPosition > position })
+	next, _ := slices.BinarySearch(l.firstPositions, position+1)
 	if next == 0 {
 		return nil
 	}

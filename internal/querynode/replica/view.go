@@ -48,11 +48,11 @@ func (v View) Manifest() manifest.Manifest { return v.layout.manifest }
 // GetRow returns the row at position, which must be live in the view.
 func (v View) GetRow(position uint64) Row {
 	p, row := v.layout.findRow(position)
-	return p.getRow(row, v.dimension)
+	return p.getRow(row)
 }
 
-func (p *part) getRow(row, dimension int) Row {
-	return Row{Key: p.fields.GetKey(row), Attributes: p.fields.GetAttributes(row), Vector: p.vectors[row*dimension:][:dimension:dimension]}
+func (p *part) getRow(row int) Row {
+	return Row{Key: p.fields.GetKey(row), Attributes: p.fields.GetAttributes(row), Vector: p.getVector(row)}
 }
 
 // SourceRows gives access to the rows of one vector.Source, as of its view.
@@ -70,7 +70,7 @@ func (s *SourceRows) IsVisible(row int) bool {
 func (s *SourceRows) GetPosition(row int) uint64 { return s.part.getPosition(row) }
 
 // GetRow returns the content of the row.
-func (s *SourceRows) GetRow(row int) Row { return s.part.getRow(row, s.view.dimension) }
+func (s *SourceRows) GetRow(row int) Row { return s.part.getRow(row) }
 
 // GetKey returns the key of the row.
 func (s *SourceRows) GetKey(row int) []byte { return s.part.fields.GetKey(row) }

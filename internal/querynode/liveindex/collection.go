@@ -1,0 +1,276 @@
+package liveindex
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
+)
+
+const (
+	// checkInterval is the period of an indexed collection's background checks.
+	checkInterval = time.Second
+	// objectTimeout and minObjectRate, in bytes per second, bound the read of an index object.
+	objectTimeout = 5 * time.Second
+	minObjectRate = 4 << 20
+	// Lists are built only if they fit with memoryMargin times their size, so that they are not discarded again at once.
+	memoryMargin = 1.3
+)
+
+func getReadTimeout(size int64) time.Duration {
+	return objectTimeout + time.Duration(size/minObjectRate)*time.Second
+}
+
+// Collection is the index of one collection on one node. It has lists for at most two codebooks: the one that
+// answers searches, and a newer one that is being built.
+type Collection struct {
+	*Node
+	schema *metapb.Collection
+	space  vector.Space
+	logger *slog.Logger
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	// metadata is nil while the collection has no index.
+	metadata atomic.Pointer[metapb.Index]
+	// isLeader is true on the one node that measures the recall and asks for training.
+	isLeader atomic.Bool
+	changed  wait.Signal
+	// started is closed after the first attempt to load a codebook, or once it is known that there is none.
+	started chan struct{}
+	// serving is nil while searches are exact.
+	serving atomic.Pointer[generation]
+	// problem is nil, or why the node has no lists for the current codebook.
+	problem   atomic.Pointer[error]
+	summaries summarySet
+	queries   querySample
+
+	mutex sync.Mutex
+	// generations is replaced, never modified. The newest is last.
+	generations []*generation
+	shards      map[*Shard]bool
+
+	// Only the goroutine uses these fields. They keep a codebook while its lists do not fit.
+	waitingCodebook   *ivf.Codebook
+	waitingCodebookID uint64
+}
+
+// StartCollection returns an index that follows SetMetadata until Stop. metadata may be nil.
+func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, space vector.Space, metadata *metapb.Index) *Collection {
+	c := &Collection{
+		Node: n, schema: schema, space: space, logger: n.Logger.With("collection", schema.Name),
+		done: make(chan struct{}), changed: wait.NewSignal(), started: make(chan struct{}), shards: map[*Shard]bool{},
+	}
+	c.metadata.Store(metadata)
+	ctx, c.cancel = context.WithCancel(ctx)
+	go c.run(ctx)
+	return c
+}
+
+// Stop frees the lists.
+func (c *Collection) Stop() {
+	c.cancel()
+	<-c.done
+}
+
+// SetMetadata takes the catalog's current entry, or nil.
+func (c *Collection) SetMetadata(metadata *metapb.Index, isLeader bool) {
+	c.isLeader.Store(isLeader)
+	if c.metadata.Swap(metadata) != metadata {
+		c.changed.Notify()
+	}
+}
+
+// WaitUntilStarted returns once IsServing tells whether a shard that is loaded now will be searched through the lists.
+func (c *Collection) WaitUntilStarted(ctx context.Context) error {
+	select {
+	case <-c.started:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// IsServing reports whether searches use the lists.
+func (c *Collection) IsServing() bool { return c.serving.Load() != nil }
+
+// GetStatus returns nil if the collection has no index.
+func (c *Collection) GetStatus() *querypb.IndexStatus {
+	metadata := c.metadata.Load()
+	if metadata == nil {
+		return nil
+	}
+	status := &querypb.IndexStatus{CollectionId: c.schema.Id}
+	if serving := c.serving.Load(); serving != nil {
+		status.CodebookId = serving.id
+	}
+	if current, shards := c.findGeneration(metadata.GetCodebook().GetId()), c.listShards(); current != nil && len(shards) > 0 {
+		status.Progress = 1 - float64(len(current.listMissingShards(shards)))/float64(len(shards))
+	}
+	if problem := c.problem.Load(); problem != nil {
+		status.Error = (*problem).Error()
+	}
+	return status
+}
+
+func (c *Collection) listShards() []*Shard {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Keys(c.shards))
+}
+
+func (c *Collection) listGenerations() []*generation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.generations
+}
+
+func (c *Collection) findGeneration(codebookID uint64) *generation {
+	for _, g := range c.listGenerations() {
+		if g.id == codebookID {
+			return g
+		}
+	}
+	return nil
+}
+
+// countLiveRows sums over the loaded ones among shards.
+func countLiveRows(shards []*Shard) (rowCount int64, loadedShardCount int) {
+	for _, s := range shards {
+		if view, isLoaded := s.acquireView(); isLoaded {
+			rowCount, loadedShardCount = rowCount+view.LiveRowCount(), loadedShardCount+1
+			view.Release()
+		}
+	}
+	return rowCount, loadedShardCount
+}
+
+func (c *Collection) run(ctx context.Context) {
+	defer close(c.done)
+	defer c.closeGenerations(func(*generation) bool { return true })
+	markStarted := sync.OnceFunc(func() { close(c.started) })
+	for ctx.Err() == nil {
+		metadata := c.metadata.Load()
+		err := c.reconcileGenerations(ctx, metadata.GetCodebook())
+		markStarted()
+		c.reportProblem(err)
+		var nextCheck <-chan time.Time
+		if metadata != nil {
+			c.requestTrainingIfNeeded(ctx, metadata, err)
+			nextCheck = time.After(checkInterval)
+		}
+		select {
+		case <-c.changed:
+		case <-nextCheck:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Collection) reportProblem(err error) {
+	if err == nil {
+		c.problem.Store(nil)
+	} else if c.problem.Swap(&err) == nil {
+		c.logger.Warn("cannot build the lists of the index", "error", err)
+	}
+}
+
+// reconcileGenerations leaves lists for current, which may be nil, and for the serving codebook until those are complete.
+func (c *Collection) reconcileGenerations(ctx context.Context, current *metapb.Codebook) error {
+	c.closeGenerations(func(g *generation) bool { return current == nil || g.id != current.Id && g != c.serving.Load() })
+	// The lists are derived data, so they give way to the key indexes: no write is refused for them.
+	if generations := c.listGenerations(); len(generations) > 0 && c.getByteCount() > c.GetMemoryLimit() {
+		c.metrics.evictions.Inc()
+		c.closeGenerations(func(g *generation) bool { return g == generations[len(generations)-1] })
+	}
+	if current == nil {
+		c.waitingCodebook, c.waitingCodebookID = nil, 0
+		return nil
+	}
+	g := c.findGeneration(current.Id)
+	if g == nil {
+		var err error
+		if g, err = c.openGeneration(ctx, current); err != nil {
+			return err
+		}
+	}
+	if c.serving.Load() != g && g.isComplete() {
+		c.setServing(g)
+		c.logger.Info("searches use a new codebook", "list_count", g.codebook.ListCount())
+		c.closeGenerations(func(other *generation) bool { return other != g })
+	}
+	return nil
+}
+
+func (c *Collection) setServing(g *generation) {
+	if previous := c.serving.Swap(g); (previous == nil) != (g == nil) {
+		for _, s := range c.listShards() {
+			s.ServingChanged.Notify()
+		}
+	}
+}
+
+func (c *Collection) openGeneration(ctx context.Context, description *metapb.Codebook) (*generation, error) {
+	if c.waitingCodebookID != description.Id {
+		codebook, err := c.loadCodebook(ctx, description)
+		if err != nil {
+			return nil, fmt.Errorf("load codebook %016x: %w", description.Id, err)
+		}
+		c.waitingCodebook, c.waitingCodebookID = codebook, description.Id
+	}
+	rowCount, _ := countLiveRows(c.listShards())
+	size := int64(memoryMargin * float64(postings.EstimateByteCount(c.waitingCodebook, rowCount)+c.waitingCodebook.GetByteCount()))
+	if available := c.GetMemoryLimit() - c.getByteCount(); size > available {
+		return nil, fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; raise --memory-limit or add query nodes", rowCount, size, max(available, 0))
+	}
+	g := newGeneration(ctx, c, description.Id, c.waitingCodebook)
+	c.waitingCodebook, c.waitingCodebookID = nil, 0
+	c.Node.generations.Store(g, nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.generations = append(slices.Clip(c.generations), g)
+	g.start()
+	return g, nil
+}
+
+func (c *Collection) loadCodebook(ctx context.Context, description *metapb.Codebook) (*ivf.Codebook, error) {
+	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(int64(description.Size)))
+	defer cancel()
+	data, err := indexfile.LoadCodebook(ctx, c.Objects, c.schema.Id, description)
+	if err != nil {
+		return nil, err
+	}
+	return ivf.DecodeCodebook(data)
+}
+
+func (c *Collection) closeGenerations(shouldClose func(*generation) bool) {
+	for _, g := range c.listGenerations() {
+		if !shouldClose(g) {
+			continue
+		}
+		if c.serving.Load() == g {
+			c.setServing(nil)
+		}
+		c.mutex.Lock()
+		c.generations = slices.DeleteFunc(slices.Clone(c.generations), func(other *generation) bool { return other == g })
+		c.mutex.Unlock()
+		g.stop()
+		for _, s := range c.listShards() {
+			s.removeMembers(func(m *member) bool { return m.generation == g })
+		}
+		g.lists.Close()
+		c.Node.generations.Delete(g)
+	}
+}

@@ -1,0 +1,141 @@
+package liveindex
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
+)
+
+const (
+	// A sweep starts when this share of the entries is dead, or idleDeadShare if no rows arrive.
+	maxDeadShare  = 0.18
+	idleDeadShare = 0.02
+	// sweepStepEntryCount takes a worker about 50 ms, for which the step holds a view of every shard.
+	sweepStepEntryCount = 50_000
+)
+
+// generation is the lists of one codebook, with the goroutines that complete, sweep and calibrate them.
+type generation struct {
+	collection *Collection
+	id         uint64
+	codebook   *ivf.Codebook
+	lists      *postings.Lists
+	// encoders holds *rowEncoder, and searchers *searcher.
+	encoders, searchers sync.Pool
+	// sweepRequested signals a change of the collection's summary keys.
+	sweepRequested wait.Signal
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// Only maintainLists uses these fields.
+	summaryKeys        []attributeindex.SummaryKey
+	previousEntryCount int64
+}
+
+func newGeneration(ctx context.Context, c *Collection, id uint64, codebook *ivf.Codebook) *generation {
+	g := &generation{collection: c, id: id, codebook: codebook, summaryKeys: c.summaries.listKeys(), sweepRequested: wait.NewSignal()}
+	g.lists = postings.New(codebook, g.summaryKeys)
+	g.encoders.New = func() any { return &rowEncoder{codebook.NewEncoder(), make([]byte, codebook.EntrySize())} }
+	g.searchers.New = func() any { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
+	g.ctx, g.cancel = context.WithCancel(ctx)
+	return g
+}
+
+func (g *generation) start() {
+	g.tasks.Go(g.addMissingShards)
+	g.tasks.Go(g.maintainLists)
+	g.tasks.Go(g.calibratePeriodically)
+}
+
+func (g *generation) stop() {
+	g.cancel()
+	g.tasks.Wait()
+}
+
+func (g *generation) listMissingShards(shards []*Shard) []*Shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(s *Shard) bool { return s.findMember(g) != nil })
+}
+
+// isComplete reports whether the lists hold every loaded shard. A shard that loads later adds itself.
+func (g *generation) isComplete() bool {
+	_, loadedShardCount := countLiveRows(g.listMissingShards(g.collection.listShards()))
+	return loadedShardCount == 0
+}
+
+// addMissingShards adds the shards that were loaded before the generation existed.
+func (g *generation) addMissingShards() {
+	c := g.collection
+	for {
+		if missing := g.listMissingShards(c.listShards()); len(missing) > 0 {
+			err := runParallel(getUrgentWorkerCount(), len(missing), func(index int) error {
+				if err := c.buildSlots.Acquire(g.ctx, 1); err != nil {
+					return err
+				}
+				defer c.buildSlots.Release(1)
+				if err := missing[index].joinInBackground(g); err != nil && g.ctx.Err() == nil {
+					c.logger.Warn("cannot add a shard to the lists", "shard", missing[index].id.Index, "error", err)
+				}
+				return nil
+			})
+			if err == nil && g.isComplete() {
+				c.changed.Notify()
+			}
+		}
+		if wait.Sleep(g.ctx, checkInterval) != nil {
+			return
+		}
+	}
+}
+
+// maintainLists sweeps when too many entries are dead, and when filters need other summaries.
+func (g *generation) maintainLists() {
+	for g.ctx.Err() == nil {
+		if keys := g.collection.updateSummaryKeys(g); !slices.Equal(keys, g.summaryKeys) {
+			g.summaryKeys = keys
+			g.sweepLists(getUrgentWorkerCount())
+			continue
+		}
+		if g.hasTooManyDeadEntries() {
+			g.sweepLists(getRoutineWorkerCount())
+		}
+		select {
+		case <-g.sweepRequested:
+		case <-time.After(checkInterval):
+		case <-g.ctx.Done():
+		}
+	}
+}
+
+func (g *generation) hasTooManyDeadEntries() bool {
+	entryCount, limit := g.lists.GetEntryCount(), maxDeadShare
+	if entryCount == g.previousEntryCount {
+		limit = idleDeadShare
+	}
+	g.previousEntryCount = entryCount
+	var neededCount int64
+	for _, s := range g.collection.listShards() {
+		neededCount += s.countNeededEntries()
+	}
+	return float64(entryCount-neededCount) > limit*float64(entryCount)
+}
+
+func (g *generation) sweepLists(workerCount int) {
+	sweep := g.lists.StartSweep(g.summaryKeys)
+	runAll := func(count int, run func(int)) {
+		_ = runParallel(workerCount, count, func(index int) error { run(index); return nil })
+	}
+	for isComplete := false; !isComplete && g.ctx.Err() == nil; {
+		views := g.acquireViews()
+		isComplete = sweep.RunStep(views.slots, workerCount*sweepStepEntryCount, runAll)
+		views.release()
+	}
+	g.collection.metrics.sweeps.Inc()
+}

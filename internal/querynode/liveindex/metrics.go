@@ -1,0 +1,40 @@
+package liveindex
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+)
+
+const metricPrefix = "veclog_query_list_"
+
+type metrics struct {
+	searches, exactFallbacks          prometheus.Counter
+	probes, scannedRows, rescoredRows prometheus.Counter
+	loadedRows, reassignedRows        prometheus.Counter
+	sweeps, calibrations, evictions   prometheus.Counter
+}
+
+func newMetrics(n *Node) *metrics {
+	registerGauge := func(name, help string, getValue func() int64) {
+		n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	registerGauge("bytes", "Memory of the inverted lists and codebooks.", n.getByteCount)
+	registerGauge("summary_bytes", "Memory of the attribute summaries in the lists.", func() int64 { return n.sumLists((*postings.Lists).GetSummaryByteCount) })
+	registerGauge("entries", "Entries in the lists, including those of dead rows.", func() int64 { return n.sumLists((*postings.Lists).GetEntryCount) })
+	newCounter := func(name, help string) prometheus.Counter {
+		return n.Metrics.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	return &metrics{
+		searches:       newCounter("searches_total", "Searches that the lists answered."),
+		exactFallbacks: newCounter("exact_fallbacks_total", "Searches that were scanned exactly although they allowed the index."),
+		probes:         newCounter("probes_total", "Lists that searches scanned."),
+		scannedRows:    newCounter("scanned_rows_total", "Entries whose distance searches estimated."),
+		rescoredRows:   newCounter("rescored_rows_total", "Rows whose exact distance searches computed."),
+		loadedRows:     newCounter("loaded_rows_total", "Entries read from index files."),
+		reassignedRows: newCounter("reassigned_rows_total", "Stored rows that were encoded because no index file had their entry."),
+		sweeps:         newCounter("sweeps_total", "Passes that removed dead entries or changed the summaries."),
+		calibrations:   newCounter("calibrations_total", "Measurements of the recall."),
+		evictions:      newCounter("evictions_total", "Times that the lists of a codebook were discarded for lack of memory."),
+	}
+}

@@ -1,0 +1,92 @@
+// Package liveindex keeps a query node's inverted lists complete while rows arrive, shards move and codebooks
+// change. It also measures the recall, and asks for training. docs/index.md describes the design.
+package liveindex
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+// Config holds what the indexes of a node need from it.
+type Config struct {
+	Objects objectstore.Store
+	// UpdateIndex is metastore.Store.UpdateIndex.
+	UpdateIndex func(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error
+	Logger      *slog.Logger
+	Metrics     promauto.Factory
+	// GetMemoryLimit returns the bytes that all lists and codebooks may take at present.
+	GetMemoryLimit     func() int64
+	SummaryMemoryLimit int64
+	// TrainingRowCount is the size of a collection at which its index is first trained.
+	TrainingRowCount int64
+}
+
+// Node is the state that the indexes of all collections share.
+type Node struct {
+	Config
+	metrics *metrics
+	// buildSlots bounds the shards that are added to lists in the background.
+	buildSlots *semaphore.Weighted
+	// calibrationSlot lets one collection at a time measure its recall.
+	calibrationSlot *semaphore.Weighted
+	// generations is a set of *generation.
+	generations sync.Map
+	readahead   readaheadPolicy
+}
+
+// NewNode registers the metrics of config.
+func NewNode(config Config) *Node {
+	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkerCount())), calibrationSlot: semaphore.NewWeighted(1)}
+	n.metrics = newMetrics(n)
+	return n
+}
+
+// getUrgentWorkerCount is the parallelism of background work that searches are waiting for.
+func getUrgentWorkerCount() int { return max(1, processors.GetComputeWorkerCount()/4) }
+
+// getRoutineWorkerCount is the parallelism of background work that recurs under a steady load.
+func getRoutineWorkerCount() int { return max(1, processors.GetComputeWorkerCount()/12) }
+
+// runParallel calls run for each index below count, on workerCount goroutines, until one call fails.
+func runParallel(workerCount, count int, run func(index int) error) error {
+	var workers errgroup.Group
+	var nextIndex atomic.Int64
+	for range min(workerCount, count) {
+		workers.Go(func() error {
+			for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
+				if err := run(int(index)); err != nil {
+					nextIndex.Store(int64(count))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+func (n *Node) sumGenerations(getValue func(*generation) int64) (sum int64) {
+	for key := range n.generations.Range {
+		sum += getValue(key.(*generation))
+	}
+	return sum
+}
+
+func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
+	return n.sumGenerations(func(g *generation) int64 { return getValue(g.lists) })
+}
+
+func (n *Node) getByteCount() int64 {
+	return n.sumGenerations(func(g *generation) int64 { return g.lists.GetByteCount() + g.codebook.GetByteCount() })
+}

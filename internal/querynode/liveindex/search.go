@@ -1,0 +1,107 @@
+package liveindex
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+)
+
+// ErrNeedsExactSearch means that the lists cannot answer a search, or not as cheaply as a scan.
+var ErrNeedsExactSearch = errors.New("the search needs an exact scan")
+
+const (
+	// Evaluating a filter on a scattered row costs about as much as scanning filterCostRatio rows exactly.
+	filterCostRatio = 50
+	// The limit on evaluations is at least minFilteredRowCount, plus filteredRowsPerHit for each hit.
+	minFilteredRowCount = 32768
+	filteredRowsPerHit  = 16
+)
+
+// Query is a search that allows an approximate answer.
+type Query struct {
+	Vector      []float32
+	TopK        int
+	MaxDistance *float32
+	// Accept is nil, or the filter. Selector is nil, or selects at least the rows that Accept does.
+	Accept   func(replica.StoredRow) bool
+	Selector *attributeindex.Selector
+}
+
+// Search is one use of the lists. It must begin before its views are acquired.
+type Search struct {
+	generation   *generation
+	endSearch    func()
+	searcher     *searcher
+	probeFactor  float64
+	liveRowCount int64
+	isCovered    bool
+}
+
+// searcher is the buffers of one search.
+type searcher struct {
+	*postings.Searcher
+	views postings.Views
+}
+
+// BeginSearch returns ErrNeedsExactSearch if there are no lists, or only a scan reaches targetRecall, which is 0
+// for that of the index. Otherwise the caller must call End.
+func (c *Collection) BeginSearch(targetRecall float64) (*Search, error) {
+	metadata := c.metadata.Load()
+	probeFactor := getCurve(metadata.GetCalibration()).chooseProbeFactor(cmp.Or(targetRecall, metadata.GetTargetRecall()))
+	// Lists are closed only after they have stopped serving.
+	for g := c.serving.Load(); g != nil && metadata != nil && !math.IsInf(probeFactor, 1); g = c.serving.Load() {
+		if endSearch, isOpen := g.lists.BeginSearch(); isOpen {
+			return &Search{generation: g, endSearch: endSearch, searcher: g.searchers.Get().(*searcher), probeFactor: probeFactor, isCovered: true}, nil
+		}
+	}
+	return nil, ErrNeedsExactSearch
+}
+
+// AddView includes a shard in the search. view must not move until End.
+func (s *Search) AddView(source *Shard, view *replica.View) {
+	m := source.findMember(s.generation)
+	if s.isCovered = s.isCovered && m.covers(view); s.isCovered {
+		s.searcher.views.SetView(m.slot, source.id.Index, view)
+		s.liveRowCount += view.LiveRowCount()
+	}
+}
+
+// FindHits returns a result that is valid until End, or ErrNeedsExactSearch.
+func (s *Search) FindHits(ctx context.Context, query *Query) (result postings.Result, err error) {
+	g, c := s.generation, s.generation.collection
+	if s.isCovered {
+		summaries := query.Selector.NewSummaryFilter()
+		if summaries != nil && c.summaries.recordUse(summaries.Keys()) {
+			g.sweepRequested.Notify()
+		}
+		result, err = s.searcher.Search(ctx, s.searcher.views, &postings.Query{
+			Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance, ProbeFactor: s.probeFactor,
+			Accept: query.Accept, Summaries: summaries,
+			MaxFilteredRowCount: max(int(s.liveRowCount/filterCostRatio), minFilteredRowCount+filteredRowsPerHit*query.TopK),
+		})
+	}
+	if !s.isCovered || errors.Is(err, postings.ErrFilterTooSelective) {
+		c.metrics.exactFallbacks.Inc()
+		return postings.Result{}, ErrNeedsExactSearch
+	}
+	if query.Accept == nil && c.isLeader.Load() {
+		c.queries.offerQuery(query.Vector)
+	}
+	c.metrics.searches.Inc()
+	c.metrics.probes.Add(float64(result.ProbeCount))
+	c.metrics.scannedRows.Add(float64(result.ScannedRowCount))
+	c.metrics.rescoredRows.Add(float64(result.RescoredRowCount))
+	return result, err
+}
+
+// End lets the lists reclaim what the search could read.
+func (s *Search) End() {
+	clear(s.searcher.views)
+	s.generation.searchers.Put(s.searcher)
+	s.endSearch()
+}

@@ -1,0 +1,189 @@
+package liveindex
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
+)
+
+// maxBlockingRowCount is how far behind a background build may be when it pauses the shard's log to finish.
+const maxBlockingRowCount = 64
+
+// Shard adds the rows of one shard replica to the lists of every generation.
+type Shard struct {
+	collection *Collection
+	id         shard.ID
+	// acquireView fails while the shard has no replica. The view need not be fresh.
+	acquireView func() (replica.View, bool)
+	// ServingChanged signals a change of Collection.IsServing.
+	ServingChanged wait.Signal
+
+	// mutex is held from the addition of a record's rows until the replica has applied the record. A member that
+	// joins under it therefore misses no row.
+	mutex sync.Mutex
+	// members is replaced under mutex, never modified.
+	members atomic.Pointer[[]*member]
+	// resetCount tells a background build that the replica which it has read is gone.
+	resetCount atomic.Uint64
+	// liveRowCount is that of the latest view that a background task has seen.
+	liveRowCount atomic.Int64
+}
+
+// AddShard registers a shard that has no replica yet. The caller must close the result.
+func (c *Collection) AddShard(shardIndex uint32, acquireView func() (replica.View, bool)) *Shard {
+	s := &Shard{collection: c, id: shard.ID{Collection: c.schema.Id, Index: shardIndex}, acquireView: acquireView, ServingChanged: wait.NewSignal()}
+	s.members.Store(new([]*member))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.shards[s] = true
+	return s
+}
+
+// Close is Reset for a shard that will have no further replica.
+func (s *Shard) Close() {
+	s.Reset()
+	s.collection.mutex.Lock()
+	defer s.collection.mutex.Unlock()
+	delete(s.collection.shards, s)
+}
+
+// Reset gives up the shard's entries. The shard must have no replica.
+func (s *Shard) Reset() {
+	s.resetCount.Add(1)
+	s.removeMembers(func(*member) bool { return true })
+}
+
+func (s *Shard) findMember(g *generation) *member {
+	for _, m := range *s.members.Load() {
+		if m.generation == g {
+			return m
+		}
+	}
+	return nil
+}
+
+func (s *Shard) removeMembers(shouldRemove func(*member) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.removeMembersLocked(shouldRemove)
+}
+
+func (s *Shard) removeMembersLocked(shouldRemove func(*member) bool) {
+	previous := *s.members.Load()
+	s.members.Store(new(slices.DeleteFunc(slices.Clone(previous), shouldRemove)))
+	for _, m := range previous {
+		if shouldRemove(m) {
+			m.retire()
+		}
+	}
+}
+
+func (s *Shard) attachMemberLocked(m *member) {
+	m.firstCovered = m.lastCovered.Load()
+	s.members.Store(new(append(slices.Clip(*s.members.Load()), m)))
+}
+
+// ApplyRecord adds the record's rows to the lists, and then calls apply. Searches ignore an entry until their view has its row.
+func (s *Shard) ApplyRecord(firstPosition uint64, committed record.Record, apply func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range *s.members.Load() {
+		m.addRecord(firstPosition, committed)
+	}
+	return apply()
+}
+
+// AddRebuiltRows adds the rows of view that the lists lack. The caller has rebuilt a replica that is not attached
+// to the shard yet. After a failure the shard is searched exactly until a background build has added it.
+func (s *Shard) AddRebuiltRows(ctx context.Context, view *replica.View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.liveRowCount.Store(view.LiveRowCount())
+	for _, g := range s.collection.listGenerations() {
+		if err := s.addRebuiltRowsLocked(ctx, g, view); err != nil && ctx.Err() == nil && g.ctx.Err() == nil {
+			s.collection.logger.Warn("cannot add a rebuilt shard to the lists", "shard", s.id.Index, "error", err)
+		}
+	}
+}
+
+func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *generation, view *replica.View) (err error) {
+	ctx, cancel := wait.JoinContexts(ctx, g.ctx)
+	defer cancel()
+	m := s.findMember(g)
+	if m != nil {
+		if err = m.addStoredRows(ctx, view); err != nil {
+			s.removeMembersLocked(func(other *member) bool { return other == m })
+		}
+		return err
+	}
+	if m, err = newMember(g, s.id); err != nil {
+		return err
+	}
+	if err = m.addStoredRows(ctx, view); err != nil {
+		m.retire()
+		return err
+	}
+	s.attachMemberLocked(m)
+	return nil
+}
+
+// joinInBackground adds the shard's rows to g while the log continues. It gives up without an error if the shard
+// is being rebuilt.
+func (s *Shard) joinInBackground(g *generation) error {
+	resetCount := s.resetCount.Load()
+	var m *member
+	isAttached := false
+	defer func() {
+		if m != nil && !isAttached {
+			m.retire()
+		}
+	}()
+	addCurrentRows := func() (addedCount uint64, isLoaded bool, err error) {
+		view, isLoaded := s.acquireView()
+		if !isLoaded {
+			return 0, false, nil
+		}
+		defer view.Release()
+		if m == nil {
+			if m, err = newMember(g, s.id); err != nil {
+				return 0, true, err
+			}
+		}
+		previous := m.lastCovered.Load()
+		err = m.addStoredRows(g.ctx, &view)
+		return m.lastCovered.Load() - previous, true, err
+	}
+	// A pass that is no shorter than the previous one means that the log is as fast as the build.
+	for previousCount := ^uint64(0); ; {
+		addedCount, isLoaded, err := addCurrentRows()
+		if !isLoaded || err != nil {
+			return err
+		}
+		if addedCount <= maxBlockingRowCount || addedCount >= previousCount {
+			break
+		}
+		previousCount = addedCount
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isLoaded, err := addCurrentRows()
+	if isAttached = isLoaded && err == nil && s.resetCount.Load() == resetCount && s.findMember(g) == nil; isAttached {
+		s.attachMemberLocked(m)
+	}
+	return err
+}
+
+// countNeededEntries estimates the entries of the shard that a sweep would keep.
+func (s *Shard) countNeededEntries() int64 {
+	if view, isLoaded := s.acquireView(); isLoaded {
+		s.liveRowCount.Store(view.LiveRowCount())
+		view.Release()
+	}
+	return s.liveRowCount.Load()
+}

@@ -1,0 +1,85 @@
+package liveindex
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+)
+
+const (
+	// A codebook is replaced once the collection has grown retrainingGrowth times, which doubles the best list count,
+	// or once drift has made the lists, and so a search, retrainingImbalance times as large as they were.
+	retrainingGrowth    = 4
+	retrainingImbalance = 1.3
+	metadataTimeout     = 5 * time.Second
+)
+
+// trainingInputs is what the decision to train depends on.
+type trainingInputs struct {
+	metadata *metapb.Index
+	// liveRowCount is an estimate for the whole collection.
+	liveRowCount, trainingRowCount int64
+	isCodebookLost                 bool
+	// imbalance is 0 unless the lists of the current codebook are complete.
+	imbalance float64
+}
+
+// findTrainingReason returns an empty string if no training is needed.
+func findTrainingReason(in trainingInputs) string {
+	codebook, calibration := in.metadata.Codebook, in.metadata.Calibration
+	switch {
+	case in.metadata.TrainingRequest != nil || in.metadata.NextCodebook != nil || in.liveRowCount == 0:
+		return ""
+	case in.isCodebookLost:
+		return "the codebook is missing or corrupt"
+	case in.liveRowCount < in.trainingRowCount:
+		return ""
+	case codebook == nil:
+		return fmt.Sprintf("the collection has reached %d rows", in.trainingRowCount)
+	case in.liveRowCount >= retrainingGrowth*int64(codebook.RowCount):
+		return fmt.Sprintf("the collection has grown from %d to %d rows", codebook.RowCount, in.liveRowCount)
+	case calibration.GetCodebookId() == codebook.Id && in.imbalance > retrainingImbalance*calibration.ListImbalance:
+		return fmt.Sprintf("the imbalance of the lists has grown from %.2f to %.2f", calibration.ListImbalance, in.imbalance)
+	}
+	return ""
+}
+
+// requestTrainingIfNeeded takes the error of the latest attempt to build the lists.
+func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *metapb.Index, buildErr error) {
+	if !c.isLeader.Load() {
+		return
+	}
+	// Keys are hashed, so the loaded shards are a sample of the collection.
+	rowCount, shardCount := countLiveRows(c.listShards())
+	inputs := trainingInputs{
+		metadata: metadata, liveRowCount: rowCount * int64(c.schema.ShardCount) / int64(max(shardCount, 1)),
+		trainingRowCount: c.TrainingRowCount, isCodebookLost: indexfile.IsLost(buildErr),
+	}
+	if serving := c.serving.Load(); serving != nil && serving.id == metadata.Codebook.GetId() {
+		inputs.imbalance = serving.lists.ComputeImbalance()
+	}
+	reason := findTrainingReason(inputs)
+	if reason == "" {
+		return
+	}
+	err := c.updateMetadata(ctx, metadata.Codebook.GetId(), func(index *metapb.Index) bool {
+		if index.Id != metadata.Id || index.TrainingRequest != nil || index.NextCodebook != nil {
+			return false
+		}
+		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.liveRowCount), Reason: reason}
+		return true
+	})
+	if err != nil && ctx.Err() == nil {
+		c.logger.Warn("cannot request the training of the index", "reason", reason, "error", err)
+	}
+}
+
+// updateMetadata calls update only while codebookID, which may be 0, is the current one.
+func (c *Collection) updateMetadata(ctx context.Context, codebookID uint64, update func(*metapb.Index) (isChanged bool)) error {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	return c.UpdateIndex(ctx, c.schema.Id, func(index *metapb.Index) bool { return index.Codebook.GetId() == codebookID && update(index) })
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package postings
+
+func requestHugePages([]byte) {}

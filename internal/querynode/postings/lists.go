@@ -1,0 +1,210 @@
+// Package postings holds the inverted lists of one codebook on one query node, across its shards and segments.
+//
+// An entry names its row by log position, so sealing, handoff, spilling and compaction do not touch the lists. The
+// lists hold a superset of the live rows, and a search decides against its own views which entries are live.
+// The package has no goroutines, clocks or I/O. docs/index.md describes the design.
+package postings
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/ivf"
+)
+
+// Slot identifies one load of a shard. A shard that is loaded again gets another, so that no row has two entries.
+type Slot uint16
+
+// reference is a slot in the upper bits and a log position in the lower positionBits.
+type reference uint64
+
+const positionBits = 48
+
+func newReference(slot Slot, position uint64) reference {
+	return reference(slot)<<positionBits | reference(position)
+}
+
+func (r reference) getSlot() Slot       { return Slot(r >> positionBits) }
+func (r reference) getPosition() uint64 { return uint64(r) & (1<<positionBits - 1) }
+
+// Row is one insert with the output of ivf.Encoder.EncodeRow.
+type Row struct {
+	Position        uint64
+	List            uint32
+	Entry           []byte
+	Key, Attributes []byte
+}
+
+// list is one inverted list. Readers take no lock: they load the state, then its row count.
+type list struct {
+	// mutex serializes the writers.
+	mutex sync.Mutex
+	state atomic.Pointer[listState]
+}
+
+// listState is replaced when the list gains a page or is rewritten. The rows below rowCount never change.
+type listState struct {
+	rowCount atomic.Int32
+	pages    []page
+	// summaries[i] has the value of summaryKeys[i] for each row that the pages can hold.
+	summaryKeys []attributeindex.SummaryKey
+	summaries   [][]uint64
+}
+
+func (s *listState) getReference(row int) reference {
+	return s.pages[row/pageRowCount].references[row%pageRowCount]
+}
+
+// findSummaries returns nil if the list has no column for key.
+func (s *listState) findSummaries(key attributeindex.SummaryKey) []uint64 {
+	if index := slices.Index(s.summaryKeys, key); index >= 0 {
+		return s.summaries[index]
+	}
+	return nil
+}
+
+// Lists is safe for concurrent use, except that calls of Sweep and Close must be serial.
+type Lists struct {
+	codebook   *ivf.Codebook
+	lists      []list
+	arena      arena
+	readers    readerEpochs
+	entryCount atomic.Int64
+	// summaryCount is the capacity of all summary columns.
+	summaryCount atomic.Int64
+
+	slotMutex sync.Mutex
+	slotCount int
+	// retiredSlots still have entries. A sweep removes those and moves the slots to freeSlots.
+	retiredSlots, freeSlots []Slot
+}
+
+// New returns empty lists with columns for summaryKeys, which must not change afterwards. The caller must close them.
+func New(codebook *ivf.Codebook, summaryKeys []attributeindex.SummaryKey) *Lists {
+	l := &Lists{codebook: codebook, lists: make([]list, codebook.ListCount())}
+	l.arena.pageSize = getPageSize(codebook)
+	for index := range l.lists {
+		l.lists[index].state.Store(&listState{summaryKeys: summaryKeys, summaries: make([][]uint64, len(summaryKeys))})
+	}
+	return l
+}
+
+func getPageSize(codebook *ivf.Codebook) int {
+	return referencesSize + pageRowCount/ivf.BlockRowCount*codebook.BlockSize()
+}
+
+// EstimateByteCount returns the memory of lists with rowCount entries and no summaries.
+func EstimateByteCount(codebook *ivf.Codebook, rowCount int64) int64 {
+	return (rowCount/pageRowCount + int64(codebook.ListCount()/2)) * int64(getPageSize(codebook))
+}
+
+// Close waits for running searches and frees the memory. No call of Add may be running or follow.
+func (l *Lists) Close() {
+	l.readers.close()
+	l.arena.close()
+}
+
+// BeginSearch keeps the entries of every row that is live in a view acquired after the call, until endSearch is
+// called. It fails after Close.
+func (l *Lists) BeginSearch() (endSearch func(), isOpen bool) {
+	readers := l.readers.beginRead()
+	if readers == nil {
+		return nil, false
+	}
+	return readers.Done, true
+}
+
+// GetByteCount returns the memory of the entries.
+func (l *Lists) GetByteCount() int64 { return l.arena.touchedBytes.Load() }
+
+// GetSummaryByteCount returns the memory of the summary columns.
+func (l *Lists) GetSummaryByteCount() int64 { return 8 * l.summaryCount.Load() }
+
+// GetEntryCount includes the entries of dead rows.
+func (l *Lists) GetEntryCount() int64 { return l.entryCount.Load() }
+
+// ComputeImbalance returns the expected size of a row's list relative to the mean size, not counting the row
+// itself. It is about 1 for rows that are spread uniformly, and the cost of a search grows in proportion to it.
+func (l *Lists) ComputeImbalance() float64 {
+	var sum, pairSum float64
+	for index := range l.lists {
+		size := float64(l.lists[index].state.Load().rowCount.Load())
+		sum, pairSum = sum+size, pairSum+size*(size-1)
+	}
+	return max(1, float64(len(l.lists))*pairSum/max(1, sum*sum))
+}
+
+var errNoFreeSlot = errors.New("all slots of the inverted lists are in use until the next sweep")
+
+// AllocateSlot returns a slot without entries.
+func (l *Lists) AllocateSlot() (Slot, error) {
+	l.slotMutex.Lock()
+	defer l.slotMutex.Unlock()
+	if last := len(l.freeSlots) - 1; last >= 0 {
+		slot := l.freeSlots[last]
+		l.freeSlots = l.freeSlots[:last]
+		return slot, nil
+	}
+	if l.slotCount > math.MaxUint16 {
+		return 0, errNoFreeSlot
+	}
+	l.slotCount++
+	return Slot(l.slotCount - 1), nil
+}
+
+// RetireSlot lets the next sweep remove the slot's entries. No Add to the slot may be running or follow, and no
+// search that begins later may use it.
+func (l *Lists) RetireSlot(slot Slot) {
+	l.slotMutex.Lock()
+	defer l.slotMutex.Unlock()
+	l.retiredSlots = append(l.retiredSlots, slot)
+}
+
+// Add appends an entry for row, whose position must be new to slot.
+func (l *Lists) Add(slot Slot, row *Row) {
+	target := &l.lists[row.List]
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	previous := target.state.Load()
+	state, index := l.writeEntry(previous, newReference(slot, row.Position), row.Entry)
+	for column, key := range state.summaryKeys {
+		state.summaries[column][index] = key.Encode(row.Key, row.Attributes)
+	}
+	state.rowCount.Store(int32(index + 1))
+	if state != previous {
+		target.state.Store(state)
+	}
+	l.entryCount.Add(1)
+}
+
+// writeEntry writes the row after the last one, in state or in a larger copy of it. The caller raises the row count.
+func (l *Lists) writeEntry(state *listState, row reference, entry []byte) (_ *listState, index int) {
+	if index = int(state.rowCount.Load()); index == len(state.pages)*pageRowCount {
+		state = l.addPage(state)
+	}
+	state.pages[index/pageRowCount].references[index%pageRowCount] = row
+	l.codebook.PutEntry(l.getBlock(state, index), index%ivf.BlockRowCount, entry)
+	return state, index
+}
+
+// addPage shares memory with previous, whose readers access no row past its own row count.
+func (l *Lists) addPage(previous *listState) *listState {
+	next := &listState{pages: append(previous.pages, l.arena.allocatePage()), summaryKeys: previous.summaryKeys}
+	next.rowCount.Store(previous.rowCount.Load())
+	for _, column := range previous.summaries {
+		grown := append(column, make([]uint64, pageRowCount)...)
+		l.summaryCount.Add(int64(cap(grown) - cap(column)))
+		next.summaries = append(next.summaries, grown)
+	}
+	return next
+}
+
+// getBlock returns the block that holds row.
+func (l *Lists) getBlock(state *listState, row int) []byte {
+	size := l.codebook.BlockSize()
+	return state.pages[row/pageRowCount].getBlocks(row%pageRowCount/ivf.BlockRowCount*size, size)
+}

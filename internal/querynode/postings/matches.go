@@ -1,0 +1,138 @@
+package postings
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+)
+
+// ErrFilterTooSelective means that a search has evaluated its filter on Query.MaxFilteredRowCount rows.
+var ErrFilterTooSelective = errors.New("the filter rejects too many candidates for a search of the index")
+
+// filterGroupSize is the number of rows whose attributes are loaded together.
+const filterGroupSize = 32
+
+// match is a live row that passes the filter.
+type match struct {
+	row       replica.StoredRow
+	reference reference
+	estimate  float32
+	rank      uint32
+	// distance is valid if isRescored.
+	distance   float32
+	isRescored bool
+}
+
+// matchFinder lists the matches of the scanned lists in the order of their estimates. What it returns depends only
+// on the live rows: dead entries, the order of entries and missing summaries change only the work.
+type matchFinder struct {
+	scanner  listScanner
+	selector candidateSelector
+	views    Views
+	query    *Query
+	// matches ascend, and hold every match of the scanned lists whose estimate is at most completeThrough.
+	matches          []match
+	completeThrough  float32
+	filteredRowCount int
+	verifier         replica.RowVerifier
+	touchedSum       byte
+}
+
+func (f *matchFinder) startQuery(views Views, query *Query) {
+	f.scanner.startQuery(query.Vector, query.Summaries)
+	f.views, f.query, f.filteredRowCount, f.verifier = views, query, 0, replica.RowVerifier{}
+}
+
+// finishQuery drops the references to the caller's memory.
+func (f *matchFinder) finishQuery() {
+	clear(f.matches)
+	f.views, f.query, f.matches = nil, nil, f.matches[:0]
+}
+
+func (f *matchFinder) scanLists(probeCount int) {
+	f.scanner.scanLists(probeCount)
+	f.completeThrough = -infinity
+}
+
+// findMatches returns the count matches with the lowest estimates, or all if the scanned lists have fewer.
+func (f *matchFinder) findMatches(ctx context.Context, count int) ([]match, error) {
+	for batchSize := max(count+count/4, 2*filterGroupSize); ; batchSize *= 4 {
+		limit := infinity
+		if len(f.matches) >= count {
+			limit = f.matches[count-1].estimate
+		}
+		if f.completeThrough >= limit {
+			return f.matches[:min(count, len(f.matches))], nil
+		}
+		var taken []candidate
+		taken, f.completeThrough = f.selector.takeCandidates(&f.scanner, batchSize, limit)
+		for group := range slices.Chunk(taken, filterGroupSize) {
+			var rows [filterGroupSize]match
+			for index, row := range group {
+				block := &f.scanner.blocks[row.index/ivf.BlockRowCount]
+				rows[index] = match{reference: block.references[row.index%ivf.BlockRowCount], estimate: row.estimate, rank: block.rank}
+			}
+			var err error
+			if f.matches, err = f.appendMatches(ctx, f.matches, rows[:len(group)]); err != nil {
+				return nil, err
+			}
+		}
+		slices.SortFunc(f.matches, f.compareMatches)
+	}
+}
+
+// compareMatches breaks ties by shard and position, because slots differ between loads.
+func (f *matchFinder) compareMatches(left, right match) int {
+	if left.estimate != right.estimate {
+		return cmp.Compare(left.estimate, right.estimate)
+	}
+	return cmp.Or(cmp.Compare(f.views[left.reference.getSlot()].ShardIndex, f.views[right.reference.getSlot()].ShardIndex),
+		cmp.Compare(left.reference.getPosition(), right.reference.getPosition()))
+}
+
+// appendOwnMatches appends the matches that have the entry of the query itself. findMatches returns none of them.
+func (f *matchFinder) appendOwnMatches(ctx context.Context, output []match) (_ []match, err error) {
+	for group := range slices.Chunk(f.scanner.ownRows, filterGroupSize) {
+		var rows [filterGroupSize]match
+		for index, row := range group {
+			rows[index].reference = row
+		}
+		if output, err = f.appendMatches(ctx, output, rows[:len(group)]); err != nil {
+			return output, err
+		}
+	}
+	return output, nil
+}
+
+// appendMatches appends those of rows that are live and pass the filter.
+func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) ([]match, error) {
+	live := rows[:0]
+	for _, row := range rows {
+		var isLive bool
+		if row.row, isLive = f.views.findLiveRow(row.reference); isLive {
+			live = append(live, row)
+		}
+	}
+	if f.query.Accept == nil {
+		return append(output, live...), nil
+	}
+	if f.filteredRowCount += len(live); f.filteredRowCount > f.query.MaxFilteredRowCount {
+		return output, ErrFilterTooSelective
+	}
+	for index := range live {
+		f.touchedSum += live[index].row.PrefetchFields()
+	}
+	for _, row := range live {
+		if err := f.verifier.VerifyFields(row.row); err != nil {
+			return output, err
+		}
+		if f.query.Accept(row.row) {
+			output = append(output, row)
+		}
+	}
+	return output, ctx.Err()
+}

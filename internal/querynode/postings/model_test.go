@@ -1,0 +1,346 @@
+package postings_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/feature"
+	"github.com/gunnarsen-visual/veclog/internal/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+const (
+	modelShardCount = 3
+	modelKeyCount   = 900
+)
+
+var modelFilters = []string{"", "", "attributes.group < 50.0", "attributes.group == 7.0", "attributes.group > 1000.0", `"b" in attributes.tags`, `key.endsWith("7")`}
+
+// modelShard is a log and one replica of it.
+type modelShard struct {
+	log      replicatest.Log
+	replica  *replica.Replica
+	segments replicatest.SegmentSet
+	slot     postings.Slot
+}
+
+// model drives lists as a query node does, on one goroutine.
+type model struct {
+	*testing.T
+	random    *rand.Rand
+	space     vector.Space
+	generator *synthetic.Generator
+	codebook  *ivf.Codebook
+	lists     *postings.Lists
+	allocator replicatest.Allocator
+	shards    [modelShardCount]modelShard
+	sweep     *postings.Sweep
+}
+
+func newModel(t *testing.T, seed uint64) *model {
+	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0))}
+	m.space = vector.Space{Dimension: []int{3, 16, 70}[seed%3], Metric: []vector.Metric{vector.L2, vector.Cosine, vector.Dot}[seed/3%3]}
+	m.generator = synthetic.New(seed, m.space.Dimension)
+	trainer := ivf.NewTrainer(m.space, 150, seed)
+	for range 2000 {
+		trainer.AddRow(m.drawVector())
+	}
+	var err error
+	m.codebook, err = trainer.Train(t.Context(), 1)
+	require.NoError(t, err)
+	m.lists = postings.New(m.codebook, nil)
+	t.Cleanup(m.lists.Close)
+	for index := range m.shards {
+		s := &m.shards[index]
+		s.log = replicatest.Log{Dimension: m.space.Dimension, FeatureVersion: feature.Latest}
+		s.segments = replicatest.SegmentSet{Allocator: &m.allocator, Space: m.space}
+		s.replica = replica.New(replica.Config{Space: m.space, Allocator: &m.allocator, HashKey: xxhash.Sum64, MinChunkSize: 4096, MaxChunkSize: 32768})
+		s.slot = m.allocateSlot(m.lists)
+	}
+	return m
+}
+
+func (m *model) allocateSlot(lists *postings.Lists) postings.Slot {
+	slot, err := lists.AllocateSlot()
+	require.NoError(m, err)
+	return slot
+}
+
+// drawVector returns a duplicate or near-duplicate of one of two vectors a third of the time.
+func (m *model) drawVector() []float32 {
+	values := make([]float32, m.space.Dimension)
+	if m.random.IntN(3) > 0 {
+		m.generator.FillRow(values, m.random.Uint64())
+	} else if m.generator.FillRow(values, m.random.Uint64N(2)); m.random.IntN(2) == 0 {
+		values[0] += 1e-4 * m.random.Float32()
+	}
+	return values
+}
+
+func (m *model) addEntry(lists *postings.Lists, slot postings.Slot, position uint64, row record.Row) {
+	entry := make([]byte, m.codebook.EntrySize())
+	list := m.codebook.NewEncoder().EncodeRow(vector.AsFloats(row.Vector), entry)
+	lists.Add(slot, &postings.Row{Position: position, List: list, Entry: entry, Key: row.Key, Attributes: row.Attributes})
+}
+
+func (m *model) addLiveRows(lists *postings.Lists, slot postings.Slot, s *modelShard) {
+	// The order of a map differs from that of the log.
+	for _, position := range s.log.Replay(s.log.Head()) {
+		m.addEntry(lists, slot, position, s.log.GetRow(position))
+	}
+}
+
+func (m *model) writeRows(shardIndex int) {
+	s, rows := &m.shards[shardIndex], make([]record.Row, 1+m.random.IntN(300))
+	for index := range rows {
+		rows[index] = record.Row{Key: fmt.Appendf(nil, "%d-%d", shardIndex, m.random.IntN(modelKeyCount)), Deleted: m.random.IntN(8) == 0}
+		if row := &rows[index]; !row.Deleted {
+			row.Vector = vector.AsBytes(m.drawVector())
+			row.Attributes = encodeAttributes(map[string]any{"group": m.random.IntN(100), "tags": []string{"a", "b"}[:1+m.random.IntN(9)/8]})
+			m.addEntry(m.lists, s.slot, s.log.Head()+uint64(index)+1, *row)
+		}
+	}
+	s.log.Append(rows...)
+	require.NoError(m, s.replica.Apply(s.replica.Applied()+1, s.log.GetRecordAfter(s.replica.Applied())))
+}
+
+// compactShard hands off to one segment that holds only the live rows, which empties the superseded set.
+func (m *model) compactShard(s *modelShard) {
+	if s.log.Head() == 0 {
+		return
+	}
+	version, live := s.replica.Manifest().Version+1, s.log.Replay(s.log.Head())
+	entry, data, err := s.log.EncodeSegment(manifest.SegmentID{End: s.log.Head(), Epoch: 1, Sequence: version},
+		func(position uint64) bool { return live[string(s.log.GetRow(position).Key)] == position })
+	require.NoError(m, err)
+	next := manifest.Manifest{Version: version, Checkpoint: s.log.Head(), Segments: []manifest.Segment{entry}}
+	segments, err := s.segments.LoadManifest(next, func(manifest.SegmentID) ([]byte, error) { return data, nil })
+	require.NoError(m, err)
+	require.NoError(m, s.replica.Install(next, segments))
+}
+
+func (m *model) reloadShard(s *modelShard) {
+	m.lists.RetireSlot(s.slot)
+	s.slot = m.allocateSlot(m.lists)
+	m.addLiveRows(m.lists, s.slot, s)
+}
+
+func (m *model) acquireViews() (views []replica.View, slots postings.Views) {
+	views = make([]replica.View, modelShardCount)
+	for index := range m.shards {
+		views[index] = m.shards[index].replica.AcquireView()
+		slots.SetView(m.shards[index].slot, uint32(index), &views[index])
+	}
+	return views, slots
+}
+
+func runSerially(count int, run func(int)) {
+	for index := range count {
+		run(index)
+	}
+}
+
+// runSweepStep omits one view half of the time, as for a shard that is being rebuilt.
+func (m *model) runSweepStep() {
+	if m.sweep == nil {
+		var keys []attributeindex.SummaryKey
+		for _, expression := range modelFilters[2:6] {
+			for _, key := range compileFilter(m, expression).GetSelector().NewSummaryFilter().Keys() {
+				if m.random.IntN(2) == 0 && !slices.Contains(keys, key) {
+					keys = append(keys, key)
+				}
+			}
+		}
+		m.sweep = m.lists.StartSweep(keys)
+	}
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	if m.random.IntN(2) == 0 {
+		slots[m.shards[0].slot] = postings.ShardView{}
+	}
+	if m.sweep.RunStep(slots, 2000, runSerially) {
+		m.sweep = nil
+	}
+}
+
+type keyedHit struct {
+	key      string
+	distance float32
+}
+
+func copyHits(hits []replica.Hit) (copied []keyedHit) {
+	for _, hit := range hits {
+		copied = append(copied, keyedHit{string(hit.GetKey()), hit.Distance})
+	}
+	return copied
+}
+
+func (m *model) searchLists(lists *postings.Lists, slots postings.Views, query postings.Query) (hits []keyedHit, isExact bool) {
+	result, err := lists.NewSearcher(m.space.ComputeDistances).Search(context.Background(), slots, &query)
+	require.NoError(m, err)
+	return copyHits(result.Hits), result.IsExact
+}
+
+// checkSearches compares searches with exact ones, and with those of lists that have no history.
+func (m *model) checkSearches() (approximateCount int) {
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	var sources replica.SourceList
+	sources.Reset(views)
+	rebuilt := postings.New(m.codebook, nil)
+	defer rebuilt.Close()
+	var rebuiltSlots postings.Views
+	for index := range slices.Backward(m.shards[:]) {
+		slot := m.allocateSlot(rebuilt)
+		m.addLiveRows(rebuilt, slot, &m.shards[index])
+		rebuiltSlots.SetView(slot, uint32(index), &views[index])
+	}
+	for range 20 {
+		query := postings.Query{Vector: m.drawVector(), TopK: []int{1, 10, 200}[m.random.IntN(3)], ProbeFactor: []float64{1.5, 6}[m.random.IntN(2)]}
+		var ownKey string
+		if row, isLive := views[m.random.IntN(modelShardCount)].ChooseRow(m.random.Uint64()); isLive && m.random.IntN(2) == 0 {
+			query.Vector, ownKey = row.GetVector(), string(row.GetKey())
+		}
+		attachFilter(m, &query, modelFilters[m.random.IntN(len(modelFilters))])
+		all := copyHits(searchExactly(m, m.space, &sources, postings.Query{Vector: query.Vector, TopK: modelShardCount * modelKeyCount, Accept: query.Accept})[0])
+		if len(all) > 0 && m.random.IntN(4) == 0 {
+			query.MaxDistance = &all[m.random.IntN(min(len(all), 50))].distance
+		}
+		hits, isExact := m.searchLists(m.lists, slots, query)
+		m.checkHits(query, hits, isExact, all, ownKey)
+		rebuiltHits, _ := m.searchLists(rebuilt, rebuiltSlots, query)
+		require.Equal(m, rebuiltHits, hits, "the result depends on the history of the lists")
+		if !isExact {
+			approximateCount++
+		}
+	}
+	return approximateCount
+}
+
+// checkHits takes every live row that passes the filter, in exact order.
+func (m *model) checkHits(query postings.Query, hits []keyedHit, isExact bool, all []keyedHit, ownKey string) {
+	if query.Accept != nil && len(all) < 128 {
+		require.True(m, isExact, "only %d rows pass the filter", len(all))
+	}
+	all = slices.DeleteFunc(slices.Clone(all), func(hit keyedHit) bool { return query.MaxDistance != nil && hit.distance > *query.MaxDistance })
+	remaining, expected := all, all[:min(len(all), query.TopK)]
+	for _, hit := range hits {
+		index := slices.Index(remaining, hit)
+		require.GreaterOrEqual(m, index, 0, "hit %v is dead, repeated, out of order, filtered out or has a wrong distance", hit)
+		remaining = remaining[index+1:]
+	}
+	if query.MaxDistance == nil || isExact {
+		require.Len(m, hits, len(expected))
+	}
+	if isExact && len(expected) > 0 {
+		require.Equal(m, expected, hits)
+	}
+	if index := slices.IndexFunc(expected, func(hit keyedHit) bool { return hit.key == ownKey }); index >= 0 {
+		require.Contains(m, hits, expected[index], "a row's own vector does not find it")
+	}
+}
+
+func TestSearchesMatchTheModel(t *testing.T) {
+	for seed := range uint64(9) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			m, approximateCount := newModel(t, seed), 0
+			for step := range 120 {
+				shardIndex := m.random.IntN(modelShardCount)
+				switch s, choice := &m.shards[shardIndex], m.random.IntN(12); {
+				case choice < 6:
+					m.writeRows(shardIndex)
+				case choice < 8:
+					m.compactShard(s)
+				case choice < 9:
+					m.reloadShard(s)
+				case choice < 10:
+					s.replica.FreezeActiveChunk()
+					m.allocator.SpillChunks(s.replica, s.replica.RetainFrozenChunks(1<<20))
+				default:
+					m.runSweepStep()
+				}
+				if step%15 == 14 {
+					approximateCount += m.checkSearches()
+				}
+			}
+			require.Positive(t, approximateCount)
+		})
+	}
+}
+
+func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
+	m := newModel(t, 1)
+	var byteCounts []int64
+	for range 6 {
+		for step := range 30 {
+			m.writeRows(step % modelShardCount)
+		}
+		m.reloadShard(&m.shards[0])
+		views, slots := m.acquireViews()
+		for sweep := m.lists.StartSweep(nil); !sweep.RunStep(slots, 1000, runSerially); {
+		}
+		require.Equal(t, views[0].LiveRowCount()+views[1].LiveRowCount()+views[2].LiveRowCount(), m.lists.GetEntryCount())
+		replica.ReleaseAll(views)
+		byteCounts = append(byteCounts, m.lists.GetByteCount())
+	}
+	require.Less(t, byteCounts[5], byteCounts[1]*5/4)
+}
+
+func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1)
+		m.writeRows(0)
+		endSearch, isOpen := m.lists.BeginSearch()
+		require.True(t, isOpen)
+		oldViews, oldSlots := m.acquireViews()
+		defer replica.ReleaseAll(oldViews)
+		query := postings.Query{Vector: m.drawVector(), TopK: modelKeyCount, ProbeFactor: 2}
+		expected, _ := m.searchLists(m.lists, oldSlots, query)
+		for range 20 {
+			m.writeRows(0)
+		}
+		views, slots := m.acquireViews()
+		defer replica.ReleaseAll(views)
+		go m.lists.StartSweep(nil).RunStep(slots, 1<<30, runSerially)
+		synctest.Wait()
+		actual, _ := m.searchLists(m.lists, oldSlots, query)
+		require.Equal(t, expected, actual)
+
+		endSearch()
+		synctest.Wait()
+		require.Equal(t, views[0].LiveRowCount(), m.lists.GetEntryCount())
+	})
+}
+
+func TestRecallHoldsForFiltersAndLargeTopK(t *testing.T) {
+	space := vector.Space{Dimension: 64, Metric: vector.Cosine}
+	c := newCorpus(t, synthetic.New(1, space.Dimension), space, 60_000)
+	measure := func(topK int, expression string) (totals searchTotals) {
+		for w := c.newWorkload(t, 150, topK, expression); totals.searchCount < len(w.queries); {
+			c.runSearch(t, w, 8, &totals)
+		}
+		return totals
+	}
+	unfiltered := measure(10, "")
+	require.Greater(t, unfiltered.getRecall(), 0.95)
+	require.Less(t, unfiltered.scannedCount/unfiltered.searchCount, 60_000/4)
+	require.Greater(t, measure(100, "").getRecall(), 0.95)
+	for _, expression := range []string{"attributes.random < 0.5", "attributes.random < 0.01", c.getComponentFilter(0.5), c.getComponentFilter(0.01)} {
+		require.Greater(t, measure(10, expression).getRecall(), 0.95, expression)
+	}
+}

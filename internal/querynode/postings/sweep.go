@@ -1,0 +1,170 @@
+package postings
+
+import (
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+)
+
+// ShardView is the view against which the entries of one slot are resolved.
+type ShardView struct {
+	// View is nil for a slot that the caller does not read.
+	View       *replica.View
+	ShardIndex uint32
+	// MaxPosition hides later rows from a search. It is at most the view's applied position.
+	MaxPosition uint64
+}
+
+// Views is indexed by slot. It may be shorter than the number of slots.
+type Views []ShardView
+
+// SetView makes view the one of slot, through its applied position.
+func (v *Views) SetView(slot Slot, shardIndex uint32, view *replica.View) {
+	if missingCount := int(slot) + 1 - len(*v); missingCount > 0 {
+		*v = append(*v, make(Views, missingCount)...)
+	}
+	(*v)[slot] = ShardView{view, shardIndex, view.Applied()}
+}
+
+// includes reports whether a view decides about row.
+func (v Views) includes(row reference) bool {
+	return int(row.getSlot()) < len(v) && row.getPosition() <= v[row.getSlot()].MaxPosition
+}
+
+func (v Views) findLiveRow(row reference) (_ replica.StoredRow, isLive bool) {
+	if !v.includes(row) {
+		return replica.StoredRow{}, false
+	}
+	return v[row.getSlot()].View.FindLiveRow(row.getPosition())
+}
+
+// Sweep is one pass over all lists that removes dead entries and gives every list the same summary columns.
+// It proceeds in steps, so that no view is held for long.
+type Sweep struct {
+	lists        *Lists
+	summaryKeys  []attributeindex.SummaryKey
+	retiredSlots []Slot
+	isRetired    []bool
+	nextList     int
+}
+
+// StartSweep returns a pass that leaves columns for exactly summaryKeys, which must not change afterwards.
+// An unfinished earlier pass is abandoned.
+func (l *Lists) StartSweep(summaryKeys []attributeindex.SummaryKey) *Sweep {
+	l.slotMutex.Lock()
+	defer l.slotMutex.Unlock()
+	s := &Sweep{lists: l, summaryKeys: summaryKeys, retiredSlots: slices.Clone(l.retiredSlots), isRetired: make([]bool, l.slotCount)}
+	for _, slot := range s.retiredSlots {
+		s.isRetired[slot] = true
+	}
+	return s
+}
+
+// RunStep rewrites the next lists, with about entryCount entries together, and reports whether the pass is complete.
+// No view that a search acquires after views may be older. runAll calls its second argument once for each index below its first.
+func (s *Sweep) RunStep(views Views, entryCount int, runAll func(count int, run func(index int))) (isComplete bool) {
+	l, firstList := s.lists, s.nextList
+	for ; s.nextList < len(l.lists) && entryCount > 0; s.nextList++ {
+		entryCount -= int(l.lists[s.nextList].state.Load().rowCount.Load())
+	}
+	// A search that began earlier may hold a view in which a row is still live.
+	l.readers.waitForReaders()
+	replacedPages := make([][]page, s.nextList-firstList)
+	runAll(len(replacedPages), func(index int) { replacedPages[index] = s.rewriteList(&l.lists[firstList+index], views) })
+	l.readers.waitForReaders()
+	l.arena.freeAll(slices.Concat(replacedPages...))
+	if s.nextList < len(l.lists) {
+		return false
+	}
+	l.slotMutex.Lock()
+	defer l.slotMutex.Unlock()
+	l.retiredSlots, l.freeSlots = l.retiredSlots[len(s.retiredSlots):], append(l.freeSlots, s.retiredSlots...)
+	return true
+}
+
+// retainedRow is a row of the list under rewrite. stored is valid if isResolved.
+type retainedRow struct {
+	index      int
+	stored     replica.StoredRow
+	isResolved bool
+}
+
+// rewriteList returns the pages that it has replaced. It holds the list's mutex only for the rows that are added meanwhile.
+func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
+	previous := target.state.Load()
+	rowCount := int(previous.rowCount.Load())
+	retained := s.findRetainedRows(previous, rowCount, views)
+	hasUnknownSummary := slices.ContainsFunc(previous.summaries, func(column []uint64) bool { return slices.Contains(column[:rowCount], 0) })
+	if len(retained) == rowCount && slices.Equal(previous.summaryKeys, s.summaryKeys) && !hasUnknownSummary {
+		return nil
+	}
+	rewrite := listRewrite{lists: s.lists, entry: make([]byte, s.lists.codebook.EntrySize())}
+	rewrite.next = &listState{summaryKeys: s.summaryKeys, summaries: make([][]uint64, len(s.summaryKeys))}
+	for index := range rewrite.next.summaries {
+		rewrite.next.summaries[index] = make([]uint64, 0, (len(retained)+pageRowCount-1)/pageRowCount*pageRowCount)
+	}
+	s.lists.countSummaries(rewrite.next, 1)
+	for _, row := range retained {
+		rewrite.copyRow(previous, row)
+	}
+
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	current := target.state.Load()
+	for index := rowCount; index < int(current.rowCount.Load()); index++ {
+		rewrite.copyRow(current, retainedRow{index: index})
+	}
+	target.state.Store(rewrite.next)
+	s.lists.entryCount.Add(int64(len(retained) - rowCount))
+	s.lists.countSummaries(current, -1)
+	return current.pages
+}
+
+func (l *Lists) countSummaries(state *listState, sign int) {
+	for _, column := range state.summaries {
+		l.summaryCount.Add(int64(sign * cap(column)))
+	}
+}
+
+// findRetainedRows keeps a row that no view decides about, unless its slot is retired.
+func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []retainedRow {
+	retained := make([]retainedRow, 0, rowCount)
+	for index := range rowCount {
+		row := state.getReference(index)
+		if int(row.getSlot()) < len(s.isRetired) && s.isRetired[row.getSlot()] {
+			continue
+		}
+		if stored, isLive := views.findLiveRow(row); isLive || !views.includes(row) {
+			retained = append(retained, retainedRow{index, stored, isLive})
+		}
+	}
+	return retained
+}
+
+// listRewrite builds a list's next state.
+type listRewrite struct {
+	lists    *Lists
+	next     *listState
+	entry    []byte
+	verifier replica.RowVerifier
+}
+
+// copyRow leaves a summary unknown if source lacks it and the row's attributes are not available.
+func (r *listRewrite) copyRow(source *listState, row retainedRow) {
+	r.lists.codebook.GetEntry(r.lists.getBlock(source, row.index), row.index%ivf.BlockRowCount, r.entry)
+	var index int
+	r.next, index = r.lists.writeEntry(r.next, source.getReference(row.index), r.entry)
+	for column, key := range r.next.summaryKeys {
+		var summary uint64
+		if previous := source.findSummaries(key); previous != nil {
+			summary = previous[row.index]
+		}
+		if summary == 0 && row.isResolved && r.verifier.VerifyFields(row.stored) == nil {
+			summary = key.Encode(row.stored.GetKey(), row.stored.GetAttributes())
+		}
+		r.next.summaries[column][index] = summary
+	}
+	r.next.rowCount.Store(int32(index + 1))
+}

@@ -1,0 +1,53 @@
+package querynode
+
+import (
+	"context"
+
+	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// getSpace returns the space for the segments and chunks that the loader creates.
+func (l *shardLoader) getSpace() vector.Space {
+	space := l.shard.space
+	space.OmitsCodes = l.omitsCodes
+	return space
+}
+
+// reloadSegments adds or removes the exact search's codes after the lists have stopped or started to serve. While
+// other shards are reloading it asks to be called again, so that handoffs continue. After an error, the next
+// handoff loads the remaining segments.
+func (l *shardLoader) reloadSegments(ctx context.Context) error {
+	if l.omitsCodes == l.index.IsServing() {
+		return nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, reloadWaitTimeout)
+	defer cancel()
+	if l.reloadSlots.Acquire(waitContext, 1) != nil {
+		l.shard.index.ServingChanged.Notify()
+		return ctx.Err()
+	}
+	defer l.reloadSlots.Release(1)
+
+	l.omitsCodes = !l.omitsCodes
+	var installed manifest.Manifest
+	l.shard.accessReplica(func(r *replica.Replica) {
+		r.SetOmitsCodes(l.omitsCodes)
+		installed = r.Manifest()
+	})
+	// Views still map the cached files, whose codes a load would overwrite.
+	l.releaseSegmentsExcept(manifest.Manifest{})
+	if err := l.cache.RetainSegments(l.shard.id, manifest.Manifest{}); err != nil {
+		return err
+	}
+	segments, err := l.loadSegments(ctx, installed)
+	if err != nil {
+		return err
+	}
+	// Holding the previous view moves the release of its segments out of the critical section.
+	previous, _ := l.shard.acquireReplicaView()
+	defer previous.Release()
+	l.shard.accessReplica(func(r *replica.Replica) { r.ReplaceSegments(segments) })
+	return nil
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"iter"
+
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// StoredRow locates one insert of a view. It is valid until the view is released, and the view must not move.
+type StoredRow struct {
+	part *part
+	view *View
+	row  int
+}
+
+// FindLiveRow returns the row at position if it is the latest version of a live key. Any position may be passed:
+// compaction removes the positions that it drops from the superseded set, so a row must also be stored.
+func (v *View) FindLiveRow(position uint64) (_ StoredRow, isLive bool) {
+	if position > v.applied || v.superseded.contains(position) {
+		return StoredRow{}, false
+	}
+	p, row, isStored := v.layout.locateRow(position)
+	return StoredRow{p, v, row}, isStored
+}
+
+// IterateLiveRows yields the live rows with positions in (start, end], in ascending order.
+func (v *View) IterateLiveRows(start, end uint64) iter.Seq[StoredRow] {
+	return func(yield func(StoredRow) bool) {
+		for index := range v.layout.parts {
+			p := &v.layout.parts[index]
+			row, _ := p.fields.findRow(max(start+1, p.firstPosition))
+			for endRow := p.getEndRow(v.applied); row < endRow; row++ {
+				position := p.getPosition(row)
+				if position > end || !v.superseded.contains(position) && !yield(StoredRow{p, v, row}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetStoredRow locates a row of the source.
+func (s *SourceRows) GetStoredRow(row int) StoredRow { return StoredRow{s.part, s.view, row} }
+
+// GetPosition returns the row's log position.
+func (r StoredRow) GetPosition() uint64 { return r.part.getPosition(r.row) }
+
+// GetKey returns the row's key, without verifying it.
+func (r StoredRow) GetKey() []byte { return r.part.fields.GetKey(r.row) }
+
+// GetAttributes returns the row's encoded attributes, without verifying them.
+func (r StoredRow) GetAttributes() []byte { return r.part.fields.GetAttributes(r.row) }
+
+// GetVector returns the row's vector, without verifying it.
+func (r StoredRow) GetVector() []float32 { return r.part.getVector(r.row) }
+
+// PrefetchFields starts to load the row's key and attributes. The result has no meaning, but keeps the loads.
+func (r StoredRow) PrefetchFields() byte { return r.part.fields.PrefetchRow(r.row) }
+
+// Hit is a row with its distance from a query.
+type Hit struct {
+	StoredRow
+	Distance float32
+}
+
+// LocateHits converts the hits of a scan of the list.
+func (l *SourceList) LocateHits(hits []vector.Hit) []Hit {
+	located := make([]Hit, len(hits))
+	for index, hit := range hits {
+		located[index] = Hit{l.Rows[hit.Source].GetStoredRow(hit.Row), hit.Distance}
+	}
+	return located
+}
+
+// ChooseRow returns the stored row that a random number selects, all with equal probability, if that row is live.
+func (v *View) ChooseRow(random uint64) (_ StoredRow, isLive bool) {
+	rowCount := 0
+	for index := range v.layout.parts {
+		rowCount += v.layout.parts[index].getEndRow(v.applied) - v.layout.parts[index].startRow
+	}
+	offset := int(random % uint64(max(rowCount, 1)))
+	for index := range v.layout.parts {
+		p := &v.layout.parts[index]
+		if row := p.startRow + offset; row < p.getEndRow(v.applied) {
+			return StoredRow{p, v, row}, !v.superseded.contains(p.getPosition(row))
+		}
+		offset -= p.getEndRow(v.applied) - p.startRow
+	}
+	return StoredRow{}, false
+}

@@ -1,0 +1,84 @@
+package querynode
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+// Searcher answers a query from one view of each of shards, which belong to one collection and must not be empty.
+type Searcher interface {
+	Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error)
+}
+
+// indexSearcher searches a collection's inverted lists, and passes to exact what they cannot answer.
+type indexSearcher struct {
+	index *liveindex.Collection
+	exact Searcher
+	// getScanner returns the scanner whose workers a search with the filter shares.
+	getScanner func(*rowFilter) *vector.Scanner
+}
+
+var viewBufferPool = sync.Pool{New: func() any { return new([]replica.View) }}
+
+// Search implements Searcher.
+func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
+	if query.isExact || !s.index.IsServing() {
+		return s.exact.Search(ctx, shards, query)
+	}
+	var response *querypb.SearchResponse
+	var err error
+	if waitErr := s.getScanner(query.filter).RunOnWorker(ctx, func() { response, err = s.searchLists(ctx, shards, query) }); waitErr != nil {
+		return nil, status.FromContextError(waitErr).Err()
+	}
+	if errors.Is(err, liveindex.ErrNeedsExactSearch) {
+		return s.exact.Search(ctx, shards, query)
+	}
+	return response, err
+}
+
+func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
+	search, err := s.index.BeginSearch(query.targetRecall)
+	if err != nil {
+		return nil, err
+	}
+	defer search.End()
+	buffer := viewBufferPool.Get().(*[]replica.View)
+	views, coverage := acquireViews(shards, *buffer, func(served *servedShard, view *replica.View) { search.AddView(served.index, view) })
+	defer func() {
+		*buffer = releaseViews(views)
+		viewBufferPool.Put(buffer)
+	}()
+
+	listQuery := liveindex.Query{Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance}
+	if query.filter != nil {
+		query.filter.attachToListQuery(ctx, &listQuery)
+	}
+	result, err := search.FindHits(ctx, &listQuery)
+	switch {
+	case ctx.Err() != nil:
+		return nil, status.FromContextError(ctx.Err()).Err()
+	case query.filter.getError() != nil:
+		return nil, status.Error(codes.InvalidArgument, query.filter.getError().Error())
+	case errors.Is(err, liveindex.ErrNeedsExactSearch):
+		return nil, err
+	case err != nil:
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	if err := checkDamage(views); err != nil {
+		return nil, err
+	}
+	response, err := buildResponse(coverage, result.Hits, query.responseLimit)
+	if err == nil {
+		response.IsApproximate = !result.IsExact
+	}
+	return response, err
+}
