@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -114,4 +117,22 @@ func TestSpoolProbeRepeatsTheFailureOfAnUpload(t *testing.T) {
 	space, err := disk.GetSpace(options.SpoolDirectory)
 	require.NoError(t, err)
 	require.ErrorAs(t, ProbeSpool(t.Context(), options, space.CapacityBytes), &failure, "the disk takes a small file, but not this one")
+}
+
+func TestDownloadFailsOnlyWhileAReadStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		cancel := func() { writer.CloseWithError(context.Canceled) }
+		body := &s3Body{reader, time.AfterFunc(s3RequestTimeout, cancel), cancel}
+		go func() { _, _ = writer.Write([]byte("ab")) }()
+		for range 2 {
+			_, err := body.Read(make([]byte, 1))
+			require.NoError(t, err)
+			time.Sleep(2 * s3RequestTimeout)
+		}
+		startTime := time.Now()
+		_, err := body.Read(make([]byte, 1))
+		require.ErrorIs(t, err, context.Canceled)
+		require.Equal(t, s3RequestTimeout, time.Since(startTime))
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
+	"github.com/gunnarsen-visual/veclog/internal/record"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
@@ -131,10 +132,14 @@ func TestHandoffInsideASpilledChunkKeepsItsRowsOrReportsDamage(t *testing.T) {
 	const rowCount = 40
 	m := newModel(2, 0, 0)
 	for index := range rowCount {
-		m.log.Append(m.newInsert(index, index, 0))
+		if index%4 == 3 {
+			m.log.Append(record.Row{Key: formatKey(index), Deleted: true})
+		} else {
+			m.log.Append(m.newInsert(index, index, 0))
+		}
 	}
 	m.sealRecords(t, rowCount/3)
-	for offset := range 12 * rowCount {
+	for offset := range 9 * rowCount {
 		var damage error
 		r, data := newSpilledReplica(t, m, rowCount, func(err error) { damage = err })
 		data[offset] ^= 0x10

@@ -43,12 +43,11 @@ type Chunk struct {
 	// checksums is nil unless the chunk is spilled.
 	checksums *rowChecksums
 
-	// rowCount may include rows past the applied position of a view.
-	rowCount atomic.Int64
+	// The counts may include writes past the applied position of a view.
+	rowCount, deleteCount atomic.Int64
 
-	// Only the writer uses these fields.
-	positionCount int
-	fieldsStart   int
+	// Only the writer uses this field.
+	fieldsStart int
 }
 
 func getChunkOffsets(space vector.Space, capacity int) (codesStart, vectorsStart, vectorsEnd int) {
@@ -87,7 +86,9 @@ func newChunk(space vector.Space, firstPosition uint64, capacity int, data []byt
 // GetSize returns the size of the chunk's buffer in bytes.
 func (c *Chunk) GetSize() int { return len(c.data) }
 
-func (c *Chunk) getLastPosition() uint64 { return c.firstPosition + uint64(c.positionCount) - 1 }
+func (c *Chunk) getLastPosition() uint64 { return c.firstPosition + uint64(c.getWriteCount()) - 1 }
+
+func (c *Chunk) getWriteCount() int64 { return c.rowCount.Load() + c.deleteCount.Load() }
 
 func (c *Chunk) getRowCount() int { return int(c.rowCount.Load()) }
 
@@ -117,6 +118,7 @@ func (c *Chunk) appendWrite(write *record.Row) {
 	keyEnd := c.fieldsStart + copy(c.data[c.fieldsStart:], write.Key)
 	if write.Deleted {
 		binary.LittleEndian.PutUint16(c.data[keyEnd:], uint16(len(write.Key)))
+		c.deleteCount.Add(1)
 	} else {
 		row := c.getRowCount()
 		copy(c.data[keyEnd:], write.Attributes)
@@ -125,10 +127,9 @@ func (c *Chunk) appendWrite(write *record.Row) {
 		binary.LittleEndian.PutUint32(slot, uint32(c.fieldsStart))
 		binary.LittleEndian.PutUint16(slot[4:], uint16(len(write.Key)))
 		binary.LittleEndian.PutUint16(slot[6:], uint16(len(write.Attributes)))
-		binary.LittleEndian.PutUint32(slot[8:], uint32(c.positionCount))
+		binary.LittleEndian.PutUint32(slot[8:], uint32(c.getWriteCount()))
 		c.rowCount.Add(1)
 	}
-	c.positionCount++
 }
 
 func (c *Chunk) getVectorBytes(row int) []byte {
@@ -159,13 +160,15 @@ func (c *Chunk) getPosition(row int) uint64 {
 	return c.firstPosition + uint64(binary.LittleEndian.Uint32(c.data[row*slotSize+8:]))
 }
 
-// findRow implements rowFields. It takes constant time unless a delete precedes position.
+// findRow implements rowFields. It searches at most one slot per delete in the chunk.
 func (c *Chunk) findRow(position uint64) (row int, isStored bool) {
-	rowCount := c.getRowCount()
-	if row = int(position - c.firstPosition); row < rowCount && c.getPosition(row) == position {
-		return row, true
+	offset, rowCount, deleteCount := int(position-c.firstPosition), c.getRowCount(), int(c.deleteCount.Load())
+	if deleteCount == 0 {
+		return min(offset, rowCount), offset < rowCount
 	}
-	return sort.Find(min(row, rowCount), func(row int) int { return cmp.Compare(position, c.getPosition(row)) })
+	start := min(max(offset-deleteCount, 0), rowCount)
+	index, isStored := sort.Find(min(offset+1, rowCount)-start, func(index int) int { return cmp.Compare(position, c.getPosition(start+index)) })
+	return start + index, isStored
 }
 
 func (c *Chunk) getFieldOffsets(row int) (keyStart, keyEnd, attributesEnd int) {

@@ -43,8 +43,9 @@ func SpillChunks(chunks []*Chunk, scratch *[]byte, storeData func([]byte) ([]byt
 		return nil, err
 	}
 	spilled := newChunk(merged.space, merged.firstPosition, merged.getRowCount(), data, freeData)
-	spilled.isSpilled, spilled.positionCount, spilled.fieldsStart = true, merged.positionCount, merged.fieldsStart
+	spilled.isSpilled, spilled.fieldsStart = true, merged.fieldsStart
 	spilled.rowCount.Store(merged.rowCount.Load())
+	spilled.deleteCount.Store(merged.deleteCount.Load())
 	spilled.block = vector.OpenBlock(merged.space, spilled.vectors, spilled.codes)
 	spilled.checksums = computeRowChecksums(merged, merged.getRowCount(), encodeVectorChecksums(merged.vectors, merged.space.Dimension))
 	return spilled, nil
