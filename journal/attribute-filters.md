@@ -19,7 +19,8 @@ them, and only attribute columns or a cached bitmap for each segment would chang
 
 A subexpression has four outcomes: false, true, error and undecided. Error is separate from false because `!(attributes.a == 1)`
 must not match a row without `a`. Undecided marks a term that only cel-go evaluates, so `attributes.safe && attributes.title.matches("x")`
-pays for cel-go only on safe rows. A property test compares random expressions on 256 rows with an unmodified cel-go.
+pays for cel-go only on safe rows. A property test compares random expressions with an unmodified cel-go.
+attribute-values.md and filter-compilation.md describe later changes.
 
 ## Limits
 

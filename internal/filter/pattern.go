@@ -62,7 +62,7 @@ func compilePatterns(parsed *ast.AST) (patternSet, error) {
 		}
 		tree, err := syntax.Parse(string(source), syntax.Perl)
 		if err != nil {
-			return nil, fmt.Errorf("invalid matches argument: %.300s", err)
+			return nil, fmt.Errorf("invalid matches argument: %.300s", err.Error())
 		}
 		instructionCount := estimateInstructionCount(tree)
 		if totalInstructionCount += instructionCount; totalInstructionCount > maxInstructionCount {
