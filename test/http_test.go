@@ -203,15 +203,15 @@ func checkHTTPInvalidRequests(_ *testing.T, api httpAPI) {
 	api.post("", `{"name": "invalid", "dimension": 2, "metric": "l2", "shard_count": 2}`, http.StatusOK)
 	const validRow = `{"key": "a", "vector": [1, 2]}`
 	for row, expectedText := range map[string]string{
-		`{"key": "b", "vector": [1, "NaN"]}`:                       "rows[1].vector",
-		`{"key": "b", "vector": [1, NaN]}`:                         "rows[1].vector",
-		`{"key": "b", "vector": [1, 1e39]}`:                        "rows[1].vector",
-		`{"key": "b", "vector": [1, null]}`:                        "rows[1].vector",
-		`{"key": "b", "vector": [1]}`:                              "rows[1].vector",
-		`{"key": 7, "vector": [1, 2]}`:                             "rows[1].key",
-		`{"key": "\ud800", "vector": [1, 2]}`:                      "rows[1].key",
-		`{"key": "b", "vector": [1, 2], "licence": "x"}`:           "licence",
-		`{"key": "b", "vector": [1, 2], "attributes": {"a": [1]}}`: "rows[1].attributes",
+		`{"key": "b", "vector": [1, "NaN"]}`:                           "rows[1].vector",
+		`{"key": "b", "vector": [1, NaN]}`:                             "rows[1].vector",
+		`{"key": "b", "vector": [1, 1e39]}`:                            "rows[1].vector",
+		`{"key": "b", "vector": [1, null]}`:                            "rows[1].vector",
+		`{"key": "b", "vector": [1]}`:                                  "rows[1].vector",
+		`{"key": 7, "vector": [1, 2]}`:                                 "rows[1].key",
+		`{"key": "\ud800", "vector": [1, 2]}`:                          "rows[1].key",
+		`{"key": "b", "vector": [1, 2], "licence": "x"}`:               "licence",
+		`{"key": "b", "vector": [1, 2], "attributes": {"a": [1e999]}}`: "rows[1].attributes",
 		`null`: "rows[1]",
 		strings.Repeat(validRow+",", client.MaxRowCount-1) + validRow: "10000",
 	} {
