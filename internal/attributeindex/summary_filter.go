@@ -173,8 +173,8 @@ func buildHashTest(hashes []uint64) summaryTest {
 	}
 }
 
-// testRange and testBloomBits use borrows, because a branch would be mispredicted.
-func testRange(summaries []uint64, first, last uint64) uint64 {
+// testRangePortable and testBloomBits use borrows, because a branch would be mispredicted.
+func testRangePortable(summaries []uint64, first, last uint64) uint64 {
 	var outside, known uint64
 	span := last - first
 	for row := len(summaries) - 1; row >= 0; row-- {

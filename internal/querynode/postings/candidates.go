@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -24,7 +25,7 @@ type candidateSelector struct {
 	indexes    []uint32
 }
 
-// takeCandidates returns all pending rows with an estimate of at most threshold, which then are no longer pending.
+// takeCandidates returns, in ascending order, all pending rows with an estimate of at most threshold, and clears them.
 // threshold is limit, or lower if at least count rows remain. The result is valid until the next call.
 func (c *candidateSelector) takeCandidates(scanner *listScanner, count int, limit float32) (taken []candidate, threshold float32) {
 	taken, threshold = c.candidates[:0], limit
@@ -48,6 +49,7 @@ func (c *candidateSelector) takeCandidates(scanner *listScanner, count int, limi
 	for _, row := range taken {
 		scanner.blocks[row.index/ivf.BlockRowCount].pendingRows &^= 1 << (row.index % ivf.BlockRowCount)
 	}
+	slices.SortFunc(taken, func(left, right candidate) int { return cmp.Compare(left.estimate, right.estimate) })
 	c.candidates = taken
 	return taken, threshold
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/gunnarsen-visual/veclog/internal/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -37,6 +38,7 @@ type matchFinder struct {
 	// matches ascend, and hold every match of the scanned lists whose estimate is at most completeThrough.
 	matches          []match
 	completeThrough  float32
+	newMatches       []match
 	filteredRowCount int
 	verifier         replica.RowVerifier
 	touchedSum       byte
@@ -50,6 +52,7 @@ func (f *matchFinder) startQuery(views Views, query *Query) {
 // finishQuery drops the references to the caller's memory.
 func (f *matchFinder) finishQuery() {
 	clear(f.matches)
+	clear(f.newMatches)
 	f.views, f.query, f.matches = nil, nil, f.matches[:0]
 }
 
@@ -60,7 +63,7 @@ func (f *matchFinder) scanLists(probeCount int) {
 
 // findMatches returns the count matches with the lowest estimates, or all if the scanned lists have fewer.
 func (f *matchFinder) findMatches(ctx context.Context, count int) ([]match, error) {
-	for batchSize := max(count+count/4, 2*filterGroupSize); ; batchSize *= 4 {
+	for batchSize := max(count+count/4-f.countCompleteMatches(), filterGroupSize); ; batchSize *= 4 {
 		limit := infinity
 		if len(f.matches) >= count {
 			limit = f.matches[count-1].estimate
@@ -70,6 +73,7 @@ func (f *matchFinder) findMatches(ctx context.Context, count int) ([]match, erro
 		}
 		var taken []candidate
 		taken, f.completeThrough = f.selector.takeCandidates(&f.scanner, batchSize, limit)
+		f.newMatches = f.newMatches[:0]
 		for group := range slices.Chunk(taken, filterGroupSize) {
 			var rows [filterGroupSize]match
 			for index, row := range group {
@@ -77,16 +81,44 @@ func (f *matchFinder) findMatches(ctx context.Context, count int) ([]match, erro
 				rows[index] = match{reference: block.references[row.index%ivf.BlockRowCount], estimate: row.estimate, rank: block.rank}
 			}
 			var err error
-			if f.matches, err = f.appendMatches(ctx, f.matches, rows[:len(group)]); err != nil {
+			if f.newMatches, err = f.appendMatches(ctx, f.newMatches, rows[:len(group)]); err != nil {
 				return nil, err
 			}
 		}
-		slices.SortFunc(f.matches, f.compareMatches)
+		f.mergeNewMatches()
 	}
 }
 
+func (f *matchFinder) countCompleteMatches() int {
+	return sort.Search(len(f.matches), func(index int) bool { return f.matches[index].estimate > f.completeThrough })
+}
+
+// mergeNewMatches moves newMatches, which ascend by estimate, into matches.
+func (f *matchFinder) mergeNewMatches() {
+	for rest := f.newMatches; len(rest) > 0; {
+		tieCount := 1
+		for tieCount < len(rest) && rest[tieCount].estimate == rest[0].estimate {
+			tieCount++
+		}
+		if tieCount > 1 {
+			slices.SortFunc(rest[:tieCount], func(left, right match) int { return f.compareMatches(&left, &right) })
+		}
+		rest = rest[tieCount:]
+	}
+	oldCount, newCount := len(f.matches), len(f.newMatches)
+	for f.matches = append(f.matches, f.newMatches...); newCount > 0 && oldCount > 0; {
+		if last := oldCount + newCount - 1; f.compareMatches(&f.matches[oldCount-1], &f.newMatches[newCount-1]) > 0 {
+			f.matches[last], oldCount = f.matches[oldCount-1], oldCount-1
+		} else {
+			f.matches[last], newCount = f.newMatches[newCount-1], newCount-1
+		}
+	}
+	copy(f.matches, f.newMatches[:newCount])
+	clear(f.newMatches)
+}
+
 // compareMatches breaks ties by shard and position, because slots differ between loads.
-func (f *matchFinder) compareMatches(left, right match) int {
+func (f *matchFinder) compareMatches(left, right *match) int {
 	if left.estimate != right.estimate {
 		return cmp.Compare(left.estimate, right.estimate)
 	}

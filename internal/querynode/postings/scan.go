@@ -5,10 +5,23 @@ import (
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/cast"
 	"github.com/gunnarsen-visual/veclog/internal/ivf"
 )
 
-const blockMask = 1<<ivf.BlockRowCount - 1
+const (
+	blockMask     = 1<<ivf.BlockRowCount - 1
+	listGroupSize = 16
+	// prefetchSize is the bytes of entries that are loaded together, and then scanned from the first-level cache.
+	prefetchSize = 16 << 10
+)
+
+// loadedList is a snapshot of a list. columns[i] is nil, or has the summaries of the filter's key i.
+type loadedList struct {
+	rowCount int
+	pages    []page
+	columns  [][]uint64
+}
 
 // scannedBlock describes ivf.BlockRowCount consecutive estimates.
 type scannedBlock struct {
@@ -38,10 +51,9 @@ type listScanner struct {
 	// ownRows have the entry of the query itself. They are not pending in blocks.
 	ownRows []reference
 
-	states  []*listState
-	runs    []blockRun
-	columns [][]uint64
-	masks   []uint64
+	loadedLists [listGroupSize]loadedList
+	runs        []blockRun
+	masks       []uint64
 	// touchedSum keeps the compiler from removing the prefetching loads.
 	touchedSum byte
 }
@@ -57,52 +69,67 @@ func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == len(s.l
 // scanLists extends the scanned prefix to probeCount lists.
 func (s *listScanner) scanLists(probeCount int) {
 	probes := s.query.GetProbes(probeCount)
-	// Each of these short loops lets the CPU overlap the cache misses of many lists.
-	s.states, s.runs = s.states[:0], s.runs[:0]
-	for _, probe := range probes[s.probeCount:] {
-		s.states = append(s.states, s.lists.lists[probe.List].state.Load())
+	s.runs = s.runs[:0]
+	for group := range slices.Chunk(probes[s.probeCount:], listGroupSize) {
+		s.loadLists(group)
+		for index := range group {
+			s.addRuns(&s.loadedLists[index], s.probeCount+index)
+		}
+		s.probeCount += len(group)
 	}
-	for _, state := range s.states {
-		if len(state.pages) > 0 && state.pages[0].references != nil {
+	s.estimateRuns(probes)
+}
+
+// loadLists sets loadedLists. Each of its short loops lets the CPU overlap the cache misses of all the lists.
+func (s *listScanner) loadLists(probes []ivf.Probe) {
+	var states [listGroupSize]*listState
+	for index, probe := range probes {
+		states[index] = s.lists.lists[probe.List].state.Load()
+	}
+	lists := s.loadedLists[:len(probes)]
+	for index := range lists {
+		lists[index].rowCount, lists[index].pages = int(states[index].rowCount.Load()), states[index].pages
+	}
+	for index := range lists {
+		if lists[index].rowCount > 0 && lists[index].pages[0].references != nil {
 			s.touchedSum++
 		}
 	}
-	for index, state := range s.states {
-		s.addRuns(state, s.probeCount+index)
+	if s.filter == nil {
+		return
 	}
-	clear(s.states)
-	s.estimateRuns(probes)
-	s.probeCount = len(probes)
+	for index := range lists {
+		loaded := &lists[index]
+		loaded.columns = loaded.columns[:0]
+		for _, key := range s.filter.Keys() {
+			column := states[index].findSummaries(key)
+			loaded.columns = append(loaded.columns, column[:min(len(column), loaded.rowCount)])
+		}
+	}
+	for index := range lists {
+		s.touchedSum += ivf.TouchLines(cast.Slice[byte](lists[index].columns[0]))
+	}
 }
 
-// computeMasks returns a word for each page of the first rowCount rows, with a bit for each row that may match.
-func (s *listScanner) computeMasks(state *listState, rowCount int) []uint64 {
-	pageCount := (rowCount + pageRowCount - 1) / pageRowCount
+// computeMasks returns a word for each page, with a bit for each row that may match.
+func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
+	pageCount := (loaded.rowCount + pageRowCount - 1) / pageRowCount
 	s.masks = slices.Grow(s.masks[:0], pageCount)[:pageCount]
-	if s.filter == nil {
-		for index := range s.masks {
-			s.masks[index] = ^uint64(0) >> max(0, (index+1)*pageRowCount-rowCount)
-		}
+	if s.filter != nil {
+		s.filter.FilterRows(loaded.columns, loaded.rowCount, s.masks)
 		return s.masks
 	}
-	s.columns = s.columns[:0]
-	for _, key := range s.filter.Keys() {
-		column := state.findSummaries(key)
-		if column != nil {
-			column = column[:rowCount]
-		}
-		s.columns = append(s.columns, column)
+	for index := range s.masks {
+		s.masks[index] = ^uint64(0) >> max(0, (index+1)*pageRowCount-loaded.rowCount)
 	}
-	s.filter.FilterRows(s.columns, rowCount, s.masks)
-	clear(s.columns)
 	return s.masks
 }
 
 // addRuns appends the blocks of a list in which a row may match.
-func (s *listScanner) addRuns(state *listState, rank int) {
+func (s *listScanner) addRuns(loaded *loadedList, rank int) {
 	blockSize := s.lists.codebook.BlockSize()
-	for pageIndex, pageMask := range s.computeMasks(state, int(state.rowCount.Load())) {
-		current, runLength := state.pages[pageIndex], 0
+	for pageIndex, pageMask := range s.computeMasks(loaded) {
+		current, runLength := loaded.pages[pageIndex], 0
 		for block := 0; pageMask != 0; block, pageMask = block+1, pageMask>>ivf.BlockRowCount {
 			if pageMask&blockMask == 0 {
 				runLength = 0
@@ -132,8 +159,14 @@ func (s *listScanner) estimateRuns(probes []ivf.Probe) {
 	start, blockSize := len(s.estimates), s.lists.codebook.BlockSize()
 	s.estimates = slices.Grow(s.estimates, len(s.blocks)*ivf.BlockRowCount-start)[:len(s.blocks)*ivf.BlockRowCount]
 	output := s.estimates[start:]
-	for _, run := range s.runs {
-		s.touchedSum += ivf.TouchLines(run.data)
+	touchedCount := 0
+	for index, run := range s.runs {
+		if index == touchedCount {
+			for size := 0; size < prefetchSize && touchedCount < len(s.runs); touchedCount++ {
+				s.touchedSum += ivf.TouchLines(s.runs[touchedCount].data)
+				size += len(s.runs[touchedCount].data)
+			}
+		}
 		count := len(run.data) / blockSize * ivf.BlockRowCount
 		s.query.EstimateBlocks(probes[run.rank], run.data, output[:count])
 		output = output[count:]
