@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -76,7 +77,7 @@ func (s *Search) FindHits(ctx context.Context, query *Query) (result postings.Re
 	g, c := s.generation, s.generation.collection
 	if s.isCovered {
 		summaries := query.Selector.NewSummaryFilter()
-		if summaries != nil && c.summaries.recordUse(summaries.Keys()) {
+		if summaries != nil && c.summaries.recordUse(summaries.Keys(), time.Now()) {
 			g.sweepRequested.Notify()
 		}
 		result, err = s.searcher.Search(ctx, s.searcher.views, &postings.Query{

@@ -33,8 +33,7 @@ func (s *summarySet) listKeys() []attributeindex.SummaryKey {
 }
 
 // recordUse reports whether one of keys is a new candidate.
-func (s *summarySet) recordUse(keys []attributeindex.SummaryKey) (hasNewCandidate bool) {
-	now := time.Now()
+func (s *summarySet) recordUse(keys []attributeindex.SummaryKey, now time.Time) (hasNewCandidate bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.useTimes == nil {
