@@ -1,12 +1,15 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -14,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -69,21 +73,26 @@ func TestUnreadResponsesAreLimited(t *testing.T) {
 	rows, keys := buildLargeRows(2000)
 	cluster.CreateCollection(client.Collection{Name: "large", Dimension: 1})
 	insertRows(t, cluster.Client, "large", rows...)
-	requireRefusalsUntil := func(disconnect func() error) {
-		harness.WaitUntil(t, "the response is unsent", func() bool {
-			_, err := cluster.Client.Get(t.Context(), "large", keys[:500], client.WithoutRetries())
-			return errors.Is(err, client.ErrOverloaded)
-		})
-		require.Len(t, getRows(t, cluster.Client, "large", keys[0]), 1)
+	query := client.Query{Vector: []float32{0}, TopK: len(keys)}
+	// Only a second read that is too large for the limit, and of the same class, waits for the unread one.
+	requireRefusalsUntil := func(disconnect func() error, repeatRead func(...client.ReadOption) error) {
+		require.ErrorIs(t, repeatRead(client.WithoutRetries()), client.ErrOverloaded)
+		_, err := cluster.Client.Get(t.Context(), "large", keys[:100], client.WithoutRetries())
+		require.NoError(t, err)
+		_, err = cluster.Client.Search(t.Context(), "large", client.Query{Vector: query.Vector, TopK: 100}, client.WithoutRetries())
+		require.NoError(t, err)
 		require.NoError(t, disconnect())
-		require.Len(t, getRows(t, cluster.Client, "large", keys[:500]...), 500)
+		require.NoError(t, repeatRead())
 	}
 
 	response, err := http.Post("http://"+gateway.HTTPAddress+"/v1/collections/large/search", "", strings.NewReader(`{"vector": [0], "top_k": 2000, "consistency": "strong"}`))
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)
-	requireRefusalsUntil(response.Body.Close)
+	requireRefusalsUntil(response.Body.Close, func(options ...client.ReadOption) error {
+		_, err := cluster.Client.Search(t.Context(), "large", query, options...)
+		return err
+	})
 
 	connection, err := grpc.NewClient(gateway.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(1<<20))
 	require.NoError(t, err)
@@ -92,5 +101,36 @@ func TestUnreadResponsesAreLimited(t *testing.T) {
 	require.NoError(t, stream.SendMsg(&veclogv1.GetRequest{Collection: "large", Keys: keys}))
 	_, err = stream.Header()
 	require.NoError(t, err)
-	requireRefusalsUntil(connection.Close)
+	requireRefusalsUntil(connection.Close, func(options ...client.ReadOption) error {
+		_, err := cluster.Client.Get(t.Context(), "large", keys, options...)
+		return err
+	})
+}
+
+func TestConcurrentLargeSearchesAreRefusedOnlyBeforeTheyRun(t *testing.T) {
+	t.Parallel()
+	// The gateway admits about eight such searches at a time, and a query node has memory for the response of one.
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ExtraFlags: map[string][]string{
+		"gateway": {"--max-in-flight-bytes", "64MiB"}, "query": {"--memory-limit", "512MiB"},
+	}})
+	collection := cluster.CreateCollection(client.Collection{ShardCount: 4})
+	const rowCount = 5000
+	collection.InsertKeys(0, rowCount)
+	var servedCount atomic.Int64
+	var searchers sync.WaitGroup
+	for range 32 {
+		searchers.Go(func() {
+			for servedCount.Load() < 40 && !t.Failed() {
+				result, err := cluster.Client.Search(t.Context(), collection.Name, client.Query{Vector: make([]float32, 8), TopK: limits.MaxTopK}, client.WithoutRetries())
+				if err == nil {
+					assert.NotEmpty(t, result.Hits)
+					servedCount.Add(1)
+				} else if assert.ErrorContains(t, err, "--max-in-flight-bytes") {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+		})
+	}
+	searchers.Wait()
+	require.Zero(t, cluster.SumMetric("query", "veclog_query_refused_reads_total"))
 }

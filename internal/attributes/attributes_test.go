@@ -43,9 +43,7 @@ func TestRoundTripIsCanonical(t *testing.T) {
 		for name, expected := range fields {
 			value, exists := Lookup(data, name)
 			require.True(t, exists)
-			actual, err := decodeValue(value, 1)
-			require.NoError(t, err)
-			require.Equal(t, expected, buildGoValue(actual))
+			require.Equal(t, expected, buildGoValue(decodeValue(value)))
 		}
 		_, exists := Lookup(data, "\xff")
 		require.False(t, exists)
@@ -86,14 +84,14 @@ func TestJSONPreservesEveryValue(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		object, err := FromMap(rapid.MapOfN(rapid.String(), generateValue(3), 1, 10).Draw(t, "fields"))
 		require.NoError(t, err)
-		text, err := AppendJSON(nil, object)
+		expected, err := Encode(object)
+		require.NoError(t, err)
+		text, err := AppendJSON(nil, expected)
 		require.NoError(t, err)
 		var parsed map[string]any
 		decoder := json.NewDecoder(bytes.NewReader(text))
 		decoder.UseNumber()
 		require.NoError(t, decoder.Decode(&parsed))
-		expected, err := Encode(object)
-		require.NoError(t, err)
 		actual, err := EncodeMap(parsed)
 		require.NoError(t, err)
 		requireEqualValues(t, GetRoot(expected), GetRoot(actual))

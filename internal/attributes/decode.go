@@ -7,75 +7,80 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 )
 
-// ErrMalformed is wrapped by every error of Decode.
+// ErrMalformed is wrapped by every error about an invalid encoding.
 var ErrMalformed = errors.New("malformed attributes")
 
 // Decode returns the object that data encodes. Its Values are never nil, and do not alias data.
 func Decode(data []byte) (Object, error) {
-	if len(data) == 0 {
-		return Object{Values: &structpb.Struct{}}, nil
+	if err := validateEncoding(data); err != nil {
+		return Object{}, err
 	}
-	if data[0] != flatVersion && data[0] != extendedVersion {
-		return Object{}, fmt.Errorf("%w: unsupported format version %d", ErrMalformed, data[0])
-	}
-	return decodeFields(data[1:], 1)
+	return decodeFields(GetRoot(data)), nil
 }
 
-func decodeFields(payload []byte, depth int) (Object, error) {
+func validateEncoding(data []byte) error {
+	if len(data) > 0 && data[0] != flatVersion && data[0] != extendedVersion {
+		return fmt.Errorf("%w: unsupported format version %d", ErrMalformed, data[0])
+	}
+	return validateValue(GetRoot(data), 0)
+}
+
+// validateValue checks a value that depth lists and objects enclose.
+func validateValue(value Value, depth int) error {
+	switch {
+	case depth > MaxDepth:
+		return fmt.Errorf("%w: %w", ErrMalformed, ErrTooDeep)
+	case value.Kind > KindObject:
+		return fmt.Errorf("%w: unsupported kind %d", ErrMalformed, value.Kind)
+	case !value.IsContainer():
+		return nil
+	}
+	for payload := value.payload; len(payload) > 0; {
+		var child Value
+		var size int
+		if value.Kind == KindObject {
+			_, child, size = consumeField(payload)
+		} else {
+			child, size = consumeMember(value.Kind, payload)
+		}
+		if size < 0 {
+			return fmt.Errorf("%w: truncated value in the last %d bytes of an object or list", ErrMalformed, len(payload))
+		}
+		if err := validateValue(child, depth+1); err != nil {
+			return err
+		}
+		payload = payload[size:]
+	}
+	return nil
+}
+
+func decodeFields(value Value) Object {
 	object := newObject(0)
-	for len(payload) > 0 {
-		name, value, size := consumeField(payload)
-		if size < 0 {
-			return Object{}, fmt.Errorf("%w: truncated field in the last %d bytes of an object", ErrMalformed, len(payload))
-		}
-		field, err := decodeValue(value, depth)
-		if err != nil {
-			return Object{}, err
-		}
-		object.setField(string(name), field)
-		payload = payload[size:]
+	for name, field := range value.Fields() {
+		object.setField(string(name), decodeValue(field))
 	}
-	return object, nil
+	return object
 }
 
-func decodeElements(list Value, depth int) (node, error) {
-	var builder listBuilder
-	for payload := list.payload; len(payload) > 0; {
-		value, size := consumeMember(list.Kind, payload)
-		if size < 0 {
-			return node{}, fmt.Errorf("%w: truncated element in the last %d bytes of a list", ErrMalformed, len(payload))
-		}
-		element, err := decodeValue(value, depth)
-		if err != nil {
-			return node{}, err
-		}
-		builder.appendElement(element)
-		payload = payload[size:]
-	}
-	return builder.buildNode(), nil
-}
-
-func decodeValue(value Value, depth int) (node, error) {
-	if depth > MaxDepth {
-		return node{}, fmt.Errorf("%w: %w", ErrMalformed, ErrTooDeep)
-	}
+func decodeValue(value Value) node {
 	switch value.Kind {
 	case KindString:
-		return node{value: structpb.NewStringValue(string(value.payload))}, nil
+		return node{value: structpb.NewStringValue(string(value.payload))}
 	case KindDouble:
-		return node{value: structpb.NewNumberValue(value.Number().Rounded)}, nil
+		return node{value: structpb.NewNumberValue(value.Number().Rounded)}
 	case KindBool:
-		return node{value: structpb.NewBoolValue(value.Bool())}, nil
+		return node{value: structpb.NewBoolValue(value.Bool())}
 	case KindInt64:
-		return newInt64Node(int64(value.Uint64())), nil
+		return newInt64Node(int64(value.Uint64()))
 	case KindUint64:
-		return newUint64Node(value.Uint64()), nil
-	case KindStringList, KindList:
-		return decodeElements(value, depth+1)
+		return newUint64Node(value.Uint64())
 	case KindObject:
-		object, err := decodeFields(value.payload, depth+1)
-		return object.buildNode(), err
+		return decodeFields(value).buildNode()
 	default:
-		return node{}, fmt.Errorf("%w: unsupported kind %d", ErrMalformed, value.Kind)
+		var builder listBuilder
+		for element := range value.Members() {
+			builder.appendElement(decodeValue(element))
+		}
+		return builder.buildNode()
 	}
 }

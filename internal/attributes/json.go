@@ -1,57 +1,70 @@
 package attributes
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"google.golang.org/protobuf/types/known/structpb"
 )
 
-// AppendJSON appends a decoded object as JSON, with its names in order and its exact integers as bare numbers.
-func AppendJSON(buffer []byte, object Object) (_ []byte, err error) {
+// AppendJSON appends the object that data encodes as JSON, with its names in order and its exact integers as bare numbers.
+func AppendJSON(buffer, data []byte) ([]byte, error) {
+	if err := validateEncoding(data); err != nil {
+		return nil, err
+	}
+	return appendJSONObject(buffer, GetRoot(data))
+}
+
+func appendJSONObject(buffer []byte, object Value) (_ []byte, err error) {
 	buffer = append(buffer, '{')
-	for index, name := range slices.Sorted(maps.Keys(object.Values.GetFields())) {
-		if index > 0 {
-			buffer = append(buffer, ',')
-		}
-		if buffer, err = jsontext.AppendQuote(buffer, name); err != nil {
+	separator := ""
+	for name, field := range object.Fields() {
+		if buffer, err = jsontext.AppendQuote(append(buffer, separator...), name); err != nil {
 			return nil, err
 		}
-		if buffer, err = appendJSONValue(append(buffer, ':'), object.getField(name)); err != nil {
+		if buffer, err = appendJSONValue(append(buffer, ':'), field); err != nil {
 			return nil, err
 		}
+		separator = ","
 	}
 	return append(buffer, '}'), nil
 }
 
-func appendJSONValue(buffer []byte, n node) (_ []byte, err error) {
-	switch typed := n.value.GetKind().(type) {
-	case *structpb.Value_StringValue:
-		return jsontext.AppendQuote(buffer, typed.StringValue)
-	case *structpb.Value_BoolValue:
-		return strconv.AppendBool(buffer, typed.BoolValue), nil
-	case *structpb.Value_NumberValue:
-		if digits := n.exact.GetStringValue(); digits != "" {
-			return append(buffer, digits...), nil
+func appendJSONList(buffer []byte, list Value) (_ []byte, err error) {
+	buffer = append(buffer, '[')
+	separator := ""
+	for element := range list.Members() {
+		if buffer, err = appendJSONValue(append(buffer, separator...), element); err != nil {
+			return nil, err
 		}
-		return AppendJSONDouble(buffer, typed.NumberValue), nil
-	case *structpb.Value_ListValue:
-		buffer = append(buffer, '[')
-		for index := range typed.ListValue.GetValues() {
-			if index > 0 {
-				buffer = append(buffer, ',')
-			}
-			if buffer, err = appendJSONValue(buffer, n.getElement(index)); err != nil {
-				return nil, err
-			}
-		}
-		return append(buffer, ']'), nil
-	default:
-		return AppendJSON(buffer, n.getObject())
+		separator = ","
 	}
+	return append(buffer, ']'), nil
+}
+
+func appendJSONValue(buffer []byte, value Value) ([]byte, error) {
+	switch value.Kind {
+	case KindString:
+		return jsontext.AppendQuote(buffer, value.Bytes())
+	case KindBool:
+		return strconv.AppendBool(buffer, value.Bool()), nil
+	case KindDouble:
+		return AppendJSONDouble(buffer, value.Number().Rounded), nil
+	case KindInt64, KindUint64:
+		return appendInteger(buffer, value), nil
+	case KindObject:
+		return appendJSONObject(buffer, value)
+	default:
+		return appendJSONList(buffer, value)
+	}
+}
+
+// appendInteger appends the decimal digits of a KindInt64 or KindUint64 value.
+func appendInteger(buffer []byte, value Value) []byte {
+	if value.Kind == KindInt64 {
+		return strconv.AppendInt(buffer, int64(value.Uint64()), 10)
+	}
+	return strconv.AppendUint(buffer, value.Uint64(), 10)
 }
 
 // AppendJSONDouble appends the shortest digits of a finite number. It uses an exponent if those digits, read as

@@ -25,24 +25,6 @@ func FromMessage(message Message) Object {
 	return Object{message.GetAttributes(), message.GetExactIntegers()}
 }
 
-// CountValues returns the number of Value messages at all depths, which determines the memory of the object.
-func (o Object) CountValues() int { return countFields(o.Values) + countFields(o.ExactIntegers) }
-
-func countFields(object *structpb.Struct) (count int) {
-	for _, value := range object.GetFields() {
-		count += countValues(value)
-	}
-	return count
-}
-
-func countValues(value *structpb.Value) int {
-	count := 1 + countFields(value.GetStructValue())
-	for _, element := range value.GetListValue().GetValues() {
-		count += countValues(element)
-	}
-	return count
-}
-
 // node is one value of an Object. exact is nil or null unless value is or contains an exact integer.
 type node struct{ value, exact *structpb.Value }
 

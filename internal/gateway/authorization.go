@@ -16,7 +16,9 @@ import (
 )
 
 // requiredPermissions is keyed by gRPC method and by HTTP route. With API keys enabled, any other call is denied.
-var requiredPermissions = indexPermissions([]callPermission{
+var requiredPermissions = indexPermissions(publicCalls)
+
+var publicCalls = []callPermission{
 	{security.Public, "/grpc.health.v1.Health/Check", ""},
 	{security.Read, "/grpc.health.v1.Health/List", ""},
 	{security.Read, "/grpc.health.v1.Health/Watch", ""},
@@ -45,7 +47,7 @@ var requiredPermissions = indexPermissions([]callPermission{
 	{security.Admin, veclogv1.Veclog_DrainNode_FullMethodName, "POST /v1/nodes/{node=*}/drain"},
 	{security.Admin, veclogv1.Veclog_GetRestoreState_FullMethodName, "GET /v1/restores/{collection_id=*}"},
 	{security.Admin, veclogv1.Veclog_SetRestoreState_FullMethodName, "POST /v1/restores/{collection_id=*}"},
-})
+}
 
 type callPermission struct {
 	permission security.Permission
@@ -103,7 +105,6 @@ func requireAPIKey(policy security.Policy, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := policy.Authorize(request.Header.Get("Authorization"), security.Read); err != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
-			setReadDeadline(writer)
 			refuseBody(writer, request, err)
 			return
 		}
@@ -118,9 +119,8 @@ func authorizeHTTPRoutes(policy security.Policy) runtime.ServeMuxOption {
 			return next
 		}
 		return func(writer http.ResponseWriter, request *http.Request, parameters map[string]string) {
-			pattern, _ := runtime.HTTPPattern(request.Context())
-			if err := policy.Authorize(request.Header.Get("Authorization"), requiredPermissions[request.Method+" "+pattern.String()]); err != nil {
-				writeHTTPError(writer, err)
+			if err := policy.Authorize(request.Header.Get("Authorization"), requiredPermissions[getHTTPRoute(request)]); err != nil {
+				refuseBody(writer, request, err)
 				return
 			}
 			next(writer, request, parameters)

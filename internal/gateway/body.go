@@ -5,36 +5,37 @@ import (
 	"io"
 	"slices"
 
+	"google.golang.org/grpc/status"
+
 	"github.com/gunnarsen-visual/veclog/internal/limits"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/transfer"
 )
 
 const (
-	unknownSize      = -1
-	minBodyCapacity  = 32 << 10
+	// A body of at most smallBodySize takes about as much memory as its connection or stream, and is reserved only once
+	// it is decoded. Its refusal can then list its rows.
+	smallBodySize    = 32 << 10
 	bodyGrowthFactor = 4
 )
 
-// readBody reads a request of size bytes, or of unknownSize. Beyond trustedSize, the buffer grows with the bytes
-// received, not with the announced size. After a nil error, the caller must release cap(body) bytes of limiter.
-func readBody(source io.Reader, size int64, trustedSize int, limiter *byteLimiter, allocate func(capacity int) []byte) (_ []byte, err error) {
+// readBody reads a request of size bytes, or of transfer.UnknownSize. Beyond trustedSize, the buffer and reservation
+// grow with the bytes received, not with the announced size.
+func readBody(source io.Reader, size int64, trustedSize int, reservation *reservation, allocate func(capacity int) []byte) ([]byte, error) {
 	if size > limits.MaxMessageSize {
 		return nil, newRequestSizeError(size)
 	}
 	initialCapacity, maxCapacity := trustedSize, int(size)
-	if size == unknownSize {
-		initialCapacity, maxCapacity = minBodyCapacity, limits.MaxMessageSize+1
+	if size == transfer.UnknownSize {
+		initialCapacity, maxCapacity = smallBodySize, limits.MaxMessageSize+1
 	}
 	var body []byte
-	defer func() {
-		if err != nil {
-			limiter.release(cap(body))
-		}
-	}()
 	for len(body) < maxCapacity {
 		if len(body) == cap(body) {
 			capacity := min(max(bodyGrowthFactor*cap(body), initialCapacity), maxCapacity)
-			if err := limiter.acquire(capacity-cap(body), cap(body)); err != nil {
-				return nil, err
+			if capacity > smallBodySize {
+				if err := reservation.growTo(requestOverheadBytes + capacity); err != nil {
+					return nil, err
+				}
 			}
 			body = append(allocate(capacity)[:0:capacity], body...)
 		}
@@ -55,8 +56,8 @@ func readBody(source io.Reader, size int64, trustedSize int, limiter *byteLimite
 func allocateBody(capacity int) []byte { return slices.Grow([]byte(nil), capacity) }
 
 func convertBodyError(err error, receivedSize int) *apiError {
-	if converted, isAPIError := errors.AsType[*apiError](err); isAPIError {
-		return converted
+	if failure, isStatus := status.FromError(err); isStatus {
+		return newError(failure.Code(), "%s", failure.Message())
 	}
 	return newInvalidError("read request body after %d bytes: %v", receivedSize, err)
 }

@@ -10,16 +10,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/token"
 )
 
-const (
-	// exportBufferBytes covers the receive window of the stream from the query node and one converted message.
-	exportBufferBytes = 12 << 20
-	// exportIdleTimeout ends an export whose client or query node has stopped, which releases the view.
-	exportIdleTimeout = 20 * time.Second
-)
+// exportBufferBytes covers the receive window of the stream from the query node and one converted message.
+const exportBufferBytes = 12 << 20
 
 // exportSource is a replica that has just served a qualifying view of the shard to export.
 type exportSource struct {
@@ -34,24 +31,28 @@ func (s *service) ExportShard(request *veclogv1.ExportShardRequest, stream veclo
 	if err != nil {
 		return err
 	}
-	if err := s.limiters.export.acquire(exportBufferBytes, 0); err != nil {
-		return err
+	if err := getReservation(stream.Context()).growTo(exportBufferBytes); err != nil {
+		return s.recordFailure("ExportShard", err)
 	}
-	defer s.limiters.export.release(exportBufferBytes)
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
-	idleTimer := time.AfterFunc(exportIdleTimeout, cancel)
+	// The timer ends an export whose client or query node has stopped, which releases the view.
+	idleTimer := time.AfterFunc(s.transferTimeouts.Idle, cancel)
 	defer idleTimer.Stop()
 
-	err = source.forwardRows(ctx, func(response *veclogv1.ExportShardResponse) error {
-		idleTimer.Reset(exportIdleTimeout)
-		return stream.Send(response)
+	err = source.forwardRows(ctx, func(response *rowResponse) error {
+		idleTimer.Reset(s.transferTimeouts.Idle)
+		data, err := response.MarshalVT()
+		if err != nil {
+			return err
+		}
+		return stream.SendMsg(codec.Encoded(data))
 	})
 	switch {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:
-		return newError(codes.Unavailable, "export of shard %d made no progress for %s", request.Shard, exportIdleTimeout)
+		return newError(codes.Unavailable, "export of shard %d made no progress for %s", request.Shard, s.transferTimeouts.Idle)
 	default:
 		return newError(codes.Unavailable, "export of shard %d failed: %s", request.Shard, status.Convert(err).Message())
 	}
@@ -78,7 +79,7 @@ func (s *service) findExportSource(ctx context.Context, request *veclogv1.Export
 	return sources[len(sources)-1], nil
 }
 
-func (e exportSource) forwardRows(ctx context.Context, send func(*veclogv1.ExportShardResponse) error) error {
+func (e exportSource) forwardRows(ctx context.Context, send func(*rowResponse) error) error {
 	stream, err := e.client.ExportShard(ctx, &querypb.ExportShardRequest{Selection: e.selection})
 	if err != nil {
 		return err
@@ -89,24 +90,20 @@ func (e exportSource) forwardRows(ctx context.Context, send func(*veclogv1.Expor
 	}
 	entry := token.Entry{Shard: e.selection.Shards[0], Position: first.AppliedPosition}
 	e.plan.advanceServedPosition(entry.Shard, entry.Position)
-	response := &veclogv1.ExportShardResponse{Position: token.Token{CollectionID: e.plan.schema.Id, Entries: []token.Entry{entry}}.Encode()}
-	for {
-		if err := send(response); err != nil {
+	envelope := &veclogv1.ExportShardResponse{Position: token.Token{CollectionID: e.plan.schema.Id, Entries: []token.Entry{entry}}.Encode()}
+	// The first message has the position and no rows.
+	for message := first; ; envelope.Position = "" {
+		response, err := newRowResponse(envelope, "rows", convertRows(message.Rows))
+		if err == nil {
+			err = send(response)
+		}
+		if err != nil {
 			return err
 		}
-		message, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
+		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
-		}
-		response = &veclogv1.ExportShardResponse{Rows: make([]*veclogv1.Row, len(message.Rows))}
-		for index, row := range message.Rows {
-			object, err := decodeAttributes(row.Key, row.Attributes)
-			if err != nil {
-				return err
-			}
-			response.Rows[index] = &veclogv1.Row{Key: row.Key, Vector: row.Vector, Attributes: object.Values, ExactIntegers: object.ExactIntegers}
 		}
 	}
 }

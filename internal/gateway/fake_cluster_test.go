@@ -33,6 +33,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/transfer"
 	"github.com/gunnarsen-visual/veclog/internal/security"
 	"github.com/gunnarsen-visual/veclog/internal/shard"
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -56,8 +57,10 @@ type fakeCluster struct {
 
 type fakeFaults struct {
 	beforeStreamedAppend func(firstKey string)
-	metaError            error
-	appendErrors         map[uint32]*logclient.AppendError
+	// beforeAppend runs before every append, streamed or not.
+	beforeAppend func(firstKey string)
+	metaError    error
+	appendErrors map[uint32]*logclient.AppendError
 	// interceptCall runs before every call to a node, which fails if it returns an error.
 	interceptCall func(ctx context.Context, nodeName string, request any) error
 	isStale       func(nodeName string, shardIndex uint32) bool
@@ -136,6 +139,12 @@ func (c *fakeCluster) ListManifests(context.Context, uint64) (map[uint32]manifes
 }
 
 func (c *fakeCluster) Append(_ context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult {
+	c.mutex.Lock()
+	beforeAppend := c.faults.beforeAppend
+	c.mutex.Unlock()
+	if beforeAppend != nil {
+		beforeAppend(string(writes[0].Rows[0].Key))
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.headers = append(c.headers, writes[0].WriteHeader)
@@ -290,8 +299,13 @@ func newTestService(cluster *fakeCluster, maxInFlightBytes int64) *service {
 }
 
 func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
+	return startGatewayWithTimeouts(t, maxInFlightBytes, transfer.DefaultTimeouts)
+}
+
+func startGatewayWithTimeouts(t testing.TB, maxInFlightBytes int64, timeouts transfer.Timeouts) *testGateway {
 	cluster := newFakeCluster()
 	api := newTestService(cluster, maxInFlightBytes)
+	api.transferTimeouts = timeouts
 	servers, err := newPublicServers(api, []string{"listed.example"}, security.Policy{})
 	require.NoError(t, err)
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")

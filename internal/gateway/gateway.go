@@ -51,7 +51,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.HTTPAllowedHosts, "http-allowed-hosts", c.HTTPAllowedHosts,
 		"public DNS names to accept in the Host header without TLS; others are refused to prevent DNS rebinding")
 	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
-		"limit on the bytes in flight for each of inserts, deletes, reads, other calls and undecoded request bodies (default: 1/16 of --memory-limit, at most 512MiB)")
+		"limit on the bytes in flight for each class of requests, such as inserts or searches, besides one oversized request (default: 1/16 of --memory-limit, at most 512MiB)")
 }
 
 // Run serves until ctx ends, then finishes the requests in flight.
@@ -105,12 +105,12 @@ type publicServers struct {
 }
 
 func newPublicServers(api *service, allowedHosts []string, policy security.Policy) (*publicServers, error) {
-	handler, err := newAPIHandler(api, api.limiters, authorizeHTTPRoutes(policy))
+	handler, err := newAPIHandler(api, authorizeHTTPRoutes(policy))
 	if err != nil {
 		return nil, err
 	}
 	healthServer := health.NewServer()
-	httpServer := newHTTPServer(protectOrigin(addStaticRoutes(requireAPIKey(policy, handler)), allowedHosts))
+	httpServer := newHTTPServer(limitTransferTime(api.transferTimeouts, protectOrigin(addStaticRoutes(requireAPIKey(policy, handler)), allowedHosts)))
 	return &publicServers{newGRPCServer(api, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -26,11 +27,10 @@ const (
 
 // newGRPCServer returns the public gRPC server.
 func newGRPCServer(api *service, healthServer *health.Server, authorization ...grpc.ServerOption) *grpc.Server {
-	receiver := requestReceiver{api}
 	server := grpc.NewServer(append(authorization,
 		grpc.ForceServerCodecV2(codec.Codec{}),
-		grpc.MaxRecvMsgSize(smallRequestSize), // This applies to health checks and reflection only.
-		grpc.StreamInterceptor(receiver.interceptStream),
+		grpc.MaxRecvMsgSize(smallBodySize), // This applies to health checks and reflection only.
+		grpc.StreamInterceptor(api.interceptStream),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.NumStreamWorkers(callWorkerCount),
 		grpc.MaxHeaderListSize(maxHeaderSize),
@@ -41,15 +41,26 @@ func newGRPCServer(api *service, healthServer *health.Server, authorization ...g
 	)...)
 	description := veclogv1.Veclog_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
+	rowHandlers := map[string]grpc.MethodHandler{"Search": newGRPCRowHandler(api.serveSearch), "Get": newGRPCRowHandler(api.serveGet)}
 	for index, method := range description.Methods {
-		description.Methods[index].Handler = limitTrailerSize(receiver.wrapUnaryHandler(method.Handler))
-		if method.MethodName == "Search" || method.MethodName == "Get" {
-			description.Methods[index].Handler = api.limiters.response.WrapHandler(description.Methods[index].Handler)
+		if handler, returnsRows := rowHandlers[method.MethodName]; returnsRows {
+			method.Handler = handler
 		}
+		description.Methods[index].Handler = limitTrailerSize(api.wrapUnaryHandler(method.MethodName, method.Handler))
 	}
 	server.RegisterService(&description, api)
 	healthServer.SetServingStatus(description.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
 	grpc_health_v1.RegisterHealthServer(server, healthServer)
 	reflection.Register(server)
 	return server
+}
+
+func newGRPCRowHandler[Request any](serve func(context.Context, *Request) (*rowResponse, error)) grpc.MethodHandler {
+	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		request := new(Request)
+		if err := receive(request); err != nil {
+			return nil, err
+		}
+		return serve(ctx, request)
+	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -15,17 +16,12 @@ import (
 
 var responseOptions = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
 
-// encodeResponse returns the JSON that responseOptions would, except that exact integers are bare numbers
-// inside the attributes. Every response that holds rows or hits must therefore be in the second case.
+// encodeResponse returns the JSON that responseOptions would. A response with rows or hits needs writeRowResponse instead.
 func encodeResponse(response proto.Message) ([]byte, error) {
-	switch typed := response.(type) {
-	case *veclogv1.WriteResponse:
-		return encodeWriteResponse(typed), nil
-	case *veclogv1.GetResponse, *veclogv1.SearchResponse:
-		return appendMessage(make([]byte, 0, jsonSizeFactor*typed.(sizedMessage).SizeVT()), response.ProtoReflect())
-	default:
-		return responseOptions.Marshal(response)
+	if written, isWrite := response.(*veclogv1.WriteResponse); isWrite {
+		return encodeWriteResponse(written), nil
 	}
+	return responseOptions.Marshal(response)
 }
 
 // encodeWriteResponse avoids reflection, which costs almost as much as formatting the positions. A token needs no escaping.
@@ -40,56 +36,73 @@ func encodeWriteResponse(response *veclogv1.WriteResponse) []byte {
 	return append(data, "]}"...)
 }
 
-func appendMessage(data []byte, message protoreflect.Message) (_ []byte, err error) {
-	data = append(data, '{')
-	fields := message.Descriptor().Fields()
+// writeRowResponse writes the JSON that responseOptions would, except that exact integers are bare numbers inside the
+// attributes. A response above encodingBufferSize is written in pieces, and so has no Content-Length.
+func writeRowResponse(writer http.ResponseWriter, response *rowResponse) error {
+	writer.Header().Set("Content-Type", "application/json")
+	data := make([]byte, 0, min(jsonSizeFactor*response.size, 2*encodingBufferSize))
+	data = append(append(append(data, `{"`...), response.rowsField.Name()...), `":[`...)
+	var err error
+	rowCount, isWhole := 0, true
+	for row, storedAttributes := range response.rows {
+		if len(data) >= encodingBufferSize {
+			if _, err := writer.Write(data); err != nil {
+				return err
+			}
+			data, isWhole = data[:0], false
+		}
+		data = append(appendSeparator(data, rowCount), '{')
+		if data, err = appendFields(data, row.ProtoReflect(), attributesFieldName); err != nil {
+			return err
+		}
+		if data, err = attributes.AppendJSON(append(data, `,"attributes":`...), storedAttributes); err != nil {
+			return err
+		}
+		data, rowCount = append(data, '}'), rowCount+1
+	}
+	if data, err = appendFields(append(data, "],"...), response.envelope.ProtoReflect(), response.rowsField.Name()); err != nil {
+		return err
+	}
+	if data = append(data, "}\n"...); isWhole {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	}
+	_, err = writer.Write(data)
+	return err
+}
+
+// appendFields appends the members of a JSON object for the fields of message other than omittedName and exact_integers.
+func appendFields(data []byte, message protoreflect.Message, omittedName protoreflect.Name) (_ []byte, err error) {
+	fields, memberCount := message.Descriptor().Fields(), 0
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		if field.Name() == decode.ExactIntegersFieldName {
+		if field.Name() == omittedName || field.Name() == decode.ExactIntegersFieldName {
 			continue
 		}
-		data = append(append(append(appendSeparator(data, index), '"'), field.Name()...), `":`...)
-		if data, err = appendField(data, message, field); err != nil {
+		data = append(append(append(appendSeparator(data, memberCount), '"'), field.Name()...), `":`...)
+		if data, err = appendValue(data, message, field); err != nil {
 			return nil, err
 		}
+		memberCount++
 	}
-	return append(data, '}'), nil
+	return data, nil
 }
 
-func appendField(data []byte, message protoreflect.Message, field protoreflect.FieldDescriptor) (_ []byte, err error) {
-	switch {
-	case field.Name() == "attributes":
-		return attributes.AppendJSON(data, attributes.FromMessage(message.Interface().(attributes.Message)))
-	case !field.IsList():
-		return appendSingular(data, field, message.Get(field))
-	case field.Name() == "vector":
+// appendValue appends a vector or a scalar field.
+func appendValue(data []byte, message protoreflect.Message, field protoreflect.FieldDescriptor) ([]byte, error) {
+	switch kind := field.Kind(); {
+	case field.IsList():
 		data = append(data, '[')
-		for index, component := range message.Interface().(interface{ GetVector() []float32 }).GetVector() {
+		for index, component := range message.Interface().(*veclogv1.Row).Vector {
 			data = attributes.AppendJSONFloat(appendSeparator(data, index), float64(component), 32)
 		}
-	default:
-		data = append(data, '[')
-		list := message.Get(field).List()
-		for index := range list.Len() {
-			if data, err = appendSingular(appendSeparator(data, index), field, list.Get(index)); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return append(data, ']'), nil
-}
-
-func appendSingular(data []byte, field protoreflect.FieldDescriptor, value protoreflect.Value) ([]byte, error) {
-	switch field.Kind() {
-	case protoreflect.MessageKind:
-		return appendMessage(data, value.Message())
-	case protoreflect.FloatKind:
-		return attributes.AppendJSONFloat(data, value.Float(), 32), nil
-	case protoreflect.StringKind, protoreflect.Uint64Kind:
-		return jsontext.AppendQuote(data, value.String())
+		return append(data, ']'), nil
+	case kind == protoreflect.FloatKind:
+		return attributes.AppendJSONFloat(data, message.Get(field).Float(), 32), nil
+	case kind == protoreflect.StringKind || kind == protoreflect.Uint64Kind:
+		return jsontext.AppendQuote(data, message.Get(field).String())
 	default:
 		// This is the JSON of a bool or a 32-bit integer.
-		return append(data, value.String()...), nil
+		return append(data, message.Get(field).String()...), nil
 	}
 }
 

@@ -17,13 +17,7 @@ type metrics struct {
 	readRetries, hedges                        prometheus.Counter
 }
 
-func newMetrics(factory promauto.Factory, limiters limiters) metrics {
-	for _, limiter := range []*byteLimiter{limiters.insert, limiters.delete, limiters.read, limiters.export, limiters.control, limiters.body} {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "veclog_gateway_in_flight_bytes", Help: "Bytes reserved by requests in flight.",
-			ConstLabels: prometheus.Labels{"class": limiter.class},
-		}, func() float64 { return float64(limiter.usedBytes.Load()) })
-	}
+func newMetrics(factory promauto.Factory) metrics {
 	rows := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: rowsMetricName, Help: "Inserted and deleted rows by outcome.",
 	}, []string{"outcome"})

@@ -24,11 +24,16 @@ func (c *collection) admitInsert(now time.Time, rows []*veclogv1.Row, size int) 
 	return nil
 }
 
-// shedEncodedInsert returns the refusal that admitInsert would, before the request is decoded.
-func (s *service) shedEncodedInsert(data []byte, now time.Time) error {
-	name, rowCount := decode.PeekInsert(data)
-	if target := s.collections.findCached(string(name)); rowCount > 0 && target != nil && target.insertLimiter.Refuse(now) {
-		return target.newOverloadError(rowCount)
+// decodeWire decodes a protobuf request. It refuses an insert first if admitInsert would, which saves decoding it.
+func (s *service) decodeWire(data []byte, request decode.Request, now time.Time) error {
+	if _, isInsert := request.(*veclogv1.InsertRequest); isInsert {
+		name, rowCount := decode.PeekInsert(data)
+		if target := s.collections.findCached(string(name)); rowCount > 0 && target != nil && target.insertLimiter.Refuse(now) {
+			return target.newOverloadError(rowCount)
+		}
+	}
+	if err := decode.Wire(data, request); err != nil {
+		return newInvalidError("%v", err)
 	}
 	return nil
 }

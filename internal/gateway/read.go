@@ -7,12 +7,9 @@ import (
 	"math"
 	"slices"
 
-	vtstructpb "github.com/planetscale/vtprotobuf/types/known/structpb"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/filter"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
@@ -40,7 +37,7 @@ func (s *service) countRows(ctx context.Context, request *veclogv1.CountRequest)
 	return total, nil
 }
 
-func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*veclogv1.GetResponse, error) {
+func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*rowResponse, error) {
 	plan, err := s.planRead(ctx, request)
 	if err != nil {
 		return nil, err
@@ -48,30 +45,22 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*v
 	if err := validateKeys(request.Keys); err != nil {
 		return nil, err
 	}
-	reservation, err := s.reserveResponse(plan, request, len(request.Keys), 4*plan.space.Dimension)
+	reservation, err := reserveResponse(ctx, plan, request, len(request.Keys), 4*plan.space.Dimension)
 	if err != nil {
 		return nil, err
 	}
-	defer reservation.release()
 	rowsByKey, position, err := s.fetchRows(ctx, plan, reservation, request.Keys)
 	if err != nil {
 		return nil, err
 	}
-	response := &veclogv1.GetResponse{Rows: make([]*veclogv1.Row, 0, len(rowsByKey)), Position: position}
-	objects := attributeDecoder{reservation: reservation}
+	rows := make([]*querypb.Row, 0, len(rowsByKey))
 	for _, key := range request.Keys {
-		row, exists := rowsByKey[key]
-		if !exists {
-			continue
+		if row, exists := rowsByKey[key]; exists {
+			rows = append(rows, row)
+			delete(rowsByKey, key)
 		}
-		delete(rowsByKey, key)
-		object, err := objects.decodeRow(key, row.Attributes)
-		if err != nil {
-			return nil, err
-		}
-		response.Rows = append(response.Rows, &veclogv1.Row{Key: key, Vector: row.Vector, Attributes: object.Values, ExactIntegers: object.ExactIntegers})
 	}
-	return response, nil
+	return newRowResponse(&veclogv1.GetResponse{Position: position}, "rows", convertRows(rows))
 }
 
 // fetchRows reads the rows that exist among keys, from the shards of those keys only.
@@ -101,7 +90,7 @@ func (s *service) fetchRows(ctx context.Context, plan *readPlan, reservation *re
 	return rowsByKey, position, nil
 }
 
-func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*veclogv1.SearchResponse, error) {
+func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*rowResponse, error) {
 	plan, err := s.planRead(ctx, request)
 	if err != nil {
 		return nil, err
@@ -114,11 +103,10 @@ func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchReques
 		return nil, err
 	}
 	topK := cmp.Or(request.GetTopK(), defaultTopK)
-	reservation, err := s.reserveResponse(plan, request, int(topK), 0)
+	reservation, err := reserveResponse(ctx, plan, request, int(topK), 0)
 	if err != nil {
 		return nil, err
 	}
-	defer reservation.release()
 	best, err := s.findBestHits(ctx, plan, reservation, &querypb.SearchRequest{
 		Vector: queryVector, TopK: topK, Filter: request.Filter, MaxDistance: request.MaxDistance,
 		Exact: request.Exact, TargetRecall: request.GetTargetRecall(),
@@ -126,11 +114,7 @@ func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchReques
 	if err != nil {
 		return nil, err
 	}
-	hits, err := convertHits(best.hits, reservation)
-	if err != nil {
-		return nil, err
-	}
-	return &veclogv1.SearchResponse{Hits: hits, Position: best.position, Exact: !best.isApproximate}, nil
+	return newRowResponse(&veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}, "hits", convertHits(best.hits))
 }
 
 func validateSearchOptions(request *veclogv1.SearchRequest) error {
@@ -163,11 +147,10 @@ func (s *service) resolveQueryVector(ctx context.Context, plan *readPlan, reques
 	if err := shard.ValidateKey(request.Key); err != nil {
 		return nil, newInvalidError("key: %v", err)
 	}
-	reservation, err := s.reserveResponse(plan, request, 1, 4*plan.space.Dimension)
+	reservation, err := reserveResponse(ctx, plan, request, 1, 4*plan.space.Dimension)
 	if err != nil {
 		return nil, err
 	}
-	defer reservation.release()
 	// This read advances the served position, so the search sees the row in this version or a later one.
 	rowsByKey, _, err := s.fetchRows(ctx, plan, reservation, []string{request.Key})
 	if err != nil {
@@ -178,48 +161,4 @@ func (s *service) resolveQueryVector(ctx context.Context, plan *readPlan, reques
 		return nil, newError(codes.NotFound, "key %q does not exist in collection %q", request.Key, plan.schema.Name)
 	}
 	return row.Vector, nil
-}
-
-func convertHits(best []*querypb.Hit, reservation *responseReservation) ([]*veclogv1.Hit, error) {
-	hits, messages := make([]*veclogv1.Hit, len(best)), make([]veclogv1.Hit, len(best))
-	objects := attributeDecoder{reservation: reservation}
-	for index, hit := range best {
-		object, err := objects.decodeRow(hit.Key, hit.Attributes)
-		if err != nil {
-			return nil, err
-		}
-		message := &messages[index]
-		message.Key, message.Distance, message.Attributes, message.ExactIntegers = hit.Key, hit.Distance, object.Values, object.ExactIntegers
-		hits[index] = message
-	}
-	return hits, nil
-}
-
-// emptyAttributes is shared by all responses, so it must not be modified.
-var emptyAttributes = attributes.Object{Values: &structpb.Struct{}}
-
-// attributeDecoder decodes the attributes of one response, and fails as soon as they exceed the response limit.
-type attributeDecoder struct {
-	reservation  *responseReservation
-	responseSize int
-}
-
-func (d *attributeDecoder) decodeRow(key string, data []byte) (attributes.Object, error) {
-	if len(data) == 0 {
-		return emptyAttributes, nil
-	}
-	object, err := decodeAttributes(key, data)
-	if err != nil {
-		return object, err
-	}
-	d.responseSize += (*vtstructpb.Struct)(object.Values).SizeVT() + (*vtstructpb.Struct)(object.ExactIntegers).SizeVT()
-	return object, cmp.Or(checkResponseSize(d.responseSize), d.reservation.extend(object.CountValues()*decodedValueBytes))
-}
-
-func decodeAttributes(key string, data []byte) (attributes.Object, error) {
-	object, err := attributes.Decode(data)
-	if err != nil {
-		return object, newError(codes.Internal, "row with key %q: %v", key, err)
-	}
-	return object, nil
 }

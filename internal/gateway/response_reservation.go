@@ -18,8 +18,6 @@ const (
 	responseSizeTolerance = 2
 	// minAllowedResponseSize holds the largest response of a search with the default top_k.
 	minAllowedResponseSize = 192 << 10
-	// decodedValueBytes is the memory of one decoded attribute or list element, which can be stored in one byte.
-	decodedValueBytes = 100
 )
 
 var errReservationTooSmall = errors.New("the response exceeds its reservation")
@@ -27,17 +25,17 @@ var errReservationTooSmall = errors.New("the response exceeds its reservation")
 // responseReservation holds memory for the rows of one read. Their size is unknown in advance, so a query
 // node refuses to build a response that exceeds the reservation, and the read repeats with a larger one.
 type responseReservation struct {
-	limiter                             *byteLimiter
+	memory                              *reservation
 	requestBytes, rowCount, vectorBytes int
 	// sharedRowEstimate starts the collection's next reads at the estimate that this one needed.
 	sharedRowEstimate          *atomic.Int64
 	rowEstimate, reservedBytes int
 }
 
-// reserveResponse returns a reservation that the caller must release.
-func (s *service) reserveResponse(plan *readPlan, request sizedMessage, rowCount, vectorBytes int) (*responseReservation, error) {
+// reserveResponse grows the reservation of the call of ctx by the estimated size of rowCount rows.
+func reserveResponse(ctx context.Context, plan *readPlan, request sizedMessage, rowCount, vectorBytes int) (*responseReservation, error) {
 	reservation := &responseReservation{
-		limiter: s.limiters.read, requestBytes: getRequestBytes(request), rowCount: rowCount, vectorBytes: vectorBytes,
+		memory: getReservation(ctx), requestBytes: getRequestBytes(request), rowCount: rowCount, vectorBytes: vectorBytes,
 		sharedRowEstimate: &plan.rowEstimate,
 	}
 	estimate := plan.rowEstimate.Load()
@@ -48,20 +46,9 @@ func (s *service) reserveResponse(plan *readPlan, request sizedMessage, rowCount
 }
 
 func (r *responseReservation) resize(rowEstimate int) error {
-	size := min(r.rowCount*(rowEstimate+r.vectorBytes), limits.MaxMessageSize)
-	r.rowEstimate = rowEstimate
-	return r.extend(size - r.reservedBytes)
+	r.rowEstimate, r.reservedBytes = rowEstimate, min(r.rowCount*(rowEstimate+r.vectorBytes), limits.MaxMessageSize)
+	return r.memory.growTo(r.requestBytes + r.reservedBytes)
 }
-
-func (r *responseReservation) extend(byteCount int) error {
-	if err := r.limiter.acquire(byteCount, r.requestBytes+r.reservedBytes); err != nil {
-		return err
-	}
-	r.reservedBytes += byteCount
-	return nil
-}
-
-func (r *responseReservation) release() { r.limiter.release(r.reservedBytes) }
 
 // readReservedShards is readShards for a read that returns rows.
 func readReservedShards[Response queryResponse](

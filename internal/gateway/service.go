@@ -17,12 +17,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/producer"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/transfer"
 )
 
 const (
-	// requestOverheadBytes approximates the goroutine stack and stream state of one request.
-	requestOverheadBytes = 8 << 10
-
 	defaultTimeout = 10 * time.Second
 	// longTimeout is the default for calls that wait for placement or for object storage.
 	longTimeout = 60 * time.Second
@@ -72,12 +70,12 @@ type service struct {
 	collections *collectionCache
 	producer    *producer.Producer
 	health      *replicaHealth
-	limiters    limiters
 	metrics     metrics
 	methods     map[string]*methodPolicy
 	// Until strongReadDeadline all reads are strong: the positions that this gateway served before a restart are
 	// lost, and a fresh view may not include them yet.
 	strongReadDeadline time.Time
+	transferTimeouts   transfer.Timeouts
 	// draining is closed when the gateway starts to shut down.
 	draining     chan struct{}
 	createPermit *semaphore.Weighted
@@ -85,36 +83,40 @@ type service struct {
 
 // methodPolicy holds the admission and timeout settings of one API method.
 type methodPolicy struct {
-	limiter                    *byteLimiter
+	pool                       *memoryPool
 	defaultTimeout, maxTimeout time.Duration
 	duration                   prometheus.Observer
 }
 
 func newService(dependencies dependencies, factory promauto.Factory, maxInFlightBytes int64) *service {
-	limiters := newLimiters(maxInFlightBytes)
 	s := &service{
 		dependencies: dependencies,
 		collections:  &collectionCache{catalog: dependencies.catalog},
 		createPermit: semaphore.NewWeighted(1),
 		producer:     producer.New(),
 		health:       newReplicaHealth(dependencies.connect),
-		limiters:     limiters,
-		metrics:      newMetrics(factory, limiters),
+		metrics:      newMetrics(factory),
 		draining:     make(chan struct{}),
 		methods:      map[string]*methodPolicy{},
+
+		transferTimeouts: transfer.DefaultTimeouts,
 	}
-	addMethods := func(limiter *byteLimiter, defaultTimeout, maxTimeout time.Duration, names ...string) {
+	pools := newMemoryPools(factory, maxInFlightBytes)
+	addMethods := func(pool *memoryPool, defaultTimeout, maxTimeout time.Duration, names ...string) {
 		for _, name := range names {
-			s.methods[name] = &methodPolicy{limiter, defaultTimeout, maxTimeout, s.metrics.requestDuration.WithLabelValues(name)}
+			s.methods[name] = &methodPolicy{pool, defaultTimeout, maxTimeout, s.metrics.requestDuration.WithLabelValues(name)}
 		}
 	}
-	addMethods(limiters.insert, defaultTimeout, maxWriteTimeout, "Insert")
-	addMethods(limiters.delete, defaultTimeout, maxWriteTimeout, "Delete", "CloseProducer")
-	addMethods(limiters.read, defaultTimeout, maxTimeout, "Search", "Get", "Count", "ExportShard")
-	addMethods(limiters.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "DrainNode", "Explain", "GetStatus")
-	addMethods(limiters.control, defaultTimeout, maxTimeout, "CreateIndex", "DescribeIndex", "DropIndex")
-	addMethods(limiters.control, defaultTimeout, maxTimeout, "GetRestoreState", "SetRestoreState")
-	addMethods(limiters.control, longTimeout, maxTimeout, "CreateCollection", "Flush")
+	addMethods(pools.insert, defaultTimeout, maxWriteTimeout, "Insert")
+	addMethods(pools.delete, defaultTimeout, maxWriteTimeout, "Delete", "CloseProducer")
+	addMethods(pools.stream, defaultTimeout, maxWriteTimeout, "WriteStream")
+	addMethods(pools.search, defaultTimeout, maxTimeout, "Search", "Count")
+	addMethods(pools.get, defaultTimeout, maxTimeout, "Get")
+	addMethods(pools.export, defaultTimeout, maxTimeout, "ExportShard")
+	addMethods(pools.control, defaultTimeout, maxTimeout, "ListShards", "ListCollections", "DescribeCollection", "DropCollection", "DrainNode", "Explain", "GetStatus")
+	addMethods(pools.control, defaultTimeout, maxTimeout, "CreateIndex", "DescribeIndex", "DropIndex")
+	addMethods(pools.control, defaultTimeout, maxTimeout, "GetRestoreState", "SetRestoreState")
+	addMethods(pools.control, longTimeout, maxTimeout, "CreateCollection", "Flush")
 	return s
 }
 
@@ -132,20 +134,23 @@ func (p *methodPolicy) adjustTimeout(clientTimeout time.Duration) time.Duration 
 
 type sizedMessage interface{ SizeVT() int }
 
-// getRequestBytes returns the bytes that serveCall reserves for request.
-func getRequestBytes(request sizedMessage) int { return requestOverheadBytes + request.SizeVT() }
-
 // serveCall runs handle with the admission, timeout, metrics and error conversion that all methods share.
 func serveCall[Request, Response sizedMessage](
 	ctx context.Context, s *service, method string, request Request, handle func(context.Context, Request) (Response, error),
 ) (Response, error) {
 	var none Response
-	call, err := s.admitCall(method, request, time.Now())
-	if err != nil {
+	policy, startTime := s.methods[method], time.Now()
+	reservation := getReservation(ctx)
+	if reservation == nil {
+		// The call has come through no transport.
+		ctx, reservation = s.attachReservation(ctx, method)
+		defer reservation.release()
+	}
+	if err := reservation.admitRequest(request); err != nil {
 		return none, s.recordFailure(method, err)
 	}
-	defer call.finish()
-	ctx, cancel := context.WithDeadline(ctx, call.startTime.Add(call.policy.getTimeout(ctx, call.startTime)))
+	defer policy.recordDuration(startTime)
+	ctx, cancel := context.WithDeadline(ctx, startTime.Add(policy.getTimeout(ctx, startTime)))
 	defer cancel()
 
 	response, err := handle(ctx, request)
@@ -158,24 +163,8 @@ func serveCall[Request, Response sizedMessage](
 	return response, nil
 }
 
-// admittedCall holds a request's reservation until finish.
-type admittedCall struct {
-	policy        *methodPolicy
-	startTime     time.Time
-	reservedBytes int
-}
-
-func (s *service) admitCall(method string, request sizedMessage, now time.Time) (admittedCall, error) {
-	call := admittedCall{s.methods[method], now, getRequestBytes(request)}
-	if err := call.policy.limiter.acquire(call.reservedBytes, 0); err != nil {
-		return admittedCall{}, refuseAllRows(err, countWrittenRows(request))
-	}
-	return call, nil
-}
-
-func (c admittedCall) finish() {
-	c.policy.limiter.release(c.reservedBytes)
-	c.policy.duration.Observe(time.Since(c.startTime).Seconds())
+func (p *methodPolicy) recordDuration(startTime time.Time) {
+	p.duration.Observe(time.Since(startTime).Seconds())
 }
 
 // recordFailure counts a failed call and returns its public error.
@@ -218,11 +207,12 @@ func (s *service) Delete(ctx context.Context, request *veclogv1.DeleteRequest) (
 	return serveCall(ctx, s, "Delete", writeRequest(request), s.writeRows)
 }
 
-func (s *service) Search(ctx context.Context, request *veclogv1.SearchRequest) (*veclogv1.SearchResponse, error) {
+// serveSearch and serveGet replace the generated methods Search and Get, whose result types hold Structs.
+func (s *service) serveSearch(ctx context.Context, request *veclogv1.SearchRequest) (*rowResponse, error) {
 	return serveCall(ctx, s, "Search", request, s.searchRows)
 }
 
-func (s *service) Get(ctx context.Context, request *veclogv1.GetRequest) (*veclogv1.GetResponse, error) {
+func (s *service) serveGet(ctx context.Context, request *veclogv1.GetRequest) (*rowResponse, error) {
 	return serveCall(ctx, s, "Get", request, s.getRows)
 }
 

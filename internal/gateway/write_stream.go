@@ -29,14 +29,16 @@ type writeStream struct {
 
 // streamedWrite is one write of a stream, from its receipt to its result.
 type streamedWrite struct {
-	owner    *writeStream
-	method   string
-	call     admittedCall
-	prepared preparedWrite
-	result   *veclogv1.StreamedResult
-	deadline time.Time
-	abort    func(cause error)
-	isDone   atomic.Bool
+	owner     *writeStream
+	method    string
+	startTime time.Time
+	// reservation is empty unless the write has been admitted.
+	reservation reservation
+	prepared    preparedWrite
+	result      *veclogv1.StreamedResult
+	deadline    time.Time
+	abort       func(cause error)
+	isDone      atomic.Bool
 }
 
 func (s *service) WriteStream(stream veclogv1.Veclog_WriteStreamServer) error {
@@ -76,8 +78,11 @@ func (w *writeStream) sendResults() error {
 	}
 }
 
+// receiveWrites may outlive the handler, so it owns the call's reservation, which covers one frame at a time.
 func (w *writeStream) receiveWrites() error {
-	for {
+	frameReservation := getReservation(w.stream.Context())
+	defer frameReservation.release()
+	for ; ; frameReservation.release() {
 		frame, err := w.stream.Recv()
 		if err != nil {
 			return err
@@ -87,15 +92,15 @@ func (w *writeStream) receiveWrites() error {
 			return err
 		}
 		for _, message := range frame.Writes {
-			write := &streamedWrite{owner: w, result: &veclogv1.StreamedResult{Id: message.Id}}
-			if err := write.start(message, now); err != nil {
+			write := &streamedWrite{owner: w, startTime: now, result: &veclogv1.StreamedResult{Id: message.Id}}
+			if err := write.start(message); err != nil {
 				write.complete(nil, err)
 			}
 		}
 	}
 }
 
-func decodeStreamedWrite(message *veclogv1.StreamedWrite) (method string, _ writeRequest, _ error) {
+func (s *service) decodeStreamedWrite(message *veclogv1.StreamedWrite, now time.Time) (method string, _ writeRequest, _ error) {
 	var request interface {
 		writeRequest
 		decode.Request
@@ -109,29 +114,24 @@ func decodeStreamedWrite(message *veclogv1.StreamedWrite) (method string, _ writ
 		method, request = "Delete", &veclogv1.DeleteRequest{}
 	}
 	// The request aliases a copy, so that one slow write does not retain its whole frame.
-	if err := decode.Wire(slices.Concat(message.InsertRequest, message.DeleteRequest), request); err != nil {
-		return method, nil, newInvalidError("%v", err)
-	}
-	return method, request, nil
+	return method, request, s.decodeWire(slices.Concat(message.InsertRequest, message.DeleteRequest), request, now)
 }
 
 // start does not block. Unless it returns an error, it arranges for complete to be called.
-func (w *streamedWrite) start(message *veclogv1.StreamedWrite, now time.Time) (err error) {
-	s := w.owner.service
-	if err := s.shedEncodedInsert(message.InsertRequest, now); err != nil {
-		w.method = "Insert"
-		return err
-	}
+func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
+	s, now := w.owner.service, w.startTime
 	var request writeRequest
-	if w.method, request, err = decodeStreamedWrite(message); err != nil {
+	if w.method, request, err = s.decodeStreamedWrite(message, now); err != nil {
 		return err
 	}
-	if w.call, err = s.admitCall(w.method, request, now); err != nil {
+	policy := s.methods[w.method]
+	w.reservation = reservation{pool: policy.pool}
+	if err := w.reservation.admitRequest(request); err != nil {
 		return err
 	}
-	w.deadline = now.Add(w.call.policy.defaultTimeout)
+	w.deadline = now.Add(policy.defaultTimeout)
 	if message.TimeoutMs > 0 {
-		w.deadline = now.Add(w.call.policy.adjustTimeout(time.Duration(message.TimeoutMs) * time.Millisecond))
+		w.deadline = now.Add(policy.adjustTimeout(time.Duration(message.TimeoutMs) * time.Millisecond))
 	}
 	target := s.collections.findCached(request.GetCollection())
 	if target != nil && target.matchesID(request.GetExpectedId()) && request.GetRequestId() == "" {
@@ -163,8 +163,9 @@ func (w *streamedWrite) startAppend(target *collection, request writeRequest, no
 // complete releases the write's reservation at once, so a client that does not read its results holds no shared resource.
 func (w *streamedWrite) complete(response *veclogv1.WriteResponse, err error) {
 	w.isDone.Store(true)
-	if w.call.policy != nil {
-		w.call.finish()
+	if w.reservation.size > 0 {
+		w.reservation.release()
+		w.owner.service.methods[w.method].recordDuration(w.startTime)
 	}
 	w.result.Response = response
 	if err != nil {

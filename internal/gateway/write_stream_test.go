@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,7 +30,10 @@ func (g *testGateway) openWriteStream(writes ...*veclogv1.StreamedWrite) veclogv
 	require.NoError(g.t, err)
 	_, err = stream.Recv()
 	require.NoError(g.t, err)
-	require.NoError(g.t, stream.Send(&veclogv1.WriteStreamRequest{Writes: writes}))
+	// After io.EOF, Recv returns the cause.
+	if err := stream.Send(&veclogv1.WriteStreamRequest{Writes: writes}); !errors.Is(err, io.EOF) {
+		require.NoError(g.t, err)
+	}
 	return stream
 }
 
@@ -78,8 +82,8 @@ func TestStreamedWritesAreIndependent(t *testing.T) {
 	require.Equal(t, map[uint64]codes.Code{
 		1: codes.Unavailable, 2: codes.InvalidArgument, 3: codes.InvalidArgument, 4: codes.InvalidArgument, 5: codes.OK, 6: codes.NotFound, 7: codes.OK,
 	}, actual)
-	require.Zero(t, gateway.service.limiters.insert.usedBytes.Load())
-	require.Zero(t, gateway.service.limiters.delete.usedBytes.Load())
+	require.Zero(t, gateway.getUsedBytes("Insert"))
+	require.Zero(t, gateway.getUsedBytes("Delete"))
 	sequence := gateway.service.producer.BeginWrite()
 	require.Equal(t, sequence, gateway.service.producer.GetLowestPendingSequence())
 	gateway.requireAllRows(20)

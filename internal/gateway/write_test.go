@@ -81,7 +81,8 @@ func TestPartialFailureClassifiesEveryRow(t *testing.T) {
 
 func TestInFlightLimitRefusesOnlyItsClass(t *testing.T) {
 	gateway := startGateway(t, 1)
-	require.NoError(t, gateway.service.limiters.insert.acquire(1, 0))
+	_, occupant := gateway.service.attachReservation(t.Context(), "Insert")
+	require.NoError(t, occupant.growTo(1))
 	_, err := gateway.client.Insert(t.Context(), buildInsertRequest(2))
 	detail := requireErrorDetail(t, err, codes.ResourceExhausted)
 	require.Equal(t, []uint32{0, 1}, detail.RefusedRows)
@@ -91,7 +92,7 @@ func TestInFlightLimitRefusesOnlyItsClass(t *testing.T) {
 	_, err = gateway.client.Search(t.Context(), &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}})
 	require.NoError(t, err)
 
-	gateway.service.limiters.insert.release(1)
+	occupant.release()
 	gateway.insertRows(2)
 }
 

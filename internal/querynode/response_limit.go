@@ -10,10 +10,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 )
 
-// Gateways allow every read a response of nearly maxUnreservedResponseSize, which few reach. Such a
-// response is counted only once it is built.
-const maxUnreservedResponseSize = 256 << 10
-
 // registerService makes each response count against the limit until it is sent.
 func (n *queryNode) registerService(server *grpc.Server) {
 	description := querypb.Query_ServiceDesc
@@ -24,27 +20,6 @@ func (n *queryNode) registerService(server *grpc.Server) {
 		}
 	}
 	server.RegisterService(&description, n)
-}
-
-// admitRowRead is admitRead for a read that returns rows. It also reserves the largest response that
-// selection allows. After a nil error the caller must call finish.
-func (n *queryNode) admitRowRead(selection *querypb.Selection) (finish func(), err error) {
-	if err := n.admitRead(); err != nil {
-		return nil, err
-	}
-	size := int(selection.GetReservedResponseSize())
-	if size <= maxUnreservedResponseSize {
-		return n.finishRead, nil
-	}
-	release, err := n.responses.Reserve(size)
-	if err != nil {
-		n.finishRead()
-		return nil, err
-	}
-	return func() {
-		release()
-		n.finishRead()
-	}, nil
 }
 
 func (n *queryNode) refuseResponse() error {

@@ -46,11 +46,10 @@ func (n *queryNode) finishRead() { n.pendingReadCount.Add(-1) }
 
 // Search implements querypb.QueryServer.
 func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) (*querypb.SearchResponse, error) {
-	finish, err := n.admitRowRead(request.Selection)
-	if err != nil {
+	if err := n.admitRead(); err != nil {
 		return nil, err
 	}
-	defer finish()
+	defer n.finishRead()
 	collection, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
@@ -73,11 +72,10 @@ func (n *queryNode) StreamSearches(stream querypb.Query_StreamSearchesServer) er
 
 // Get implements querypb.QueryServer. It ignores keys of shards that the response does not cover.
 func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*querypb.GetResponse, error) {
-	finish, err := n.admitRowRead(request.Selection)
-	if err != nil {
+	if err := n.admitRead(); err != nil {
 		return nil, err
 	}
-	defer finish()
+	defer n.finishRead()
 	collection, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err

@@ -135,29 +135,3 @@ func TestReadsOverLimitAreRefused(t *testing.T) {
 	f.waitUntil("the first read ends", func() bool { return f.node.pendingReadCount.Load() == 0 })
 	f.requireCurrentRows()
 }
-
-func TestLargeReadsOverResponseLimitAreRefused(t *testing.T) {
-	f := newFixture(t)
-	f.memoryLimit = 1 << 30
-	f.startNode()
-	selectLarge := func() *querypb.Selection {
-		selection := f.selectHeads(testTimeout)
-		selection.ReservedResponseSize = 20 << 20
-		return selection
-	}
-	finish, err := f.node.admitRowRead(selectLarge())
-	require.NoError(t, err)
-
-	_, err = f.node.Get(t.Context(), &querypb.GetRequest{Selection: selectLarge()})
-	require.Equal(t, codes.ResourceExhausted, status.Code(err))
-	search := &querypb.SearchRequest{Selection: selectLarge(), Vector: makeVector(0), TopK: 1}
-	_, err = f.node.Search(t.Context(), search)
-	require.Equal(t, codes.ResourceExhausted, status.Code(err))
-	f.requireCurrentRows()
-	finish()
-	for range 2 {
-		_, err = f.node.Search(t.Context(), search)
-		require.NoError(t, err)
-	}
-	require.Zero(t, f.node.pendingReadCount.Load())
-}

@@ -14,6 +14,9 @@ import (
 // for long should be cloned.
 type Codec struct{}
 
+// Encoded is a message that Codec sends as it is.
+type Encoded []byte
+
 type generatedMessage interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
@@ -31,8 +34,8 @@ func (Codec) Name() string { return proto.Name }
 
 // Marshal implements encoding.CodecV2.
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
-	if message, ok := value.(TrackedMessage); ok {
-		return mem.BufferSlice{message.buffer}, nil
+	if message, ok := value.(Encoded); ok {
+		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
 	}
 	if message, ok := value.(*PayloadMessage); ok {
 		parts, err := message.MarshalBuffers()

@@ -14,26 +14,26 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 )
 
-func TestGRPCRequestsCountAgainstTheBodyLimitWhileTheyArrive(t *testing.T) {
+func TestGRPCRequestsCountAgainstTheLimitWhileTheyArrive(t *testing.T) {
 	const limit = 8 << 20
 	gateway := startGateway(t, limit)
-	bodyLimiter := gateway.service.limiters.body
+	_, occupant := gateway.service.attachReservation(t.Context(), "Get")
 	for _, options := range [][]grpc.CallOption{nil, {grpc.UseCompressor(gzip.Name)}} {
 		sendKey := func(keySize int) *status.Status {
 			_, err := gateway.client.Get(t.Context(), &veclogv1.GetRequest{Collection: "items", Keys: []string{strings.Repeat("k", keySize)}}, options...)
 			return status.Convert(err)
 		}
-		require.NoError(t, bodyLimiter.acquire(limit/2, 0))
+		require.NoError(t, occupant.growTo(limit))
 		require.NoError(t, sendKey(1).Err())
 		refusal := sendKey(limit)
 		require.Equal(t, codes.ResourceExhausted, refusal.Code())
 		require.Len(t, refusal.Details(), 2, "a retryable refusal has ErrorDetail and RetryInfo")
-		bodyLimiter.release(limit / 2)
+		occupant.release()
 
 		require.Contains(t, sendKey(limit).Message(), "keys[0]", "a lone request is decoded whatever the limit")
 		oversized := sendKey(2*limits.MaxMessageSize + 1)
 		require.Equal(t, codes.InvalidArgument, oversized.Code())
 		require.Contains(t, oversized.Message(), "64 MiB")
-		require.Zero(t, bodyLimiter.usedBytes.Load())
+		require.Zero(t, gateway.getUsedBytes("Get"))
 	}
 }

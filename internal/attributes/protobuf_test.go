@@ -1,0 +1,43 @@
+package attributes
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+)
+
+func TestAppendProtobufAgreesWithDecode(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		data, err := EncodeMap(rapid.MapOfN(rapid.String(), generateValue(3), 0, 10).Draw(t, "fields"))
+		require.NoError(t, err)
+		expected, err := Decode(data)
+		require.NoError(t, err)
+		keyField, err := proto.Marshal(&veclogv1.Row{Key: "key"})
+		require.NoError(t, err)
+		encoded, err := AppendProtobuf(keyField, data, 3, 4)
+		require.NoError(t, err)
+		actual := &veclogv1.Row{}
+		require.NoError(t, proto.Unmarshal(encoded, actual))
+		require.True(t, proto.Equal(&veclogv1.Row{Key: "key", Attributes: expected.Values, ExactIntegers: expected.ExactIntegers}, actual), actual)
+	})
+}
+
+func FuzzConvertersRejectWhatDecodeRejects(f *testing.F) {
+	data, err := EncodeMap(map[string]any{"a": []any{"x", int64(1) << 60, map[string]any{"b": true}}, "c": []string{"y"}})
+	require.NoError(f, err)
+	for size := range len(data) + 1 {
+		f.Add(data[:size])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, expected := Decode(data)
+		_, err := AppendProtobuf(nil, data, 3, 4)
+		require.Equal(t, expected, err)
+		if _, err = AppendJSON(nil, data); expected != nil {
+			require.Equal(t, expected, err)
+		}
+	})
+}

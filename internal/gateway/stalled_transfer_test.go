@@ -1,0 +1,206 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/transfer"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
+)
+
+// sendRaw returns once the response's headers have arrived. It uses a new connection with small buffers, which the
+// end of ctx closes.
+func (g *testGateway) sendRaw(ctx context.Context, isGRPC bool, method string, body io.Reader, size int64) (*http.Response, error) {
+	transport := &http.Transport{HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}, Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(!isGRPC)
+	transport.Protocols.SetUnencryptedHTTP2(isGRPC)
+	transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		connection, err := net.Dial(network, address)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { connection.Close() })
+		return connection, connection.(*net.TCPConn).SetReadBuffer(256 << 10)
+	}
+	url := g.baseURL + "/v1/collections/items/" + strings.ToLower(method)
+	if isGRPC {
+		url = "http://" + g.connection.Target() + "/veclog.v1.Veclog/" + method
+		body, size = io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint32([]byte{0}, uint32(size))), body), size+5
+	}
+	request, err := http.NewRequestWithContext(context.WithoutCancel(ctx), http.MethodPost, url, body)
+	if err != nil {
+		return nil, err
+	}
+	request.ContentLength = size
+	request.Header.Set("Content-Type", "application/grpc")
+	return transport.RoundTrip(request)
+}
+
+func (g *testGateway) startRead(ctx context.Context, isGRPC bool, method string, request proto.Message) *http.Response {
+	body := encodeProtobuf(g.t, request)
+	if !isGRPC {
+		pathless := proto.Clone(request).ProtoReflect()
+		pathless.Clear(pathless.Descriptor().Fields().ByName("collection"))
+		var err error
+		body, err = protojson.MarshalOptions{UseProtoNames: true}.Marshal(pathless.Interface())
+		require.NoError(g.t, err)
+	}
+	response, err := g.sendRaw(ctx, isGRPC, method, bytes.NewReader(body), int64(len(body)))
+	require.NoError(g.t, err)
+	require.Equal(g.t, http.StatusOK, response.StatusCode)
+	return response
+}
+
+// requireTimeout reads the rest of a response, which must tell the client that its call has failed.
+func requireTimeout(t *testing.T, response *http.Response) {
+	defer response.Body.Close()
+	_, err := io.Copy(io.Discard, response.Body)
+	switch {
+	case response.ProtoMajor == 2:
+		require.Equal(t, strconv.Itoa(int(codes.DeadlineExceeded)), response.Header.Get("Grpc-Status")+response.Trailer.Get("Grpc-Status"))
+	case response.StatusCode == http.StatusOK:
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	default:
+		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
+	}
+}
+
+type stalledCall struct {
+	isGRPC bool
+	method string
+}
+
+var stalledCalls = map[string]stalledCall{
+	"half-sent HTTP insert": {false, "Insert"}, "half-sent gRPC insert": {true, "Insert"}, "half-sent stream frame": {true, "WriteStream"},
+	"half-sent HTTP count": {false, "Count"}, "half-sent gRPC delete": {true, "Delete"},
+	"unread HTTP get": {false, "Get"}, "unread gRPC get": {true, "Get"}, "unread HTTP search": {false, "Search"}, "unread gRPC search": {true, "Search"},
+}
+
+// start stalls the call until ctx ends. Its result blocks until the response's headers have arrived.
+func (c stalledCall) start(ctx context.Context, g *testGateway) (getResponse func() *http.Response) {
+	if c.method == "Get" || c.method == "Search" {
+		var request proto.Message = g.insertRowsWithAttribute(1000, strings.Repeat("x", 16_000))
+		if c.method == "Search" {
+			request = &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1000)}
+		}
+		response := g.startRead(ctx, c.isGRPC, c.method, request)
+		return func() *http.Response { return response }
+	}
+	endless, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	responses := make(chan *http.Response, 1)
+	go func() {
+		response, _ := g.sendRaw(ctx, c.isGRPC, c.method, io.MultiReader(bytes.NewReader(make([]byte, 2*smallLimit)), endless), 60<<20)
+		responses <- response
+	}()
+	return func() *http.Response {
+		response := <-responses
+		require.NotNil(g.t, response)
+		// Closing the response waits for the request body.
+		time.AfterFunc(time.Second, func() { writer.CloseWithError(io.ErrClosedPipe) })
+		return response
+	}
+}
+
+func TestStalledTransferRefusesNoOtherCallAndEndsWithItsConnection(t *testing.T) {
+	for name, call := range stalledCalls {
+		t.Run(name, func(t *testing.T) {
+			gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: time.Hour, Total: time.Hour})
+			ctx, disconnect := context.WithCancel(t.Context())
+			defer disconnect()
+			call.start(ctx, gateway)
+			gateway.waitUntilOverLimit(call.method)
+			gateway.requireReadsAndDeletes()
+			for _, transport := range []string{"http", "grpc", "stream"} {
+				require.Equal(t, codes.OK, gateway.prepareInsert(transport, "small", 10)(), transport)
+			}
+			require.Greater(t, gateway.getUsedBytes(call.method), int64(smallLimit))
+			disconnect()
+			gateway.waitUntilReleased(call.method)
+		})
+	}
+}
+
+func TestStalledTransferTimesOut(t *testing.T) {
+	for name, call := range stalledCalls {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: 2 * time.Second, Total: time.Hour})
+			getResponse := call.start(t.Context(), gateway)
+			gateway.waitUntilOverLimit(call.method)
+			gateway.waitUntilReleased(call.method)
+			requireTimeout(t, getResponse())
+		})
+	}
+}
+
+// slowReader pauses before each stepSize bytes.
+type slowReader struct {
+	io.Reader
+	stepSize, readSize int
+}
+
+func (r *slowReader) Read(buffer []byte) (int, error) {
+	if r.readSize%r.stepSize == 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	byteCount, err := r.Reader.Read(buffer[:min(len(buffer), r.stepSize-r.readSize%r.stepSize)])
+	r.readSize += byteCount
+	return byteCount, err
+}
+
+func TestSlowTransferHasOnlyTheTotalTimeout(t *testing.T) {
+	const stepCount, idleTimeout = 40, 3 * time.Second
+	for transport, isGRPC := range map[string]bool{"http": false, "grpc": true} {
+		for _, totalTimeout := range []time.Duration{time.Hour, time.Second} {
+			t.Run(transport+"/"+totalTimeout.String(), func(t *testing.T) {
+				t.Parallel()
+				gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: idleTimeout, Total: totalTimeout})
+				keys := slices.Repeat([]string{strings.Repeat("k", 500)}, 10_000)
+				body := encodeJSON(t, map[string]any{"keys": keys})
+				if isGRPC {
+					body = encodeProtobuf(t, &veclogv1.DeleteRequest{Collection: "items", Keys: keys})
+				}
+				response, err := gateway.sendRaw(t.Context(), isGRPC, "Delete", &slowReader{Reader: bytes.NewReader(body), stepSize: len(body) / stepCount}, int64(len(body)))
+				require.NoError(t, err)
+				if totalTimeout < idleTimeout {
+					requireTimeout(t, response)
+					require.Empty(t, gateway.getHeaders())
+					return
+				}
+				require.NoError(t, response.Body.Close())
+				require.Len(t, gateway.getHeaders(), 1)
+			})
+		}
+	}
+}
+
+func TestIdleWriteStreamAndSlowCallOutliveTheTransferTimeouts(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Second
+	gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: timeout, Total: timeout})
+	stream := gateway.openWriteStream()
+	gateway.setFaults(fakeFaults{interceptCall: func(ctx context.Context, _ string, _ any) error { return wait.Sleep(ctx, 2*timeout) }})
+	gateway.postJSON("/items/count", "", http.StatusOK)
+	_, err := gateway.client.Count(t.Context(), &veclogv1.CountRequest{Collection: "items"})
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&veclogv1.WriteStreamRequest{Writes: []*veclogv1.StreamedWrite{{DeleteRequest: encodeDelete(t, "items", "a")}}}))
+	frame, err := stream.Recv()
+	require.NoError(t, err)
+	require.Nil(t, frame.Results[0].Error)
+}
