@@ -40,3 +40,18 @@ directories of the level decide.
 - A part of a DataFrame keeps the index range of the whole, so numbering its rows from the range's start would give wrong keys.
 - The HTTP API's JSON writes the double 1e17 as an integer, which import reads as an exact one, so export keeps its own formatting.
 - Of 50 variants of a JSON Lines file and 12 of a keys file, none was misread, and 13 were rejected with the cause.
+
+## Cost
+
+Median seconds of three alternating runs of each binary against one cluster: 30,000 rows of 768 dimensions, into a collection that was not empty.
+The machine was shared (load average up to 120 on 32 cores), so wall time is noisy.
+
+| Input | CPU, a00c133 | CPU, now | Wall, a00c133 | Wall, now |
+|---|---|---|---|---|
+| `.npy` with a prefix, which now looks up every key | 0.52 | 0.56 | 0.66 | 0.52 |
+| Parquet | 1.11 | 0.94 | 1.22 | 0.99 |
+| Parquet with page checksums | 1.00 | 0.98 | 1.21 | 1.13 |
+| Arrow | 0.60 | 0.60 | 0.98 | 1.05 |
+| JSON Lines | 2.42 | 2.19 | 1.86 | 1.67 |
+
+A file of 10 rows takes 0.06 s of CPU with both, in 15 runs. Its wall time rose by 2 to 4 ms, and by 9 ms for `.npy` with the lookups.

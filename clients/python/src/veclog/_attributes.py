@@ -160,8 +160,8 @@ def decode_attributes(message: api.Row | api.Hit) -> Attributes:
 
 
 def _decode_object(message: Struct, exact_integers: Struct | None) -> Attributes:
-    exact_parts = {} if exact_integers is None else exact_integers.fields
-    return {name: _decode_value(value, exact_parts.get(name)) for name, value in sorted(message.fields.items())}
+    fields, exact_parts = message.fields, {} if exact_integers is None else exact_integers.fields
+    return {name: _decode_value(fields[name], exact_parts.get(name)) for name in sorted(fields)}
 
 
 def _decode_value(message: Value, exact_part: Value | None) -> AttributeValue:
@@ -176,4 +176,5 @@ def _decode_value(message: Value, exact_part: Value | None) -> AttributeValue:
             return _decode_object(message.struct_value, exact_part.struct_value if exact_part else None)
         case _:
             exact_parts = iter(exact_part.list_value.values if exact_part else ())
-            return [_decode_value(element, next(exact_parts, None)) for element in message.list_value.values]
+            # Iterating over a slice saves the IndexError that ends a repeated field.
+            return [_decode_value(element, next(exact_parts, None)) for element in message.list_value.values[:]]

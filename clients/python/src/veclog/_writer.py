@@ -135,15 +135,16 @@ class Writer:
         self._transport.check_process()
         if not keys:
             return ""
-        # The timeout of each request includes the time that the call spends before its first one.
+        # The first request shares its deadline with the lookups of the collection's ID.
         deadline = time.monotonic() + self._timeout
         outcome = _WriteOutcome(len(keys))
         errors: list[VeclogError] = []
 
-        def write_batch(collection_id: str, timeout: float, start: int) -> None:
+        def write_batch(collection_id: str, start: int) -> None:
             if errors:
                 return
             rows = slice(start, start + rows_per_request)
+            timeout = self._timeout if start else deadline - time.monotonic()
             try:
                 request, encoded_fields = build_request(rows)
                 request.collection, request.expected_id = collection, collection_id
@@ -155,14 +156,14 @@ class Writer:
 
         def write_batches(collection_id: str) -> None:
             errors.clear()
-            starts, timeout = range(0, len(keys), rows_per_request), deadline - time.monotonic()
+            starts = range(0, len(keys), rows_per_request)
             # The last occurrence of a repeated key wins only if the requests are sequential.
             if len(starts) == 1 or len(set(keys)) < len(keys):
                 for start in starts:
-                    write_batch(collection_id, timeout, start)
+                    write_batch(collection_id, start)
             else:
                 with ThreadPoolExecutor(_CONCURRENT_REQUEST_COUNT) as executor:
-                    list(executor.map(functools.partial(write_batch, collection_id, timeout), starts))
+                    list(executor.map(functools.partial(write_batch, collection_id), starts))
             if errors:
                 raise errors[0]
 
