@@ -71,6 +71,18 @@ func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTra
 	}
 }
 
+// preferMirrors starts the rotation of each shard of routes.mirrorSets[i] at chosen[i].
+func (t *coverageTracker) preferMirrors(routes *routeTable, chosen []*mirrorNode) {
+	for setIndex, node := range chosen {
+		if node == nil {
+			continue
+		}
+		for _, shardIndex := range routes.mirrorSets[setIndex].shards {
+			t.progress[shardIndex].nextReplicaIndex = uint16(slices.Index(routes.replicas[shardIndex], node.name))
+		}
+	}
+}
+
 // planCalls assigns each shard that is neither covered nor awaited to its next replica, with one call per node.
 func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now time.Time) []*replicaCall {
 	var calls []*replicaCall

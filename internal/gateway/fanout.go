@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -83,6 +84,10 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	f.service.health.recordRead()
 	hedgeChecks := time.NewTicker(hedgeCheckInterval)
 	defer hedgeChecks.Stop()
+	if f.plan.usesIndex {
+		routes, health := f.service.getRoutes(f.plan.collection), f.service.health
+		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, health.listSuspects(time.Now()), &health.calls))
+	}
 	for f.tracker.uncoveredCount > 0 {
 		if err := f.service.collections.checkNotDropped(f.plan.collection); err != nil {
 			return err
@@ -113,7 +118,9 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 		}
 		var callContext context.Context
 		callContext, call.cancel = context.WithCancel(ctx)
-		go f.runCall(callContext, call)
+		callCount := f.service.health.calls.getCounter(call.nodeName)
+		callCount.Add(1)
+		go f.runCall(callContext, call, callCount)
 	}
 }
 
@@ -134,8 +141,9 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 }
 
 // runCall delivers no result after ctx ends, which happens only once the tracker has removed call or the read is over.
-func (f *fanOut[Response]) runCall(ctx context.Context, call *replicaCall) {
+func (f *fanOut[Response]) runCall(ctx context.Context, call *replicaCall, callCount *atomic.Int32) {
 	response, err := f.sendCall(ctx, call)
+	callCount.Add(-1)
 	select {
 	case f.results <- callResult[Response]{call, response, err}:
 	case <-ctx.Done():
@@ -184,6 +192,9 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 	}
 	if len(f.tracker.listUncovered(call.shards)) > 0 && ctx.Err() == nil {
 		f.service.metrics.readRetries.Inc()
+		if status.Code(err) != codes.ResourceExhausted {
+			f.service.health.calls.recordFailure(call.nodeName)
+		}
 		f.lastFailure = fmt.Errorf("query node %q: %w", call.nodeName, cmp.Or(err, errNotFresh))
 		f.startTokenValidation(ctx)
 	}

@@ -29,6 +29,10 @@ type searchResult struct {
 func (s *service) findBestHits(
 	ctx context.Context, plan *readPlan, reservation *responseReservation, query *querypb.SearchRequest,
 ) (result searchResult, err error) {
+	if index := s.catalog.Snapshot().Indexes[plan.schema.Id]; index.GetCodebook() != nil && !query.Exact {
+		indexPlan := *plan
+		indexPlan.usesIndex, plan = true, &indexPlan
+	}
 	for _, minShare := range [...]float64{0, 1} {
 		var responses []partialHits
 		responses, result.position, err = readReservedShards(ctx, s, plan, plan.allShards, reservation,

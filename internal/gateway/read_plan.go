@@ -31,6 +31,8 @@ type readPlan struct {
 	// tokenPositions is indexed by shard. It has not been checked against the confirmed heads.
 	tokenPositions []uint64
 	isStrong       bool
+	// usesIndex is true for a search that query nodes are expected to answer from their inverted lists.
+	usesIndex bool
 }
 
 func (s *service) planRead(ctx context.Context, request readRequest) (*readPlan, error) {
@@ -43,7 +45,10 @@ func (s *service) planRead(ctx context.Context, request readRequest) (*readPlan,
 		return nil, newInvalidError("consistency: value is %.64q, expected %q or %q", consistency, consistencyBounded, consistencyStrong)
 	}
 	schema := target.schema
-	plan := &readPlan{target, make([]uint64, schema.ShardCount), consistency == consistencyStrong || time.Now().Before(s.strongReadDeadline)}
+	plan := &readPlan{
+		collection: target, tokenPositions: make([]uint64, schema.ShardCount),
+		isStrong: consistency == consistencyStrong || time.Now().Before(s.strongReadDeadline),
+	}
 	for index, text := range request.GetPositions() {
 		decoded, err := token.Decode(text)
 		if err != nil {

@@ -28,6 +28,7 @@ const (
 // gateway sends nothing.
 type replicaHealth struct {
 	connect func(nodeName string) (grpc.ClientConnInterface, error)
+	calls   outstandingCalls
 
 	mutex sync.Mutex
 	nodes map[string]*probeState

@@ -13,6 +13,8 @@ type routeTable struct {
 	placement *metapb.Placement
 	// replicas is indexed by shard. An unplaced shard has no replicas.
 	replicas [][]string
+	// mirrorSets replaces that order in the first attempt of a search of the index.
+	mirrorSets []*mirrorSet
 }
 
 // buildRouteTable prefers, for each shard in turn, the replica that is preferred for the fewest shards so far.
@@ -29,6 +31,7 @@ func buildRouteTable(placement *metapb.Placement, shardCount uint32) *routeTable
 		}
 		table.replicas[shardIndex] = replicas
 	}
+	table.mirrorSets = buildMirrorSets(table.replicas)
 	return table
 }
 

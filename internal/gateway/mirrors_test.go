@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/wait"
+)
+
+// searchRecorder counts the search calls of a collection with a codebook, by node.
+type searchRecorder struct {
+	hedgeFixture
+	countMutex sync.Mutex
+	callCounts map[string]int
+}
+
+func newSearchRecorder(fixture hedgeFixture, answerCall func(ctx context.Context, nodeName string) error) *searchRecorder {
+	fixture.updateCatalog(func(next *metastore.Snapshot) {
+		next.Indexes = map[uint64]*metapb.Index{1: {Codebook: &metapb.Codebook{Id: 1}}}
+	})
+	fixture.cached = fixture.latest
+	recorder := &searchRecorder{hedgeFixture: fixture, callCounts: map[string]int{}}
+	fixture.setFaults(fakeFaults{interceptCall: func(ctx context.Context, nodeName string, request any) error {
+		if _, isSearch := request.(*querypb.SearchRequest); isSearch {
+			recorder.countMutex.Lock()
+			recorder.callCounts[nodeName]++
+			recorder.countMutex.Unlock()
+		}
+		return answerCall(ctx, nodeName)
+	}})
+	return recorder
+}
+
+// runSearches sends 200 searches from each of clientCount clients, and returns the longest duration.
+func (r *searchRecorder) runSearches(clientCount int, isExact bool) time.Duration {
+	durations := make([]time.Duration, clientCount)
+	var clients sync.WaitGroup
+	for index := range clientCount {
+		clients.Go(func() {
+			plan, err := r.service.planRead(r.t.Context(), &veclogv1.SearchRequest{Collection: "items"})
+			require.NoError(r.t, err)
+			for range 200 {
+				startTime := time.Now()
+				result, err := r.service.findBestHits(r.t.Context(), plan, &responseReservation{}, &querypb.SearchRequest{Vector: []float32{0, 0}, TopK: 1, Exact: isExact})
+				require.NoError(r.t, err)
+				require.Len(r.t, result.hits, 1)
+				durations[index] = max(durations[index], time.Since(startTime))
+			}
+		})
+	}
+	clients.Wait()
+	return slices.Max(durations)
+}
+
+func TestIndexSearchCallsOneMirror(t *testing.T) {
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		recorder := newSearchRecorder(fixture, func(context.Context, string) error { return nil })
+		recorder.runSearches(1, true)
+		require.Equal(t, map[string]int{"query-0": 200, "query-1": 200}, recorder.callCounts, "exact searches use both mirrors")
+		clear(recorder.callCounts)
+		recorder.runSearches(1, false)
+		require.Equal(t, 200, recorder.callCounts["query-0"]+recorder.callCounts["query-1"])
+		require.InDelta(t, 100, recorder.callCounts["query-0"], 50)
+	})
+}
+
+func TestImpairedMirrorGetsFewSearches(t *testing.T) {
+	for name, impairment := range map[string]func(context.Context) error{
+		"slow":    func(ctx context.Context) error { return wait.Sleep(ctx, 20*time.Millisecond) },
+		"paused":  func(ctx context.Context) error { return wait.Sleep(ctx, time.Hour) },
+		"failing": func(context.Context) error { return errors.New("connection refused") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+				recorder := newSearchRecorder(fixture, func(ctx context.Context, nodeName string) error {
+					if nodeName == "query-0" {
+						return impairment(ctx)
+					}
+					return wait.Sleep(ctx, time.Millisecond)
+				})
+				require.Less(t, recorder.runSearches(8, false), 150*time.Millisecond)
+				require.Less(t, recorder.callCounts["query-0"], recorder.callCounts["query-1"]/10)
+			})
+		})
+	}
+}
+
+func TestChooseMirrorsScansFewShards(t *testing.T) {
+	// Each word is a shard, and each letter one of its replicas.
+	for placement, expectedShardCount := range map[string]int{"ab ba cd cd": 4, "ab ac": 2, "ab bc ca": 4, "abc cba def": 3} {
+		var replicas [][]string
+		for word := range strings.FieldsSeq(placement) {
+			replicas = append(replicas, strings.Split(word, ""))
+		}
+		for range 100 {
+			nodes := map[*mirrorNode]bool{}
+			for _, node := range chooseMirrors(buildMirrorSets(replicas), nil, &outstandingCalls{}) {
+				nodes[node] = true
+			}
+			scannedShardCount := 0
+			for node := range nodes {
+				scannedShardCount += node.shardCount
+			}
+			require.Equal(t, expectedShardCount, scannedShardCount, placement)
+		}
+	}
+}
+
+func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodeNames := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"a", "b", "c", "d", "e"}), 0, 3, rapid.ID)
+		replicas, suspects := rapid.SliceOfN(nodeNames, 1, 20).Draw(t, "replicas"), nodeNames.Draw(t, "suspects")
+		sets := buildMirrorSets(replicas)
+		var shards []uint32
+		for setIndex, node := range chooseMirrors(sets, suspects, &outstandingCalls{}) {
+			for _, shardIndex := range sets[setIndex].shards {
+				shards = append(shards, shardIndex)
+				require.Equal(t, len(replicas[shardIndex]) == 0, node == nil)
+				if node != nil {
+					require.Contains(t, replicas[shardIndex], node.name)
+				}
+				if node != nil && slices.Contains(suspects, node.name) {
+					require.Subset(t, suspects, replicas[shardIndex])
+				}
+			}
+		}
+		require.ElementsMatch(t, listIndexes(len(replicas)), shards)
+	})
+}
