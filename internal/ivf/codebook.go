@@ -7,6 +7,7 @@ package ivf
 
 import (
 	"math"
+	"slices"
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/vector"
@@ -51,6 +52,8 @@ type Codebook struct {
 	// children has an element for the root and for each group.
 	children    []childRange
 	childBlocks [objectiveCount][]byte
+	// rankTerms holds getRankTerm for each row of childBlocks, and NaN for padding.
+	rankTerms []float32
 }
 
 // ListCount returns the number of lists, which is at least 1.
@@ -59,7 +62,7 @@ func (c *Codebook) ListCount() int { return len(c.nodes) - len(c.children) }
 // GetByteCount returns the memory that the codebook occupies.
 func (c *Codebook) GetByteCount() int64 {
 	return int64(len(c.offsets) + len(c.nodes)*int(unsafe.Sizeof(node{})) + len(c.children)*int(unsafe.Sizeof(childRange{})) +
-		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.rotatedCenter)+len(c.signs)))
+		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.axis)+len(c.rankTerms)+len(c.signs)))
 }
 
 func (c *Codebook) getListNode(list uint32) uint32 { return list + uint32(len(c.children)) }
@@ -74,6 +77,15 @@ func (c *Codebook) getQueryObjective() objective {
 		return dotObjective
 	}
 	return distanceObjective
+}
+
+// getRankTerm returns the function of a node's radius that a query adds, with a weight, to the node's score.
+func (c *Codebook) getRankTerm(index uint32) float32 {
+	radius := c.nodes[index].radius
+	if c.getQueryObjective() == dotObjective {
+		return radius
+	}
+	return radius * radius
 }
 
 func (c *Codebook) computeCentroid(centroid []float32, index uint32) {
@@ -97,6 +109,7 @@ func newCodebook(transform transform, nodes []node, offsets []int8, childCounts 
 	for objective := range c.getQueryObjective() + 1 {
 		c.childBlocks[objective] = make([]byte, blockCount*c.BlockSize())
 	}
+	c.rankTerms = slices.Repeat([]float32{float32(math.NaN())}, blockCount*BlockRowCount)
 	for parent := range c.children {
 		c.deriveChildren(uint32(parent))
 	}
@@ -114,8 +127,9 @@ func (c *Codebook) deriveChildren(parent uint32) {
 		c.kernel.addOffset(coder.residual, c.getOffset(index), node.scale)
 		node.parent = parent
 		node.biases[distanceObjective] = c.kernel.computeDistanceBias(coder.residual, coder.centroid)
-		node.biases[dotObjective] = -c.computeDot(c.rotatedCenter, coder.residual)
+		node.biases[dotObjective] = -c.computeCenterDot(coder.residual)
 		node.isLocal = parentSquaredNorm+node.biases[distanceObjective] > c.getMaxSharedRatio()*float64(node.radius)*float64(node.radius)
+		c.rankTerms[children.firstBlock*BlockRowCount+child] = c.getRankTerm(index)
 		for objective := range c.getQueryObjective() + 1 {
 			coder.encodeEntry(entry, objective, c.nodes[parent].isLocal)
 			c.PutEntry(c.childBlocks[objective][(children.firstBlock+child/BlockRowCount)*c.BlockSize():], child%BlockRowCount, entry)

@@ -8,7 +8,7 @@ type Encoder struct {
 
 // NewEncoder returns an encoder for the codebook.
 func (c *Codebook) NewEncoder() *Encoder {
-	return &Encoder{router{scorer: c.newScorer(distanceObjective)}, c.newResidualCoder()}
+	return &Encoder{router{scorer: c.newScorer(distanceObjective), isAssigning: true}, c.newResidualCoder()}
 }
 
 // EncodeRow writes the entry of v, which passes Space.Validate, and returns its list.

@@ -14,12 +14,12 @@ var levelSteps = [...]float64{1: 1.596, 2: 0.9957, 4: 0.3352}
 // r·v, whose error is proportional to |r||v| (RaBitQ: Gao and Long, SIGMOD 2024). So v is the query's residual,
 // q - weight*c. Unless the centroid is local, the entry's bias includes l·c, and one table of q serves all lists.
 type residualCoder struct {
-	book                       *Codebook
-	centroid, residual, levels []float32
+	book                                *Codebook
+	centroid, residual, levels, scratch []float32
 }
 
 func (c *Codebook) newResidualCoder() residualCoder {
-	return residualCoder{c, c.newVector(), c.newVector(), c.newVector()}
+	return residualCoder{c, c.newVector(), c.newVector(), c.newVector(), c.newVector()}
 }
 
 func (l layout) newVector() []float32 { return make([]float32, l.componentCount) }
@@ -32,13 +32,15 @@ func (r *residualCoder) encodeEntry(entry []byte, objective objective, isLocal b
 	step := levelSteps[book.bitCount] * book.getDeviation(squaredNorm)
 	book.kernel.encodeLevels(entry[entryHeaderSize:book.EntrySize()], r.levels, r.residual, float32(1/step))
 	factor := squaredNorm / max(book.computeDot(r.levels, r.residual), minWorkingNorm)
-	var centroidTerm float64
-	if !isLocal {
-		centroidTerm = float64(factor * book.computeDot(r.levels, r.centroid))
-	}
-	scale, bias := -2*factor, squaredNorm+float64(2*centroidTerm)
+	scale, bias, centroid := -2*factor, squaredNorm, r.centroid
 	if objective == dotObjective {
-		scale, bias = -factor, centroidTerm-book.computeDot(book.rotatedCenter, r.residual)-book.computeDot(r.centroid, r.residual)
+		centroid = r.scratch
+		copy(centroid, r.centroid)
+		book.convertCentroid(centroid)
+		scale, bias = -factor, -book.computeCenterDot(r.residual)-book.computeDot(centroid, r.residual)
+	}
+	if !isLocal {
+		bias -= float64(scale * book.computeDot(r.levels, centroid))
 	}
 	binary.LittleEndian.PutUint32(entry, math.Float32bits(float32(scale)))
 	binary.LittleEndian.PutUint32(entry[factorSize:], math.Float32bits(float32(bias)))

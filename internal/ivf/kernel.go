@@ -13,7 +13,7 @@ const (
 type scanTerms struct{ zeroSum, step, weight, unit, base float32 }
 
 // kernel is the implementation of the inner loops for one instruction set. The portable kernel defines the results,
-// and the others give the same bits. Vectors have one length, which is a multiple of laneCount.
+// and the others give the same bits. Vectors have one length, which is a multiple of laneCount, or for combine of BlockRowCount.
 type kernel struct {
 	name string
 	// combine sets output to left*leftWeight + right*rightWeight. output may be either operand.
@@ -24,7 +24,9 @@ type kernel struct {
 	// roundValues sets output to the integers nearest to values*multiplier.
 	roundValues func(output []int16, values []float32, multiplier float32)
 	// addOffset adds offset*scale to values.
-	addOffset        func(values []float32, offset []int8, scale float32)
+	addOffset func(values []float32, offset []int8, scale float32)
+	// addFixedPoint is addOffset for int16 values.
+	addFixedPoint    func(sums []float32, values []int16, scale float32)
 	computeOffsetDot func(values []int16, offset []int8) int32
 	// encodeLevels quantizes values*multiplier with a step of 1. It writes the bit planes that code has room for, and
 	// the odd integers for which they stand.

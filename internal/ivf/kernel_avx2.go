@@ -22,7 +22,7 @@ func detectSIMDKernels() []*kernel {
 	}
 	avx2 := kernel{
 		name: "avx2", combine: combineAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
-		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, computeOffsetDot: computeOffsetDotAVX2,
+		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
 		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanBlocks: scanBlocksAVX2,
 		countAtMost: countAtMostAVX2, appendIndexesInRange: appendIndexesInRangeAVX2,
 	}
@@ -111,6 +111,15 @@ func addOffsetAVX2(values []float32, offset []int8, scale float32) {
 	archsimd.ClearAVXUpperBits()
 }
 
+func addFixedPointAVX2(sums []float32, values []int16, scale float32) {
+	outputs := cast.Slice[octet](sums)
+	inputs, scales := cast.Slice[[8]int16](values)[:len(outputs)], archsimd.BroadcastFloat32x8(scale)
+	for index := range outputs {
+		archsimd.LoadInt16x8(&inputs[index]).ExtendToInt32().ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x8(&outputs[index])).Store(&outputs[index])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
 func addIntegerLanes(lanes archsimd.Int32x8) int32 {
 	half := lanes.GetLo().Add(lanes.GetHi())
 	half = half.Add(half.PermuteScalars(2, 3, 0, 1))
@@ -173,8 +182,15 @@ func fillTableAVX2(table []byte, values []float32, multiplier float32) {
 	archsimd.ClearAVXUpperBits()
 }
 
-func lookUpHalfLine(codes archsimd.Uint8x32, lowTable, highTable *[32]byte, nibbleMask archsimd.Uint8x32) archsimd.Uint8x32 {
-	highNibbles := codes.AsUint16x16().ShiftAllRight(4).AsUint8x32().And(nibbleMask)
+// A scan shifts right by taking the high half of a product with these factors. ShiftAllRight would load its count
+// with an SSE instruction, which Intel CPUs run slowly between AVX instructions.
+const (
+	nibbleShiftFactor = 1 << (16 - 4)
+	byteShiftFactor   = 1 << (16 - 8)
+)
+
+func lookUpHalfLine(codes archsimd.Uint8x32, lowTable, highTable *[32]byte, nibbleMask archsimd.Uint8x32, nibbleShift archsimd.Uint16x16) archsimd.Uint8x32 {
+	highNibbles := codes.AsUint16x16().MulHigh(nibbleShift).AsUint8x32().And(nibbleMask)
 	return archsimd.LoadUint8x32(lowTable).PermuteOrZeroGrouped(codes.And(nibbleMask).AsInt8x32()).
 		Add(archsimd.LoadUint8x32(highTable).PermuteOrZeroGrouped(highNibbles.AsInt8x32()))
 }
@@ -191,15 +207,16 @@ func separateRows(words, odd archsimd.Uint16x16) (low, high archsimd.Uint16x8) {
 func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms) {
 	tables, outputs := cast.Slice[[4][32]byte](table), cast.Slice[[2]octet](estimates)
 	lines, nibbleMask := cast.Slice[[2][32]byte](blocks), archsimd.BroadcastUint8x32(15)
+	nibbleShift, byteShift := archsimd.BroadcastUint16x16(nibbleShiftFactor), archsimd.BroadcastUint16x16(byteShiftFactor)
 	maxValues, minValues := archsimd.BroadcastFloat32x8(math.MaxFloat32), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
 	for block := range outputs {
 		factors, codeLines := cast.Pointer[[2][2]octet](&lines[0]), lines[blockHeaderSize/lineSize:][:len(tables)]
 		var words, odd archsimd.Uint16x16
 		for index := range tables {
 			entries, codes := &tables[index], &codeLines[index]
-			sums := lookUpHalfLine(archsimd.LoadUint8x32(&codes[0]), &entries[0], &entries[2], nibbleMask).
-				Add(lookUpHalfLine(archsimd.LoadUint8x32(&codes[1]), &entries[1], &entries[3], nibbleMask)).AsUint16x16()
-			words, odd = words.Add(sums), odd.Add(sums.ShiftAllRight(8))
+			sums := lookUpHalfLine(archsimd.LoadUint8x32(&codes[0]), &entries[0], &entries[2], nibbleMask, nibbleShift).
+				Add(lookUpHalfLine(archsimd.LoadUint8x32(&codes[1]), &entries[1], &entries[3], nibbleMask, nibbleShift)).AsUint16x16()
+			words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
 		}
 		low, high := separateRows(words, odd)
 		zeroSums, steps := archsimd.BroadcastFloat32x8(terms.zeroSum), archsimd.BroadcastFloat32x8(terms.step)

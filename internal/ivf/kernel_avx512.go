@@ -22,8 +22,8 @@ func computeOffsetDotAVX512(values []int16, offset []int8) int32 {
 	return sum
 }
 
-func lookUpLine(codes archsimd.Uint8x64, tables *[2][lineSize]byte, nibbleMask archsimd.Uint8x64) archsimd.Uint8x64 {
-	highNibbles := codes.AsUint16x32().ShiftAllRight(4).AsUint8x64().And(nibbleMask)
+func lookUpLine(codes archsimd.Uint8x64, tables *[2][lineSize]byte, nibbleMask archsimd.Uint8x64, nibbleShift archsimd.Uint16x32) archsimd.Uint8x64 {
+	highNibbles := codes.AsUint16x32().MulHigh(nibbleShift).AsUint8x64().And(nibbleMask)
 	return archsimd.LoadUint8x64(&tables[0]).PermuteOrZeroGrouped(codes.And(nibbleMask).AsInt8x64()).
 		Add(archsimd.LoadUint8x64(&tables[1]).PermuteOrZeroGrouped(highNibbles.AsInt8x64()))
 }
@@ -32,15 +32,16 @@ func lookUpLine(codes archsimd.Uint8x64, tables *[2][lineSize]byte, nibbleMask a
 func scanBlocksAVX512(estimates []float32, blocks, table []byte, terms *scanTerms) {
 	tables, outputs := cast.Slice[[2][2][lineSize]byte](table), cast.Slice[[BlockRowCount]float32](estimates)
 	linePairs, nibbleMask := cast.Slice[[2][lineSize]byte](blocks), archsimd.BroadcastUint8x64(15)
+	nibbleShift, byteShift := archsimd.BroadcastUint16x32(nibbleShiftFactor), archsimd.BroadcastUint16x32(byteShiftFactor)
 	maxValues, minValues := archsimd.BroadcastFloat32x16(math.MaxFloat32), archsimd.BroadcastFloat32x16(-math.MaxFloat32)
 	for block := range outputs {
 		factors, codePairs := cast.Pointer[[2][BlockRowCount]float32](&linePairs[0]), linePairs[1:][:len(tables)]
 		var words, odd archsimd.Uint16x32
 		for index := range tables {
 			entries, codes := &tables[index], &codePairs[index]
-			sums := lookUpLine(archsimd.LoadUint8x64(&codes[0]), &entries[0], nibbleMask).
-				Add(lookUpLine(archsimd.LoadUint8x64(&codes[1]), &entries[1], nibbleMask)).AsUint16x32()
-			words, odd = words.Add(sums), odd.Add(sums.ShiftAllRight(8))
+			sums := lookUpLine(archsimd.LoadUint8x64(&codes[0]), &entries[0], nibbleMask, nibbleShift).
+				Add(lookUpLine(archsimd.LoadUint8x64(&codes[1]), &entries[1], nibbleMask, nibbleShift)).AsUint16x32()
+			words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
 		}
 		low, high := separateRows(words.GetLo().Add(words.GetHi()), odd.GetLo().Add(odd.GetHi()))
 		archsimd.Uint16x16{}.SetLo(low).SetHi(high).ExtendToUint32().AsInt32x16().ConvertToFloat32().

@@ -8,7 +8,7 @@ import (
 
 var portableKernel = kernel{
 	name: "portable", combine: combinePortable, computeDot: computeDotPortable, applyButterflies: applyButterfliesPortable,
-	roundValues: roundValuesPortable, addOffset: addOffsetPortable, computeOffsetDot: computeOffsetDotPortable,
+	roundValues: roundValuesPortable, addOffset: addScaledPortable[int8], addFixedPoint: addScaledPortable[int16], computeOffsetDot: computeOffsetDotPortable,
 	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanBlocks: scanBlocksPortable,
 	countAtMost: countAtMostPortable, appendIndexesInRange: appendIndexesInRangePortable,
 }
@@ -57,7 +57,7 @@ func roundValuesPortable(output []int16, values []float32, multiplier float32) {
 	}
 }
 
-func addOffsetPortable(values []float32, offset []int8, scale float32) {
+func addScaledPortable[T int8 | int16](values []float32, offset []T, scale float32) {
 	for index, value := range offset[:len(values)] {
 		values[index] += float32(float32(value) * scale)
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	iterationCount = 12
+	iterationCount = 10
 	// settlingIterationCount is the number of final iterations in which no cluster is split.
-	settlingIterationCount = 4
+	settlingIterationCount = 3
 	// A cluster is dissolved in order to split one that has more than maxSizeRatio times its rows.
 	maxSizeRatio = 3
 	// A row's weight in its centroid falls once its squared distance exceeds outlierRatio times the cluster's median.
@@ -31,8 +31,10 @@ type member struct {
 // cluster is a future node.
 type cluster struct {
 	node
-	offset  []int8
-	members []member
+	offset []int8
+	// plainRadius is the radius with outliers at their full weight.
+	plainRadius float32
+	members     []member
 }
 
 // clustering runs k-means below one parent.
@@ -85,13 +87,7 @@ func trainClusters(ctx context.Context, workerCount int, parent []float32, rows 
 		if err := c.assignRows(ctx, rows); err != nil {
 			return nil, err
 		}
-		err := runBatches(ctx, workerCount, len(c.clusters), 64, func(start, end int) error {
-			for index := start; index < end; index++ {
-				c.clusters[index].updateCentroid(parent)
-			}
-			return nil
-		})
-		if err != nil {
+		if err := c.updateCentroids(ctx); err != nil {
 			return nil, err
 		}
 		if iteration < iterationCount-settlingIterationCount {
@@ -106,23 +102,47 @@ func (c *clustering) dropEmptyClusters() {
 	c.clusters = slices.DeleteFunc(c.clusters, func(cluster cluster) bool { return len(cluster.members) == 0 })
 }
 
-// assignRows makes each row a member of its nearest cluster, and keeps the order of the rows.
-func (c *clustering) assignRows(ctx context.Context, rows []member) error {
+// nearestFinder returns the index of a row's cluster.
+type nearestFinder func(row member) (nearest int, squaredDistance float64)
+
+// assignMembers replaces the members of clusters, and keeps the order of the rows.
+func assignMembers(ctx context.Context, workerCount int, clusters []*cluster, rows []member, newFinder func() nearestFinder) error {
 	nearest, distances := make([]int, len(rows)), make([]float64, len(rows))
-	err := runBatches(ctx, c.workerCount, len(rows), 2048, func(start, end int) error {
+	err := runBatches(ctx, workerCount, len(rows), 2048, func(start, end int) error {
+		findNearest := newFinder()
 		for index := start; index < end; index++ {
-			nearest[index], distances[index] = c.findNearest(rows[index])
+			nearest[index], distances[index] = findNearest(rows[index])
 		}
 		return nil
 	})
-	for index := range c.clusters {
-		c.clusters[index].members = c.clusters[index].members[:0]
+	for _, cluster := range clusters {
+		cluster.members = cluster.members[:0]
 	}
 	for index, row := range rows {
-		cluster := &c.clusters[nearest[index]]
+		cluster := clusters[nearest[index]]
 		cluster.members = append(cluster.members, member{row.sampleRow, distances[index]})
 	}
 	return err
+}
+
+func (c *clustering) appendClusters(clusters []*cluster) []*cluster {
+	for index := range c.clusters {
+		clusters = append(clusters, &c.clusters[index])
+	}
+	return clusters
+}
+
+func (c *clustering) assignRows(ctx context.Context, rows []member) error {
+	return assignMembers(ctx, c.workerCount, c.appendClusters(nil), rows, func() nearestFinder { return c.findNearest })
+}
+
+func (c *clustering) updateCentroids(ctx context.Context) error {
+	return runBatches(ctx, c.workerCount, len(c.clusters), 16, func(start, end int) error {
+		for index := start; index < end; index++ {
+			c.clusters[index].updateCentroid(c.parent)
+		}
+		return nil
+	})
 }
 
 // findNearest takes a row with its squared distance from the parent.
@@ -168,7 +188,7 @@ func (c *cluster) updateCentroid(parent []float32) {
 	}
 	// The upper median keeps a cluster of two rows from staying at the one that seeded it.
 	limit := outlierRatio * selectQuantile(distances, 0.5+0.5/float64(len(distances)))
-	sum, weightSum, distanceSum := make([]float32, len(parent)), 0.0, 0.0
+	sum, weightSum, distanceSum, plainSum := make([]float32, len(parent)), 0.0, 0.0, 0.0
 	for _, row := range c.members {
 		weight := 1.0
 		if row.squaredDistance > limit {
@@ -176,10 +196,12 @@ func (c *cluster) updateCentroid(parent []float32) {
 		}
 		row.addTo(sum, weight)
 		weightSum, distanceSum = weightSum+weight, distanceSum+weight*row.squaredDistance
+		plainSum += row.squaredDistance
 	}
 	activeKernel.combine(sum, sum, sum, float32(1/weightSum), 0)
 	c.setCentroid(sum, parent)
 	c.radius = float32(math.Sqrt(distanceSum / weightSum))
+	c.plainRadius = float32(math.Sqrt(plainSum / float64(len(c.members))))
 }
 
 // balanceClusters dissolves small clusters, and splits large ones by a plane through their centroids.

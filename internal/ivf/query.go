@@ -9,9 +9,9 @@ type Probe struct {
 // Query orders lists and estimates distances for one vector at a time. It holds the buffers of one goroutine.
 type Query struct {
 	book *Codebook
-	// encoder treats the query as a row. Unless the metric is Dot, router is the encoder's.
+	// encoder treats the query as a row. Unless the metric is Dot, router shares its scorer.
 	encoder *Encoder
-	router  *router
+	router  router
 
 	probes []Probe
 	// routedListCount is the number of the router's lists that probes includes.
@@ -24,8 +24,8 @@ type Query struct {
 // NewQuery returns a query for the codebook. Prepare must be its first call.
 func (c *Codebook) NewQuery() *Query {
 	q := &Query{book: c, encoder: c.NewEncoder(), ownEntry: make([]byte, c.EntrySize())}
-	if q.router = &q.encoder.router; c.getQueryObjective() == dotObjective {
-		q.router = &router{scorer: c.newScorer(dotObjective)}
+	if q.router.scorer = q.encoder.router.scorer; c.getQueryObjective() == dotObjective {
+		q.router.scorer = c.newScorer(dotObjective)
 	}
 	return q
 }
@@ -33,11 +33,11 @@ func (c *Codebook) NewQuery() *Query {
 // Prepare sets the vector, which passes Space.Validate. It does not retain v.
 func (q *Query) Prepare(v []float32) {
 	q.router.setVector(v)
-	q.router.reset()
-	if rowRouter := &q.encoder.router; rowRouter != q.router {
-		rowRouter.setVector(v)
-		rowRouter.reset()
+	if q.encoder.router.scorer != q.router.scorer {
+		q.encoder.router.setVector(v)
 	}
+	q.router.reset()
+	q.encoder.router.reset()
 	q.probes, q.routedListCount, q.hasOwnEntry = q.probes[:0], 0, false
 }
 

@@ -10,19 +10,21 @@ import (
 // round is the extent of a search of the tree. Every count includes the earlier rounds.
 type round struct{ scoredGroupCount, groupCount, scoredListCount, listCount int }
 
-// assignmentRound is the first round. Its one list is a row's list, so it is a part of the stored format.
-var assignmentRound = round{16, 10, 8, 1}
+// assignmentRound is the only round of an assignment. Stored entries depend on it, so it is a part of the format.
+var assignmentRound = round{12, 8, 6, 1}
 
 // getNextRound grows geometrically, so that the cost is proportional to the number of lists that a caller asks for.
 func getNextRound(previous round) round {
-	listCount := max(16, previous.listCount+previous.listCount/2)
-	groupCount := 16 + listCount/4
-	return round{groupCount + groupCount/4 + 4, groupCount, listCount + listCount/4 + 8, listCount}
+	listCount := previous.listCount + max(16, previous.listCount/3)
+	groupCount := 16 + listCount/3
+	return round{groupCount + groupCount/6 + 4, groupCount, listCount + listCount/6 + 4, listCount}
 }
 
 // router orders the lists for a scorer. Its rounds are fixed, so the order does not depend on how much of it is read.
 type router struct {
 	*scorer
+	// isAssigning is set for a router that finds only the nearest list.
+	isAssigning   bool
 	groups, lists frontier
 	round         round
 	indexes       []uint32
@@ -63,9 +65,9 @@ func (r *router) getLists(count int) []scoredNode {
 	for len(r.lists.accepted) < count {
 		if r.round == (round{}) {
 			r.expandNode(&r.groups, scoredNode{0, r.rootScore})
+		}
+		if r.round = getNextRound(r.round); r.isAssigning {
 			r.round = assignmentRound
-		} else {
-			r.round = getNextRound(r.round)
 		}
 		groups := r.acceptNodes(&r.groups, r.round.scoredGroupCount, r.round.groupCount)
 		for _, group := range groups {
@@ -94,14 +96,14 @@ func (r *router) expandNode(f *frontier, parent scoredNode) {
 	f.estimates = slices.Grow(f.estimates, end-start)[:end]
 	estimates := f.estimates[start:]
 	r.estimateBlocks(parent.index, float32(parent.score), 1, r.getChildBlocks(parent.index), estimates)
-	if r.optimism > 0 {
-		for child := range children.nodeCount {
-			estimates[child] -= float32(r.getOptimism(uint32(children.firstNode + child)))
-		}
+	r.book.kernel.combine(estimates, estimates, r.book.rankTerms[children.firstBlock*BlockRowCount:], 1, r.getRankWeight())
+}
+
+func (r *router) getRankWeight() float32 {
+	if r.isAssigning {
+		return 0
 	}
-	for padding := children.nodeCount; padding < len(estimates); padding++ {
-		estimates[padding] = float32(math.NaN())
-	}
+	return r.rankWeight
 }
 
 // acceptNodes scores the nodes with the best estimates until about scoredCount are scored, and accepts the best of
@@ -109,13 +111,15 @@ func (r *router) expandNode(f *frontier, parent scoredNode) {
 func (r *router) acceptNodes(f *frontier, scoredCount, acceptedCount int) []scoredNode {
 	r.indexes = r.book.kernel.appendSmallest(r.indexes[:0], f.estimates, scoredCount-len(f.scored))
 	for _, row := range r.indexes {
-		TouchLines(cast.Slice[byte](r.book.getOffset(f.blocks[row/BlockRowCount].index + row%BlockRowCount)))
+		index := f.blocks[row/BlockRowCount].index + row%BlockRowCount
+		TouchLines(cast.Slice[byte](r.book.nodes[index : index+1]))
+		TouchLines(cast.Slice[byte](r.book.getOffset(index)))
 	}
 	for _, row := range r.indexes {
 		block := f.blocks[row/BlockRowCount]
 		index := block.index + row%BlockRowCount
 		score := r.computeScore(index, block.score)
-		f.waiting = append(f.waiting, uint64(getSortKey(float32(score-r.getOptimism(index))))<<32|uint64(len(f.scored)))
+		f.waiting = append(f.waiting, uint64(getSortKey(float32(score)+float32(r.getRankWeight()*r.book.getRankTerm(index))))<<32|uint64(len(f.scored)))
 		f.scored, f.estimates[row] = append(f.scored, scoredNode{index, score}), float32(math.NaN())
 	}
 	slices.Sort(f.waiting)

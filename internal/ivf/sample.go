@@ -21,10 +21,7 @@ type sampleRow struct {
 
 // addTo adds weight times the row to sum.
 func (r *sampleRow) addTo(sum []float32, weight float64) {
-	multiplier := float32(weight * r.unit)
-	for index, value := range r.values[:len(sum)] {
-		sum[index] += multiplier * float32(value)
-	}
+	activeKernel.addFixedPoint(sum, r.values, float32(weight*r.unit))
 }
 
 // sample holds distinct rows at two bytes a component. The center of the rows is unknown while they arrive, and a

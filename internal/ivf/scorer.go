@@ -2,32 +2,37 @@ package ivf
 
 import (
 	"math"
+
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 const (
 	// tableRange is the greatest sum of four signed components that a table represents, in standard deviations of a component.
 	tableRange = 7
-	// dotOptimism is the share of a node's radius that its best rows are assumed to extend in the query's direction.
-	dotOptimism = 0.3
+	// Under Dot, the best rows of a node are assumed to lie dotOptimism radii from its centroid in the query's direction.
+	dotOptimism = 0.25
+	// Under Cosine, the centroid of a wide node is near the origin, and so nearer to most queries than any of its rows.
+	// Its rank includes cosineRadiusWeight times its squared radius. That is harmful under L2, where norms can differ.
+	cosineRadiusWeight = 0.4
 )
 
 // table holds, for each four bits of a code, their 16 possible contributions to the code's dot product with one vector.
 type table struct {
 	entries []byte
 	step    float32
+	// weight is the multiple of a centroid from which the query's residual is taken. It is 1 for distanceObjective.
+	weight float32
 }
 
 // scorer computes the scores of nodes, and estimates those of entries, for one working vector.
 type scorer struct {
 	book      *Codebook
 	objective objective
-	// values is the vector. For dotObjective it is the query's direction less weight times the rotated center.
+	// values is the vector. For dotObjective it is the query's direction less a multiple of the center.
 	values, scratch []float32
-	// weight is the multiple of a centroid that best approximates the query. It is 1 for distanceObjective.
-	weight float32
-	// optimism is subtracted from a node's score for each unit of its radius when nodes are ranked.
-	optimism  float64
-	rootScore float64
+	// rankWeight is the weight of getRankTerm in a query's order of the nodes.
+	rankWeight float32
+	rootScore  float64
 	// The collection's distance is distanceUnit*score + distanceOffset.
 	distanceUnit, distanceOffset float64
 
@@ -46,7 +51,7 @@ func (c *Codebook) newScorer(objective objective) *scorer {
 	tableSize := c.getCodeSize() * c.kernel.tableSizePerByte
 	return &scorer{
 		book: c, objective: objective, values: c.newVector(), scratch: c.newVector(), fixedValues: make([]int16, c.componentCount),
-		sharedTable: table{entries: make([]byte, tableSize)}, localTable: table{entries: make([]byte, tableSize)},
+		sharedTable: table{entries: make([]byte, tableSize), weight: 1}, localTable: table{entries: make([]byte, tableSize), weight: 1},
 	}
 }
 
@@ -61,20 +66,28 @@ func (s *scorer) setVector(input []float32) {
 	s.prepareValues()
 }
 
+// setSampleRow takes a row in the working space.
+func (s *scorer) setSampleRow(row *sampleRow) {
+	clear(s.values)
+	row.addTo(s.values, 1)
+	s.prepareValues()
+}
+
 func (s *scorer) mapRow() {
 	s.book.kernel.normalizeRow(s.values, s.book.space.Metric)
 	unit := s.book.mapRow(s.values, s.scratch)
-	s.weight, s.distanceUnit = 1, float64(unit*unit*s.book.getDistanceScale())
+	s.distanceUnit = float64(unit * unit * s.book.getDistanceScale())
 }
 
 func (s *scorer) mapDotQuery() {
 	book, norm := s.book, max(computeWideNorm(s.values), minUnit)
 	book.kernel.combine(s.values, s.values, s.values, float32(1/norm), 0)
 	book.rotateVector(s.values, s.scratch)
-	centerDot := book.computeDot(s.values, book.rotatedCenter)
+	centerDot := float64(book.centerNorm * book.computeDot(s.values, book.axis))
 	// This is the least-squares weight for centroids at a distance of about 1 from the center.
-	s.weight = float32(centerDot / (book.computeDot(book.rotatedCenter, book.rotatedCenter) + 1))
-	book.kernel.combine(s.values, s.values, book.rotatedCenter, 1, -s.weight)
+	s.sharedTable.weight = float32(centerDot / book.getTypicalSquaredNorm())
+	book.kernel.combine(s.values, s.values, book.axis, 1, -s.sharedTable.weight*float32(book.centerNorm))
+	book.scaleAlongAxis(s.values, 1/book.stretch)
 	s.distanceUnit = float64(norm * float64(book.unit))
 	s.distanceOffset = float64(-centerDot * s.distanceUnit)
 }
@@ -83,9 +96,12 @@ func (s *scorer) mapDotQuery() {
 func (s *scorer) prepareValues() {
 	unit, squaredNorm := s.book.kernel.roundToFixedPoint(s.fixedValues, s.values)
 	if s.objective == dotObjective {
-		s.dotScale, s.optimism = -unit, float64(dotOptimism*math.Sqrt(squaredNorm))
+		s.dotScale, s.rankWeight = -unit, float32(-dotOptimism*math.Sqrt(squaredNorm))
 	} else {
 		s.dotScale, s.rootScore = -2*unit, squaredNorm
+	}
+	if s.book.space.Metric == vector.Cosine {
+		s.rankWeight = cosineRadiusWeight
 	}
 	s.fillTable(&s.sharedTable, s.values, squaredNorm)
 	s.localNode = 0
@@ -104,7 +120,7 @@ func (s *scorer) fillTable(table *table, values []float32, squaredNorm float64) 
 func (s *scorer) computeScore(index uint32, parentScore float64) float64 {
 	node := &s.book.nodes[index]
 	dot := s.book.kernel.computeOffsetDot(s.fixedValues, s.book.getOffset(index))
-	return parentScore + float64(float64(s.weight)*node.biases[s.objective]) + float64(s.dotScale*float64(node.scale)*float64(dot))
+	return parentScore + float64(float64(s.sharedTable.weight)*node.biases[s.objective]) + float64(s.dotScale*float64(node.scale)*float64(dot))
 }
 
 // computePathScore returns the score of the node at index.
@@ -113,11 +129,6 @@ func (s *scorer) computePathScore(index uint32) float64 {
 		return s.rootScore
 	}
 	return s.computeScore(index, s.computePathScore(s.book.nodes[index].parent))
-}
-
-// getOptimism returns the amount by which the node at index ranks better than its score.
-func (s *scorer) getOptimism(index uint32) float64 {
-	return float64(s.optimism * float64(s.book.nodes[index].radius))
 }
 
 func (s *scorer) convertScore(score float64) float32 {
@@ -135,16 +146,34 @@ func (s *scorer) estimateBlocks(index uint32, base float32, unit float64, blocks
 			base = saturateFloat32(s.localSquaredNorm * unit)
 		}
 	}
-	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, s.weight, saturateFloat32(unit), base}
+	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, saturateFloat32(unit), base}
 	book.kernel.scanBlocks(estimates[:len(blocks)/book.EntrySize()], blocks, table.entries, &s.terms)
 }
 
 func (s *scorer) getLocalTable(index uint32) *table {
 	if s.localNode != index {
 		s.book.computeCentroid(s.scratch, index)
-		s.book.kernel.combine(s.scratch, s.values, s.scratch, 1, -s.weight)
+		if s.objective == dotObjective {
+			s.localTable.weight = s.subtractProjection(s.scratch)
+		} else {
+			s.book.kernel.combine(s.scratch, s.values, s.scratch, 1, -1)
+		}
 		s.localNode, s.localSquaredNorm = index, s.book.computeDot(s.scratch, s.scratch)
 		s.fillTable(&s.localTable, s.scratch, s.localSquaredNorm)
 	}
 	return &s.localTable
+}
+
+// subtractProjection replaces centroid with the query's residual from the nearest multiple of the centroid, taken
+// from the collection's origin, and returns that multiple.
+func (s *scorer) subtractProjection(centroid []float32) (weight float32) {
+	book := s.book
+	book.convertCentroid(centroid)
+	book.kernel.combine(centroid, centroid, book.axis, 1, float32(book.centerNorm/book.stretch))
+	centerPosition := float64(float64(s.sharedTable.weight) * book.centerNorm / book.stretch)
+	dot := book.computeDot(s.values, centroid) + float64(centerPosition*book.computeDot(book.axis, centroid))
+	weight = float32(dot / max(book.computeDot(centroid, centroid), minWorkingNorm))
+	book.kernel.combine(centroid, s.values, centroid, 1, -weight)
+	book.kernel.combine(centroid, centroid, book.axis, 1, float32(centerPosition))
+	return weight
 }

@@ -1,6 +1,12 @@
 package ivf
 
-import "math"
+import (
+	"math"
+	"slices"
+)
+
+// firstGallopStep is a difference of sort keys of about a quarter of the value.
+const firstGallopStep = 1 << 21
 
 // AppendIndexesInRange appends, in ascending order, the indexes i with low < values[i] <= high. NaN never matches.
 func AppendIndexesInRange(indexes []uint32, values []float32, low, high float32) []uint32 {
@@ -24,15 +30,21 @@ func (k *kernel) appendSmallest(indexes []uint32, values []float32, count int) [
 		return indexes
 	}
 	negativeInfinity, maxCount := float32(math.Inf(-1)), count+count/8
-	// Fewer than count values are at most low.
+	// Fewer than count values are at most low. The search gallops from any one value before it bisects.
 	low, high := getSortKey(negativeInfinity), getSortKey(math.MaxFloat32)
-	for high-low > 1 {
-		middle := low + (high-low)/2
-		matchCount := k.countAtMost(values, getSortKeyValue(middle))
-		if matchCount < count {
-			low = middle
-		} else if high = middle; matchCount <= maxCount {
-			return k.appendIndexesInRange(indexes, values, negativeInfinity, getSortKeyValue(high))
+	pivotIndex := slices.IndexFunc(values, func(value float32) bool { return value > negativeInfinity })
+	if pivotIndex < 0 {
+		return indexes
+	}
+	for pivot, step := min(getSortKey(values[pivotIndex]), high), uint32(firstGallopStep); high-low > 1; step = min(2*step, 1<<30) {
+		matchCount := k.countAtMost(values, getSortKeyValue(pivot))
+		switch {
+		case matchCount < count:
+			low, pivot = pivot, pivot+min(step, (high-pivot)/2)
+		case matchCount > maxCount:
+			high, pivot = pivot, pivot-min(step, (pivot-low)/2)
+		default:
+			return k.appendIndexesInRange(indexes, values, negativeInfinity, getSortKeyValue(pivot))
 		}
 	}
 	// The lowest indexes break the tie at high.

@@ -13,12 +13,15 @@ import (
 )
 
 const (
-	maxListCount      = 1 << 20
-	minRowsPerList    = 16
-	sampleRowsPerList = 32
-	// A small codebook is cheap to train, so it gets up to minSampleCount rows in any case.
-	minSampleCount = 100_000
-	rowsPerGroup   = 128
+	maxListCount   = 1 << 20
+	minRowsPerList = 16
+	// A sample has preferredSampleCount rows, unless that is outside these limits.
+	minSampleRowsPerList = 32
+	maxSampleRowsPerList = 64
+	preferredSampleCount = 500_000
+	// refinementCount is the number of final iterations in which a row may move to a list of another group.
+	refinementCount = 2
+	rowsPerGroup    = 128
 	// centerRowCount is the number of rows that determine the center and the unit.
 	centerRowCount = 1024
 	// minUnit keeps the reciprocal of a unit, times any fixed-point value, finite.
@@ -34,7 +37,7 @@ func ChooseListCount(rowCount int64) int {
 
 // ChooseSampleCount returns the number of rows on which to train listCount lists. They should be a uniform sample.
 func ChooseSampleCount(rowCount int64, listCount int) int {
-	return int(min(rowCount, int64(max(listCount*sampleRowsPerList, minSampleCount))))
+	return int(min(rowCount, int64(max(listCount*minSampleRowsPerList, min(preferredSampleCount, listCount*maxSampleRowsPerList)))))
 }
 
 // GetTrainingByteCount returns about the peak memory of a trainer with sampleCount rows.
@@ -98,7 +101,34 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	if err != nil {
 		return nil, err
 	}
-	return assembleCodebook(transform, append([]*clustering{groups}, lists...)), nil
+	levels := append([]*clustering{groups}, lists...)
+	for range refinementCount {
+		if err := refineLists(ctx, workerCount, assembleCodebook(transform, levels), lists, rows); err != nil {
+			return nil, err
+		}
+	}
+	return assembleCodebook(transform, levels), nil
+}
+
+// refineLists runs one iteration of k-means across the borders of the groups. book is assembled from lists.
+func refineLists(ctx context.Context, workerCount int, book *Codebook, lists []*clustering, rows []member) error {
+	var clusters []*cluster
+	for _, children := range lists {
+		clusters = children.appendClusters(clusters)
+	}
+	err := assignMembers(ctx, workerCount, clusters, rows, func() nearestFinder {
+		router := router{scorer: book.newScorer(distanceObjective), isAssigning: true}
+		return func(row member) (int, float64) {
+			router.setSampleRow(row.sampleRow)
+			router.reset()
+			nearest := router.getLists(1)[0]
+			return int(nearest.index - book.getListNode(0)), max(0, nearest.score)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return runBatches(ctx, workerCount, len(lists), 1, func(index, _ int) error { return lists[index].updateCentroids(ctx) })
 }
 
 // fitTransform uses a median and a quantile of the rows at indexes, which outliers cannot move.
@@ -149,6 +179,10 @@ func assembleCodebook(transform transform, levels []*clustering) *Codebook {
 	for parent, children := range levels {
 		childCounts[parent] = uint32(len(children.clusters))
 		for _, child := range children.clusters {
+			if transform.space.Metric == vector.Dot {
+				// Outliers are the best rows of many queries, so the nodes that hold them must rank early.
+				child.radius = child.plainRadius
+			}
 			nodes, offsets = append(nodes, node{scale: child.scale, radius: child.radius}), append(offsets, child.offset)
 		}
 	}

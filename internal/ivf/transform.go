@@ -12,6 +12,9 @@ const (
 	// maxWorkingNorm and minWorkingNorm keep the products of two working vectors far from float32's limits.
 	maxWorkingNorm = 0x1p50
 	minWorkingNorm = 0x1p-50
+	// stretchWeight is about the number of principal components among which embeddings spread their variance.
+	stretchWeight = 10
+	maxStretch    = 1 << 12
 	// extraPassCount is the number of butterfly passes after the one in which every component has reached every other.
 	extraPassCount = 3
 	// signStride is the distance between the signs of consecutive passes.
@@ -31,25 +34,59 @@ type transform struct {
 	// signs holds ±1/2, which makes a pass orthogonal.
 	signs     []float32
 	passCount int
-	// rotatedCenter is center in the orientation and unit of the working space. It is 0 unless the metric is Dot.
-	rotatedCenter []float32
+
+	// Under Dot, queries share the rows' center, so a row's component along the center has a greater effect on its
+	// rank than any other. Rows are stretched along axis, the center's direction, so that lists and codes resolve that
+	// component, and queries are shrunk by the same factor, which preserves every dot product. Otherwise stretch is 1.
+	axis    []float32
+	stretch float64
+	// centerNorm is the norm of center, in units. It is 0 unless the metric is Dot.
+	centerNorm float64
 }
 
 func newTransform(space vector.Space, seed uint64, center []float32, unit float32) transform {
 	t := transform{
 		kernel: activeKernel, space: vector.Space{Dimension: space.Dimension, Metric: space.Metric}, seed: seed, center: center, unit: unit,
-		passCount: (bits.Len(uint(len(center)-1))+1)/2 + extraPassCount, rotatedCenter: make([]float32, len(center)),
+		passCount: (bits.Len(uint(len(center)-1))+1)/2 + extraPassCount, axis: make([]float32, len(center)), stretch: 1,
 	}
 	t.signs = make([]float32, len(center)+t.passCount*signStride)
 	generator := rand.NewPCG(seed, 0)
 	for index := range t.signs {
 		t.signs[index] = float32(generator.Uint64()>>63) - 0.5
 	}
-	if space.Metric == vector.Dot {
-		t.kernel.combine(t.rotatedCenter, center, center, 1/unit, 0)
-		t.rotateVector(t.rotatedCenter, make([]float32, len(center)))
+	if norm := computeWideNorm(center); space.Metric == vector.Dot && norm >= minUnit {
+		t.kernel.combine(t.axis, center, center, float32(1/norm), 0)
+		t.rotateVector(t.axis, make([]float32, len(center)))
+		t.centerNorm = norm / float64(unit)
+		t.stretch = min(math.Sqrt(1+float64(stretchWeight*t.centerNorm*t.centerNorm)), maxStretch)
 	}
 	return t
+}
+
+// scaleAlongAxis multiplies the component of values along axis by factor.
+func (t *transform) scaleAlongAxis(values []float32, factor float64) {
+	if factor != 1 {
+		t.kernel.combine(values, values, t.axis, 1, float32((factor-1)*t.computeDot(values, t.axis)))
+	}
+}
+
+// convertCentroid turns a centroid from a row's working vector into that of a query in the same direction from the
+// collection's origin. That query's norm is at most that of a typical row, for which a scorer chooses its weight.
+func (t *transform) convertCentroid(centroid []float32) {
+	stretched := t.computeDot(centroid, t.axis)
+	position := t.centerNorm + stretched/t.stretch
+	squaredNorm := float64(position*position) + max(0, t.computeDot(centroid, centroid)-float64(stretched*stretched))
+	scale := math.Sqrt(t.getTypicalSquaredNorm() / max(squaredNorm, t.getTypicalSquaredNorm()))
+	shift := (float64(scale*position)-t.centerNorm)/t.stretch - float64(scale*stretched)
+	t.kernel.combine(centroid, centroid, t.axis, float32(scale), float32(shift))
+}
+
+// getTypicalSquaredNorm returns the squared norm, in units, of a row at a distance of one unit from the center.
+func (t *transform) getTypicalSquaredNorm() float64 { return float64(t.centerNorm*t.centerNorm) + 1 }
+
+// computeCenterDot returns the dot product of a row's working vector with that of a query at the center.
+func (t *transform) computeCenterDot(values []float32) float64 {
+	return float64(t.centerNorm / t.stretch * t.computeDot(values, t.axis))
 }
 
 func (t *transform) computeDot(left, right []float32) float64 {
@@ -70,9 +107,10 @@ func (k *kernel) normalizeRow(row []float32, metric vector.Metric) {
 // unless the row had to be shortened to maxWorkingNorm.
 func (t *transform) mapRow(row, scratch []float32) float64 {
 	t.kernel.combine(row, row, t.center, 1, -1)
-	unit := max(float64(t.unit), math.Sqrt(t.computeDot(row, row))/maxWorkingNorm)
+	unit := max(float64(t.unit), math.Sqrt(t.computeDot(row, row))*t.stretch/maxWorkingNorm)
 	t.kernel.combine(row, row, row, float32(1/unit), 0)
 	t.rotateVector(row, scratch)
+	t.scaleAlongAxis(row, t.stretch)
 	return unit
 }
 

@@ -1,7 +1,6 @@
 package vector
 
 import (
-	"math"
 	"slices"
 	"sync"
 )
@@ -23,7 +22,7 @@ func (s Space) ComputeDistances(query []float32, rows [][]float32, distances []f
 		for index := range chunk {
 			list.pairs[index] = candidate{0, index}
 		}
-		touchRows(chunk, s.Dimension)
+		TouchSlices(chunk)
 		activeKernel.computeSums(list)
 		for index := range chunk {
 			distances[index] = s.computeDistance(querySquaredNorm, list.sums[index], list.squaredNorms[index])
@@ -40,19 +39,4 @@ func computeOrderedSquaredNorm(vector []float32) (squaredNorm float32) {
 		squaredNorm += float32(value * value)
 	}
 	return squaredNorm
-}
-
-// touchRows loads a component from each cache line of the rows. Go has no prefetch instruction, but this loop is
-// short enough for the CPU to overlap the cache and TLB misses of many rows. The result keeps the loads from being removed.
-//
-//go:noinline
-func touchRows(rows [][]float32, dimension int) (loadedBits uint32) {
-	const componentsPerLine = 16
-	for component := 0; component < dimension+componentsPerLine-1 && len(rows) > 0; component += componentsPerLine {
-		column := min(component, dimension-1)
-		for _, row := range rows {
-			loadedBits |= math.Float32bits(row[column])
-		}
-	}
-	return loadedBits
 }

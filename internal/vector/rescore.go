@@ -50,10 +50,10 @@ func (w *worker) prefetchRows(candidates []candidate) {
 	for _, candidate := range candidates {
 		offset := uint(candidate.row - w.firstRow)
 		if element, bit := &w.prefetchedRows[offset/64], uint64(1)<<(offset%64); *element&bit == 0 {
-			*element, rows = *element|bit, append(rows, w.candidates.getRowStart(candidate.row))
+			*element, rows = *element|bit, append(rows, w.candidates.getRowStart(candidate.row)[:w.space.Dimension])
 		}
 	}
-	touchRows(rows, w.space.Dimension)
+	TouchSlices(rows)
 }
 
 func (w *worker) discardByEstimate() {
