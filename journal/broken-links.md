@@ -31,3 +31,28 @@ No request failed. Without the relay, the regression test's load makes no progre
 
 A gateway that cannot reach a flush node had the same kind of fault: every flush call failed, although the shards were being sealed. The gateway now also
 reads the manifests, so such a call takes about one seal interval.
+
+## A large message restarted forever
+
+`TestRequestsAtAndAboveLimits` once timed out on a 64 MiB insert while its gateway changed route three times. The cause is
+not limited to a loaded machine. A ping waits behind the message, so the direct route looks broken while a new, idle tunnel answers.
+The change of route restarts the message in the tunnel. Now the tunnel's pings are late and the direct route is idle, so the link
+returns within 0.75 s, and so on. A large record on its way to a subscriber is exposed to the same cycle.
+
+| Option | Assessment |
+|---|---|
+| Count completed socket writes as progress | On paper: writes to a dead link also complete until the send buffer is full |
+| Allow more time for each byte sent | On paper: it misses the receiving direction, and delays a real failover at peak |
+| Ping on a second connection | On paper: it would miss the failure of the one connection that matters |
+| **Each use of a relay multiplies the ping timeout and minimum duration of the next by 8, up to 64** | Chosen. The first failover is as fast as before |
+
+`TestLargeMessageCrossesSlowLink` sends 64 MiB through an 8 MiB send queue, on a simulated clock:
+
+| Rate | Transfer alone | Before | After | After, with the direct route broken |
+|---|---|---|---|---|
+| 20 MB/s | 3.4 s | Not in 2 minutes (35 tunnels) | 3.9 s | 3.9 s |
+| 12.5 MB/s | 5.4 s | Not in 2 minutes (102 tunnels) | 7.4 s | 7.4 s |
+| 2 MB/s | 34 s | Not in 2 minutes (90 tunnels) | 70 s | 41 s |
+
+The cap keeps a relay for at least 48 s, so a message that needs longer than that can still restart; a write times out after 60 s anyway.
+The price is that the link notices a hung relay after 4 s instead of 0.5 s if it left another within 10 s before, and after 32 s if it left two.

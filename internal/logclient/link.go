@@ -27,6 +27,36 @@ const (
 	returnPingCount = 5
 )
 
+// Pings wait behind a large message on either route, and a change of route restarts that message. Each use of a relay
+// therefore makes the next one last relayBackoffFactor times as long, so that the message eventually arrives.
+const (
+	relayBackoffFactor = 8
+	maxRelayBackoff    = relayBackoffFactor * relayBackoffFactor
+	// relayBackoffExpiry is the time without a relay after which the backoff starts again.
+	relayBackoffExpiry = 10 * time.Second
+)
+
+// relayBackoff holds the conditions that end one use of a relay.
+type relayBackoff struct {
+	pingTimeout     time.Duration
+	returnPingCount int
+	expiry          time.Time
+}
+
+func (b *relayBackoff) resetIfExpired(now time.Time) {
+	if now.After(b.expiry) {
+		b.pingTimeout, b.returnPingCount = relayPingTimeout, returnPingCount
+	}
+}
+
+// recordEnd delays the next return to the direct route only if that route answered, so a failed relay does not.
+func (b *relayBackoff) recordEnd(now time.Time, hasDirectAnswer bool) {
+	b.pingTimeout, b.expiry = min(relayBackoffFactor*b.pingTimeout, maxRelayBackoff*relayPingTimeout), now.Add(relayBackoffExpiry)
+	if hasDirectAnswer {
+		b.returnPingCount = min(relayBackoffFactor*b.returnPingCount, maxRelayBackoff*returnPingCount)
+	}
+}
+
 // link is the connection to one log node. While the node answers only through another log node, its streams go there.
 type link struct {
 	client   *Client
@@ -37,6 +67,8 @@ type link struct {
 	hasReceived atomic.Bool
 	// isBroken is set while the node does not answer directly.
 	isBroken atomic.Bool
+	// Only monitorRoute uses backoff.
+	backoff relayBackoff
 }
 
 // route is immutable. Its streams end with lifetime, and their owners open them again on the next route.
@@ -181,14 +213,17 @@ func (l *link) tryRelay(ctx context.Context) {
 
 // monitorRelay returns when the relay fails, the direct route works again, or ctx ends.
 func (l *link) monitorRelay(ctx context.Context, relayed *grpc.ClientConn) {
-	for answerCount := 0; answerCount < returnPingCount && wait.Sleep(ctx, silenceInterval) == nil; {
-		if !l.hasReceived.Swap(false) && !pingWithTimeout(ctx, relayed, relayPingTimeout) {
-			return
-		}
+	l.backoff.resetIfExpired(time.Now())
+	answerCount := 0
+	for answerCount < l.backoff.returnPingCount && wait.Sleep(ctx, silenceInterval) == nil {
 		if answerCount++; !l.pingDirectly(ctx, pingTimeout) {
 			answerCount = 0
 		}
+		if !l.hasReceived.Swap(false) && !pingWithTimeout(ctx, relayed, l.backoff.pingTimeout) {
+			break
+		}
 	}
+	l.backoff.recordEnd(time.Now(), answerCount > 0)
 }
 
 // chooseRelay returns a random log node that answers directly, or "" if there is none.
