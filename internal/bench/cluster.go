@@ -112,9 +112,9 @@ type cluster struct {
 	directory   string
 	keepData    bool
 	// toleratedExitCounts maps a node name to the int number of exits that injected faults explain.
-	toleratedExitCounts sync.Map
-	peakDiskBytes       atomic.Uint64
-	stopDiskSampling    context.CancelFunc
+	toleratedExitCounts      sync.Map
+	diskBytes, peakDiskBytes atomic.Uint64
+	stopDiskSampling         context.CancelFunc
 }
 
 func openCluster(ctx context.Context, config ClusterConfig, progress io.Writer) (*cluster, error) {

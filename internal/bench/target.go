@@ -106,11 +106,15 @@ func (t *target) createCollection(ctx context.Context, config Config) error {
 
 func (t *target) preloadRows(ctx context.Context, config Config) error {
 	const componentsPerRequest, concurrency = 1 << 18, 8
+	const rowOverheadBytes = 150 // The key, four attributes and an index entry.
 	if config.PreloadRowCount == 0 {
 		return nil
 	}
 	batchSize := min(client.MaxRowCount, componentsPerRequest/config.Dimension)
 	err := sendBatches(ctx, t.progress, 0, config.PreloadRowCount, batchSize, concurrency, func(ctx context.Context, first, end uint64) error {
+		if err := t.cluster.waitForDiskSpace(ctx, first*uint64(4*config.Dimension+rowOverheadBytes)); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 		defer cancel()
 		_, err := t.session.Insert(ctx, t.keys.appendSequentialKeys(nil, end-first))
