@@ -50,3 +50,10 @@ a missing own row by vector or key, a false claim of exactness) and 7 that must 
 recall exactly. The six defects of the simulated store are found by the deferred scan's mode as well.
 
 Writing those tests showed that the old fixture's `settleAll` settled nothing, since an empty write returns early. It now ends a read.
+
+## Cost and disk
+
+At an offered 40,000 rows/s and 3,000 searches/s over 250,000 keys, of which the loaded machine served 29,700 and 1,960, the generator and checker used 1.65 cores.
+Over only 5,000 keys they used 3.1, because each hit then had many versions in flight to try.
+
+A preload of 1.2 GB of vectors peaked at 5.8 GiB of disk and settled at 2.1 GiB. The preload therefore pauses when the disk is nearly full and the cluster is much larger than its rows.

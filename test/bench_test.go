@@ -29,6 +29,7 @@ func TestBenchInjectsFaultsAndFindsNoViolation(t *testing.T) {
 	t.Parallel()
 	for workload, flags := range map[string]string{
 		"chaos":        " --duration 10s --fault-start 0s --fault-duration 1s",
+		"chaos-index":  " --duration 6s --fault-start 0s --fault-duration 500ms --preload-rows 5000 --key-count 5000 --node-flag query=--index-training-rows=2000",
 		"slow-storage": " --duration 2s",
 		"stall":        " --duration 3s --fault-start 500ms --fault-duration 1s",
 	} {
@@ -64,8 +65,8 @@ func TestProductionBenchMeasuresEachPhaseOnOnePreload(t *testing.T) {
 	}
 	require.Positive(t, reports[0].AcknowledgedRowCount)
 	require.Zero(t, reports[1].AcknowledgedRowCount)
-	require.Equal(t, new(1.0), reports[1].Recall.Filtered)
-	require.Nil(t, reports[1].Recall.Unfiltered)
+	require.Equal(t, new(1.0), reports[1].Filtered)
+	require.Nil(t, reports[1].Unfiltered)
 	require.Positive(t, reports[1].CheckedKeyCount)
 }
 
