@@ -121,8 +121,8 @@ func (r *reservation) admitRequest(request sizedMessage) error {
 	return nil
 }
 
-// holdResponse replaces the reserved bytes with those of a built response. It may exceed the limit, because a
-// refusal would waste the finished work and lower no peak.
+// holdResponse replaces the reserved bytes with those of a built response. It may exceed the limit, because the
+// call may have had an effect. Reads of rows, whose responses can be large, have reserved theirs.
 func (r *reservation) holdResponse(responseSize int) {
 	if size := int64(requestOverheadBytes + responseSize); !r.tryResize(size) {
 		r.pool.sharedBytes.Add(size - r.size)

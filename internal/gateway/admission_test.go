@@ -201,7 +201,7 @@ func TestPoolBoundsAndReleasesItsBytes(t *testing.T) {
 
 func TestResponseMemoryDoesNotDependOnTheShapeOfAttributes(t *testing.T) {
 	// As Structs, these rows take over 50 times their stored size.
-	const rowCount, maxStoredRowSize = 400, 10_100
+	const rowCount, maxStoredRowSize = 100, 10_100
 	for name, value := range map[string]any{"list": slices.Repeat([]any{""}, 10_000), "nested": slices.Repeat([]any{map[string]any{"": false}}, 2500)} {
 		t.Run(name, func(t *testing.T) {
 			gateway := startGateway(t, defaultMaxInFlightBytes)

@@ -60,7 +60,7 @@ func (s *service) getRows(ctx context.Context, request *veclogv1.GetRequest) (*r
 			delete(rowsByKey, key)
 		}
 	}
-	return newRowResponse(&veclogv1.GetResponse{Position: position}, "rows", convertRows(rows))
+	return reservation.holdRows(newRowResponse(&veclogv1.GetResponse{Position: position}, "rows", convertRows(rows)))
 }
 
 // fetchRows reads the rows that exist among keys, from the shards of those keys only.
@@ -114,7 +114,7 @@ func (s *service) searchRows(ctx context.Context, request *veclogv1.SearchReques
 	if err != nil {
 		return nil, err
 	}
-	return newRowResponse(&veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}, "hits", convertHits(best.hits))
+	return reservation.holdRows(newRowResponse(&veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}, "hits", convertHits(best.hits)))
 }
 
 func validateSearchOptions(request *veclogv1.SearchRequest) error {

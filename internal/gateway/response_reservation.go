@@ -50,6 +50,19 @@ func (r *responseReservation) resize(rowEstimate int) error {
 	return r.memory.growTo(r.requestBytes + r.reservedBytes)
 }
 
+// holdRows takes the results of newRowResponse. Query nodes tolerate rows above the estimate, which may not fit. The
+// read is then refused after all, and the next ones before they run.
+func (r *responseReservation) holdRows(response *rowResponse, err error) (*rowResponse, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := r.memory.growTo(requestOverheadBytes + response.memorySize); err != nil {
+		r.sharedRowEstimate.Store(int64(response.memorySize/r.rowCount - r.vectorBytes))
+		return nil, err
+	}
+	return response, nil
+}
+
 // readReservedShards is readShards for a read that returns rows.
 func readReservedShards[Response queryResponse](
 	ctx context.Context, s *service, plan *readPlan, shards []uint32, reservation *responseReservation, query queryFunc[Response],

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -67,7 +68,7 @@ func (g *testGateway) startRead(ctx context.Context, isGRPC bool, method string,
 }
 
 // requireTimeout reads the rest of a response, which must tell the client that its call has failed.
-func requireTimeout(t *testing.T, response *http.Response) {
+func requireTimeout(t testing.TB, response *http.Response) {
 	defer response.Body.Close()
 	_, err := io.Copy(io.Discard, response.Body)
 	switch {
@@ -91,29 +92,29 @@ var stalledCalls = map[string]stalledCall{
 	"unread HTTP get": {false, "Get"}, "unread gRPC get": {true, "Get"}, "unread HTTP search": {false, "Search"}, "unread gRPC search": {true, "Search"},
 }
 
-// start stalls the call until ctx ends. Its result blocks until the response's headers have arrived.
-func (c stalledCall) start(ctx context.Context, g *testGateway) (getResponse func() *http.Response) {
+// start stalls the call until ctx ends. Its result resumes the call and checks that it has timed out.
+func (c stalledCall) start(ctx context.Context, g *testGateway) (requireTimedOut func()) {
 	if c.method == "Get" || c.method == "Search" {
 		var request proto.Message = g.insertRowsWithAttribute(1000, strings.Repeat("x", 16_000))
 		if c.method == "Search" {
 			request = &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1000)}
 		}
-		response := g.startRead(ctx, c.isGRPC, c.method, request)
-		return func() *http.Response { return response }
+		response := g.startRead(ctx, c.isGRPC, c.method, request) //nolint:bodyclose // The end of ctx closes the connection.
+		return func() { requireTimeout(g.t, response) }
 	}
 	endless, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
 	responses := make(chan *http.Response, 1)
 	go func() {
-		response, _ := g.sendRaw(ctx, c.isGRPC, c.method, io.MultiReader(bytes.NewReader(make([]byte, 2*smallLimit)), endless), 60<<20)
+		response, _ := g.sendRaw(ctx, c.isGRPC, c.method, io.MultiReader(bytes.NewReader(make([]byte, 2*smallLimit)), endless), 60<<20) //nolint:bodyclose // As above.
 		responses <- response
 	}()
-	return func() *http.Response {
+	return func() {
 		response := <-responses
 		require.NotNil(g.t, response)
 		// Closing the response waits for the request body.
 		time.AfterFunc(time.Second, func() { writer.CloseWithError(io.ErrClosedPipe) })
-		return response
+		requireTimeout(g.t, response)
 	}
 }
 
@@ -136,15 +137,28 @@ func TestStalledTransferRefusesNoOtherCallAndEndsWithItsConnection(t *testing.T)
 	}
 }
 
+func TestRowsAboveTheirEstimateCannotOverfillThePool(t *testing.T) {
+	gateway := startGateway(t, smallLimit)
+	stalledCalls["unread gRPC search"].start(t.Context(), gateway)
+	request := &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1000)}
+	_, err := gateway.client.Search(t.Context(), request)
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	gateway.requireReadsAndDeletes()
+
+	gateway.setFaults(fakeFaults{interceptCall: func(context.Context, string, any) error { return status.Error(codes.InvalidArgument, "the search has run") }})
+	_, err = gateway.client.Search(t.Context(), request)
+	require.Equal(t, codes.ResourceExhausted, status.Code(err), err)
+}
+
 func TestStalledTransferTimesOut(t *testing.T) {
 	for name, call := range stalledCalls {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: 2 * time.Second, Total: time.Hour})
-			getResponse := call.start(t.Context(), gateway)
+			requireTimedOut := call.start(t.Context(), gateway)
 			gateway.waitUntilOverLimit(call.method)
 			gateway.waitUntilReleased(call.method)
-			requireTimeout(t, getResponse())
+			requireTimedOut()
 		})
 	}
 }
