@@ -110,7 +110,7 @@ func (c *coordinator) updatePlacements(ctx context.Context, snapshot *metastore.
 	}
 	state := placement.State{
 		LogNodes: nodes[metapb.RoleLog], QueryNodes: nodes[metapb.RoleQuery], FlushNodes: nodes[metapb.RoleFlush],
-		Collections: snapshot.Collections, Placements: snapshot.Placements,
+		Collections: snapshot.Collections, Placements: snapshot.Placements, Indexes: snapshot.Indexes,
 	}
 	hasMoves := c.collectReports(ctx, snapshot, &state)
 	changes := placement.Plan(state, c.config.Policy)

@@ -76,7 +76,7 @@ func buildMirrorSets(replicas [][]string) (sets []*mirrorSet) {
 // chooseMirrors returns one node of each of sets, or nil for a set without nodes.
 //
 // A node's inverted lists span all its shards, so a search costs it the same however few of them it answers. A chosen node
-// therefore answers all its remaining sets, and the choice minimizes the outstanding calls per share of useful work.
+// therefore answers all its sets, and the choice minimizes the outstanding calls per share of useful work.
 func chooseMirrors(sets []*mirrorSet, suspects []string, calls *outstandingCalls) []*mirrorNode {
 	chosen := make([]*mirrorNode, len(sets))
 	computeCost := func(node *mirrorNode) float64 {
@@ -105,7 +105,7 @@ func chooseMirrors(sets []*mirrorSet, suspects []string, calls *outstandingCalls
 		}
 		chosen[setIndex] = best
 		for _, otherIndex := range best.setIndexes {
-			if chosen[otherIndex] == nil && !math.IsInf(lowestCost, 1) {
+			if !math.IsInf(lowestCost, 1) {
 				chosen[otherIndex] = best
 			}
 		}

@@ -18,12 +18,23 @@ func alignShardsWithLogGroups(placement *metapb.Placement) {
 	sorted := slices.SortedStableFunc(slices.Values(placement.Shards), func(x, y *metapb.ShardPlacement) int {
 		return slices.Compare(slices.Sorted(slices.Values(x.QueryNodes)), slices.Sorted(slices.Values(y.QueryNodes)))
 	})
-	nextIndex := 0
-	for groupIndex := range placement.Groups {
-		for shardIndex := groupIndex; shardIndex < len(sorted); shardIndex += len(placement.Groups) {
-			placement.Shards[shardIndex] = sorted[nextIndex]
-			placement.Shards[shardIndex].FlushNode = flushNodes[nextIndex]
-			nextIndex++
+	shardIndexes := make([]int, len(sorted))
+	for shardIndex := range shardIndexes {
+		shardIndexes[shardIndex] = shardIndex
+	}
+	for index, shardIndex := range orderByLogGroup(shardIndexes, len(placement.Groups)) {
+		placement.Shards[shardIndex] = sorted[index]
+		placement.Shards[shardIndex].FlushNode = flushNodes[index]
+	}
+}
+
+// orderByLogGroup returns the elements of shards, which is indexed by shard, with those of each log group together.
+func orderByLogGroup[T any](shards []T, groupCount int) []T {
+	ordered := make([]T, 0, len(shards))
+	for groupIndex := range groupCount {
+		for shardIndex := groupIndex; shardIndex < len(shards); shardIndex += groupCount {
+			ordered = append(ordered, shards[shardIndex])
 		}
 	}
+	return ordered
 }

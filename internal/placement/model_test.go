@@ -23,6 +23,7 @@ type model struct {
 func newModel(t require.TestingT, nodeCount, zoneCount int, shardCounts ...uint32) *model {
 	m := &model{t: t, policy: Policy{LogReplicaCount: 3, QueryReplicaCount: 2, MaxMovesPerNode: 8}}
 	m.Collections, m.Placements = map[uint64]*metapb.Collection{}, map[uint64]*metapb.Placement{}
+	m.Indexes = map[uint64]*metapb.Index{}
 	for index := range nodeCount {
 		m.addNode(Node{Zone: fmt.Sprint(index % zoneCount)})
 	}

@@ -1,8 +1,8 @@
 // Package placement decides which nodes hold each log group and shard. It has no clock and does no I/O.
 //
 // Placement is sticky. A replica moves only off a dead or draining node, to a zone that holds fewer of its
-// copies, or to a node that stays less loaded than the source was. Each such move lowers a bounded
-// quantity, so moves end once the nodes stop changing.
+// copies, into its shard's mirror group, or to a node that stays less loaded than the source was. Each such move
+// lowers a bounded quantity, so moves end once the nodes stop changing.
 //
 // One Plan call costs O(replicas x nodes of their role).
 package placement
@@ -59,6 +59,8 @@ type State struct {
 	LogNodes, QueryNodes, FlushNodes []Node
 	Collections                      map[uint64]*metapb.Collection
 	Placements                       map[uint64]*metapb.Placement
+	// Indexes has the collections whose shards are placed on mirror groups.
+	Indexes map[uint64]*metapb.Index
 	// ReadyShards holds the query replicas that are loaded and fresh. It matters only for moving shards.
 	ReadyShards map[Replica]bool
 	// GroupReports holds the reports of log leaders. It matters only for moving groups.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,8 +113,11 @@ func TestPlacementConvergesAfterAnyHistory(t *testing.T) {
 			},
 			"drain":    func(t *rapid.T) { drawNode(t).Draining = rapid.Bool().Draw(t, "draining") },
 			"replicas": func(t *rapid.T) { m.policy.QueryReplicaCount = rapid.IntRange(1, 3).Draw(t, "query_replicas") },
-			"report":   func(*rapid.T) { m.collectReports() },
-			"":         func(*rapid.T) { m.runRound() },
+			"index": func(t *rapid.T) {
+				m.Indexes[rapid.Uint64Range(1, 3).Draw(t, "collection")] = rapid.SampledFrom([]*metapb.Index{{}, {}, nil}).Draw(t, "index")
+			},
+			"report": func(*rapid.T) { m.collectReports() },
+			"":       func(*rapid.T) { m.runRound() },
 		})
 
 		var remaining []string
@@ -133,6 +137,9 @@ func TestPlacementConvergesAfterAnyHistory(t *testing.T) {
 			require.Zero(t, logMoveCount+queryMoveCount)
 			for index, shard := range placement.Shards {
 				require.Len(t, shard.QueryNodes, m.policy.QueryReplicaCount)
+				require.True(t, placement.Mirrors == nil || slices.ContainsFunc(placement.Mirrors.Groups, func(group *metapb.MirrorGroup) bool {
+					return len(subtractNames(shard.QueryNodes, group.Nodes)) == 0
+				}), "shard %d is on %v, and the groups are %v", index, shard.QueryNodes, placement.Mirrors)
 				for _, names := range [][]string{shard.QueryNodes, placement.Groups[index].Nodes} {
 					require.Equal(t, min(len(names), m.countZones(remaining)), m.countZones(names), names)
 				}

@@ -12,17 +12,24 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 		set *replicaSet
 	}
 	nodes := newBalancer(state.QueryNodes, len(drafts), policy)
+	remainingNodes := slices.DeleteFunc(slices.Clone(state.QueryNodes), func(node Node) bool { return node.Draining })
+	replicaCount := max(min(policy.QueryReplicaCount, len(remainingNodes)), 1)
 	var shards []plannedShard
 	for draftIndex, draft := range drafts {
+		sets := make([]*replicaSet, len(draft.Shards))
 		for index, shard := range draft.Shards {
 			if shard.QueryMove != nil {
 				advanceQueryMove(shard, nodes, func(name string) bool { return state.ReadyShards[Replica{draft.collectionID, uint32(index), name}] })
 			}
-			shards = append(shards, plannedShard{shard, nodes.addReplicaSet(draftIndex, applyMove(shard.QueryNodes, shard.QueryMove))})
+			sets[index] = nodes.addReplicaSet(draftIndex, applyMove(shard.QueryNodes, shard.QueryMove))
+			shards = append(shards, plannedShard{shard, sets[index]})
+		}
+		if state.Indexes[draft.collectionID] != nil {
+			restrictToMirrorGroups(draft, sets, nodes, replicaCount)
+		} else {
+			draft.Mirrors = nil
 		}
 	}
-	remainingNodes := slices.DeleteFunc(slices.Clone(state.QueryNodes), func(node Node) bool { return node.Draining })
-	replicaCount := max(min(policy.QueryReplicaCount, len(remainingNodes)), 1)
 	// Repairs come first, so that rebalancing cannot use up a node's moves.
 	for _, shard := range shards {
 		if len(shard.QueryNodes) == 0 {
@@ -31,8 +38,18 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 			recordQueryMove(shard.ShardPlacement, startQueryRepair(shard.set, replicaCount))
 		}
 	}
+	// The loads within a mirror group mean nothing until it has its shards.
+	isRegrouping := make([]bool, len(drafts))
 	for _, shard := range shards {
-		if shard.QueryMove == nil {
+		if drafts[shard.set.draftIndex].Mirrors != nil && len(shard.set.listMembersOutside(shard.set.candidates)) > 0 {
+			isRegrouping[shard.set.draftIndex] = true
+			if shard.QueryMove == nil {
+				recordQueryMove(shard.ShardPlacement, shard.set.startMirrorMove())
+			}
+		}
+	}
+	for _, shard := range shards {
+		if shard.QueryMove == nil && !isRegrouping[shard.set.draftIndex] {
 			recordQueryMove(shard.ShardPlacement, shard.set.startRebalance())
 		}
 	}

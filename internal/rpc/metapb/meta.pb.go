@@ -363,7 +363,9 @@ type Placement struct {
 	// Indexed by log group.
 	Groups []*GroupPlacement `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Indexed by shard.
-	Shards        []*ShardPlacement `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardPlacement `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Absent unless the collection has an index, which needs feature version 2. Only the coordinator reads it.
+	Mirrors       *Mirrors `protobuf:"bytes,3,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,111 @@ func (x *Placement) GetShards() []*ShardPlacement {
 	return nil
 }
 
+func (x *Placement) GetMirrors() *Mirrors {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
+}
+
+// Mirrors partitions the query nodes. The coordinator moves all replicas of a shard into one group.
+type Mirrors struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the nodes and the replica count that the groups were formed for.
+	InputHash     uint64         `protobuf:"fixed64,1,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
+	Groups        []*MirrorGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mirrors) Reset() {
+	*x = Mirrors{}
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mirrors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mirrors) ProtoMessage() {}
+
+func (x *Mirrors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mirrors.ProtoReflect.Descriptor instead.
+func (*Mirrors) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Mirrors) GetInputHash() uint64 {
+	if x != nil {
+		return x.InputHash
+	}
+	return 0
+}
+
+func (x *Mirrors) GetGroups() []*MirrorGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type MirrorGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorGroup) Reset() {
+	*x = MirrorGroup{}
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorGroup) ProtoMessage() {}
+
+func (x *MirrorGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorGroup.ProtoReflect.Descriptor instead.
+func (*MirrorGroup) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MirrorGroup) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type GroupPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The founding voters; initial_nodes[i] has Raft replica ID i+1. It never changes.
@@ -426,7 +533,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +545,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +558,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{4}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupPlacement) GetInitialNodes() []string {
@@ -490,7 +597,7 @@ type ShardPlacement struct {
 
 func (x *ShardPlacement) Reset() {
 	*x = ShardPlacement{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[5]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +609,7 @@ func (x *ShardPlacement) String() string {
 func (*ShardPlacement) ProtoMessage() {}
 
 func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[5]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +622,7 @@ func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlacement.ProtoReflect.Descriptor instead.
 func (*ShardPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardPlacement) GetFlushNode() string {
@@ -557,7 +664,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[6]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +676,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[6]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +689,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Move) GetSource() string {
@@ -609,7 +716,7 @@ type RecordedCheckpoints struct {
 
 func (x *RecordedCheckpoints) Reset() {
 	*x = RecordedCheckpoints{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +728,7 @@ func (x *RecordedCheckpoints) String() string {
 func (*RecordedCheckpoints) ProtoMessage() {}
 
 func (x *RecordedCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +741,7 @@ func (x *RecordedCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedCheckpoints.ProtoReflect.Descriptor instead.
 func (*RecordedCheckpoints) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordedCheckpoints) GetCheckpoints() []uint64 {
@@ -655,7 +762,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +774,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_rpc_metapb_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +787,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_rpc_metapb_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreState) GetSource() string {
@@ -726,10 +833,17 @@ const file_internal_rpc_metapb_meta_proto_rawDesc = "" +
 	"shardCount\x12(\n" +
 	"\x10seal_interval_ns\x18\x06 \x01(\x03R\x0esealIntervalNs\x12&\n" +
 	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x12+\n" +
-	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\"u\n" +
+	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\"\xa5\x01\n" +
 	"\tPlacement\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.veclog.meta.GroupPlacementR\x06groups\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.veclog.meta.ShardPlacementR\x06shards\"r\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.veclog.meta.ShardPlacementR\x06shards\x12.\n" +
+	"\amirrors\x18\x03 \x01(\v2\x14.veclog.meta.MirrorsR\amirrors\"Z\n" +
+	"\aMirrors\x12\x1d\n" +
+	"\n" +
+	"input_hash\x18\x01 \x01(\x06R\tinputHash\x120\n" +
+	"\x06groups\x18\x02 \x03(\v2\x18.veclog.meta.MirrorGroupR\x06groups\"#\n" +
+	"\vMirrorGroup\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"r\n" +
 	"\x0eGroupPlacement\x12#\n" +
 	"\rinitial_nodes\x18\x01 \x03(\tR\finitialNodes\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12%\n" +
@@ -771,30 +885,34 @@ func file_internal_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_rpc_metapb_meta_proto_goTypes = []any{
 	(Metric)(0),                 // 0: veclog.meta.Metric
 	(*Cluster)(nil),             // 1: veclog.meta.Cluster
 	(*Node)(nil),                // 2: veclog.meta.Node
 	(*Collection)(nil),          // 3: veclog.meta.Collection
 	(*Placement)(nil),           // 4: veclog.meta.Placement
-	(*GroupPlacement)(nil),      // 5: veclog.meta.GroupPlacement
-	(*ShardPlacement)(nil),      // 6: veclog.meta.ShardPlacement
-	(*Move)(nil),                // 7: veclog.meta.Move
-	(*RecordedCheckpoints)(nil), // 8: veclog.meta.RecordedCheckpoints
-	(*RestoreState)(nil),        // 9: veclog.meta.RestoreState
+	(*Mirrors)(nil),             // 5: veclog.meta.Mirrors
+	(*MirrorGroup)(nil),         // 6: veclog.meta.MirrorGroup
+	(*GroupPlacement)(nil),      // 7: veclog.meta.GroupPlacement
+	(*ShardPlacement)(nil),      // 8: veclog.meta.ShardPlacement
+	(*Move)(nil),                // 9: veclog.meta.Move
+	(*RecordedCheckpoints)(nil), // 10: veclog.meta.RecordedCheckpoints
+	(*RestoreState)(nil),        // 11: veclog.meta.RestoreState
 }
 var file_internal_rpc_metapb_meta_proto_depIdxs = []int32{
 	0, // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
-	5, // 1: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
-	6, // 2: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
-	7, // 3: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
-	7, // 4: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 1: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
+	8, // 2: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
+	5, // 3: veclog.meta.Placement.mirrors:type_name -> veclog.meta.Mirrors
+	6, // 4: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
+	9, // 5: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
+	9, // 6: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_metapb_meta_proto_init() }
@@ -808,7 +926,7 @@ func file_internal_rpc_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_metapb_meta_proto_rawDesc), len(file_internal_rpc_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
