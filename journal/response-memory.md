@@ -19,3 +19,5 @@ How to learn that a gRPC response has left:
 
 A client that keeps its connection alive and never reads can still cause the refusal of other large reads. Responses of up
 to 1 MiB have their own half of the limit for that reason, and those of up to 16 KiB are not counted.
+
+[One reservation for each request](gateway-admission.md) replaced this design.
