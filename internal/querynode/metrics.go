@@ -13,7 +13,7 @@ type metrics struct {
 	spillFailures, pauses, discardedReplicas prometheus.Counter
 	spillWrittenBytes, reencodedSeals        prometheus.Counter
 	scrubs, damagedFiles                     prometheus.Counter
-	batchSizes                               prometheus.Histogram
+	batchSizes, viewWaits                    prometheus.Histogram
 }
 
 func newMetrics(factory promauto.Factory) *metrics {
@@ -35,6 +35,10 @@ func newMetrics(factory promauto.Factory) *metrics {
 		damagedFiles:         newCounter("damaged_files_total", "Mapped files that a scrub found changed or unreadable."),
 		batchSizes: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "scan_batch_size", Help: "Searches per scan.", Buckets: prometheus.ExponentialBuckets(1, 2, 9),
+		}),
+		viewWaits: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "view_wait_seconds", Help: "Waits of reads for shards that were stale or behind the required position.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 9),
 		}),
 	}
 }

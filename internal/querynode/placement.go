@@ -21,10 +21,11 @@ type assignment map[uint64]*assignedCollection
 
 type assignedCollection struct {
 	schema *metapb.Collection
-	// space, with its center tracker, index and searcher last for as long as the node holds any shard of the collection.
-	space    vector.Space
-	index    *liveindex.Collection
-	searcher Searcher
+	// space, with its center tracker, index, searcher and reclaimer last for as long as the node holds any shard of the collection.
+	space     vector.Space
+	index     *liveindex.Collection
+	searcher  Searcher
+	reclaimer *viewReclaimer
 	// shardIndexes lists the shards that the node holds, in ascending order.
 	shardIndexes []uint32
 	// loaders is indexed by shard, and nil for a shard of other nodes.
@@ -105,9 +106,9 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 	current, placements := n.getAssignment()[schema.Id], snapshot.Placements[schema.Id].GetShards()
 	next := &assignedCollection{schema: schema, loaders: make([]*shardLoader, len(placements)), isServing: make([]bool, len(placements))}
 	if current != nil {
-		next.space, next.index, next.searcher = current.space, current.index, current.searcher
+		next.space, next.index, next.searcher, next.reclaimer = current.space, current.index, current.searcher, current.reclaimer
 	} else {
-		next.space = newSpace(schema)
+		next.space, next.reclaimer = newSpace(schema), &viewReclaimer{}
 	}
 	for index, placement := range placements {
 		shardIndex := uint32(index)

@@ -51,40 +51,24 @@ type scanInput struct {
 
 var scanInputPool = sync.Pool{New: func() any { return new(scanInput) }}
 
-// acquireViews fills buffer with views that do not move, and calls visit for each. It omits a shard that has become
-// unreadable since it was selected.
-func acquireViews(shards []*servedShard, buffer []replica.View, visit func(*servedShard, *replica.View)) ([]replica.View, *querypb.Coverage) {
-	views, coverage := slices.Grow(buffer[:0], len(shards)), newCoverage(len(shards))
-	for _, served := range shards {
-		if view, _, isReadable := served.acquireView(nil); isReadable {
-			views = append(views, view)
-			addCoverage(coverage, served, view.Applied())
-			visit(served, &views[len(views)-1])
-		}
-	}
-	return views, coverage
-}
-
-// releaseViews returns the emptied buffer.
-func releaseViews(views []replica.View) []replica.View {
-	replica.ReleaseAll(views)
-	clear(views)
-	return views[:0]
-}
-
 // checkDamage covers every report for the replicas, because another read may have indexed damaged attributes.
-func checkDamage(views []replica.View) error {
-	for index := range views {
-		if err := views[index].GetDamage(); err != nil {
+func checkDamage[View interface{ GetDamage() error }](views []View) error {
+	for _, view := range views {
+		if err := view.GetDamage(); err != nil {
 			return status.Error(codes.Unavailable, err.Error())
 		}
 	}
 	return nil
 }
 
+// acquireScanInput takes references, because a scan can take seconds and must not delay the release of later views.
 func acquireScanInput(shards []*servedShard) (input *scanInput, coverage *querypb.Coverage) {
+	defer shards[0].reclaimer.endRead(shards[0].reclaimer.beginRead())
 	input = scanInputPool.Get().(*scanInput)
-	input.views, coverage = acquireViews(shards, input.views, func(*servedShard, *replica.View) {})
+	coverage = loadViews(shards, func(_ *servedShard, view *replica.View) {
+		view.Retain()
+		input.views = append(input.views, *view)
+	})
 	input.sources.Reset(input.views)
 	return input, coverage
 }
@@ -92,7 +76,9 @@ func acquireScanInput(shards []*servedShard) (input *scanInput, coverage *queryp
 func (s *scanInput) release() {
 	s.sources.Reset(nil)
 	s.attributes.Reset(&s.sources)
-	s.views = releaseViews(s.views)
+	replica.ReleaseAll(s.views)
+	clear(s.views)
+	s.views = s.views[:0]
 	scanInputPool.Put(s)
 }
 

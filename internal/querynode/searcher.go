@@ -27,7 +27,7 @@ type indexSearcher struct {
 	getScanner func(*rowFilter) *vector.Scanner
 }
 
-var viewBufferPool = sync.Pool{New: func() any { return new([]replica.View) }}
+var viewBufferPool = sync.Pool{New: func() any { return new([]*replica.View) }}
 
 // Search implements Searcher.
 func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
@@ -51,12 +51,17 @@ func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, q
 		return nil, err
 	}
 	defer search.End()
-	buffer := viewBufferPool.Get().(*[]replica.View)
-	views, coverage := acquireViews(shards, *buffer, func(served *servedShard, view *replica.View) { search.AddView(served.index, view) })
+	defer shards[0].reclaimer.endRead(shards[0].reclaimer.beginRead())
+	views := viewBufferPool.Get().(*[]*replica.View)
 	defer func() {
-		*buffer = releaseViews(views)
-		viewBufferPool.Put(buffer)
+		clear(*views)
+		*views = (*views)[:0]
+		viewBufferPool.Put(views)
 	}()
+	coverage := loadViews(shards, func(served *servedShard, view *replica.View) {
+		search.AddView(served.index, view)
+		*views = append(*views, view)
+	})
 
 	listQuery := liveindex.Query{Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance}
 	if query.filter != nil {
@@ -73,7 +78,7 @@ func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, q
 	case err != nil:
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if err := checkDamage(views); err != nil {
+	if err := checkDamage(*views); err != nil {
 		return nil, err
 	}
 	response, err := buildResponse(coverage, result.Hits, query.responseLimit)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -23,9 +24,8 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 		return nil, nil, nil
 	}
 	freshTime := n.readClock() - maxStaleness
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(selection.WaitTimeoutMs)*time.Millisecond)
-	defer cancel()
-
+	// Most reads wait for no shard, and need no timer.
+	var waitContext context.Context
 	shards = make([]*servedShard, 0, min(len(shardIndexes), len(collection.shardIndexes)))
 	isSelected := make([]bool, len(collection.loaders))
 	for index, shardIndex := range shardIndexes {
@@ -37,9 +37,18 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 			return nil, nil, status.Errorf(codes.InvalidArgument, "selection lists shard %d twice", shardIndex)
 		}
 		isSelected[shardIndex] = true
-		if loader.shard.waitForRequirement(ctx, requirement{position: minimumPositions[index], freshTime: freshTime}) {
-			shards = append(shards, loader.shard)
+		if required := (requirement{position: minimumPositions[index], freshTime: freshTime}); !loader.shard.meetsRequirement(required) {
+			if waitContext == nil {
+				var cancel context.CancelFunc
+				waitContext, cancel = context.WithTimeout(ctx, time.Duration(selection.WaitTimeoutMs)*time.Millisecond)
+				defer cancel()
+				defer prometheus.NewTimer(n.metrics.viewWaits).ObserveDuration()
+			}
+			if !loader.shard.waitForRequirement(waitContext, required) {
+				continue
+			}
 		}
+		shards = append(shards, loader.shard)
 	}
 	return collection, shards, nil
 }

@@ -20,8 +20,13 @@ type servedShard struct {
 	memory *memoryBudget
 	// space is that of the assignedCollection.
 	space vector.Space
-	index *liveindex.Shard
+	// reclaimer is that of the assignedCollection.
+	reclaimer *viewReclaimer
 
+	// A search reads the fields from here to isDamaged of every shard, so they are adjacent.
+	index *liveindex.Shard
+	// publishedView is the current view, or nil unless the replica is attached and has reached applied.
+	publishedView atomic.Pointer[replica.View]
 	// applied is the highest position that the shard has ever applied. No view below it is handed
 	// out, so a requirement that was once met holds for every later view.
 	applied atomic.Uint64
@@ -34,7 +39,7 @@ type servedShard struct {
 	// loadError is nil unless the latest load or handoff failed.
 	loadError atomic.Pointer[error]
 
-	// mutex guards the fields below and the stores to applied and freshTime. Its holder does no I/O, except to
+	// mutex guards the fields below and the stores to publishedView, applied and freshTime. Its holder does no I/O, except to
 	// fault in a stored key.
 	mutex sync.Mutex
 	// replica is nil while the loader rebuilds it.
@@ -104,7 +109,7 @@ func (s *servedShard) registerWaiter(required requirement) <-chan struct{} {
 
 func (s *servedShard) publishProgressLocked() {
 	freshTime := replica.NeverFresh
-	if s.replica != nil && s.replica.Applied() >= s.applied.Load() {
+	if s.publishViewLocked(); s.publishedView.Load() != nil {
 		s.applied.Store(s.replica.Applied())
 		s.freshness.ObserveApplied(s.replica.Applied())
 		freshTime = s.freshness.GetFreshTime()
@@ -146,6 +151,7 @@ func (s *servedShard) accessReplica(access func(*replica.Replica)) {
 	defer s.mutex.Unlock()
 	if s.replica != nil {
 		access(s.replica)
+		s.publishProgressLocked()
 		s.accountIndexLocked()
 	}
 }
@@ -159,10 +165,7 @@ func (s *servedShard) getReplicaApplied() (position uint64) {
 // applyRecord ignores a record that a closed subscription delivers while the replica is detached.
 func (s *servedShard) applyRecord(firstPosition uint64, committed record.Record) error {
 	return s.index.ApplyRecord(firstPosition, committed, func() (err error) {
-		s.accessReplica(func(r *replica.Replica) {
-			err = r.Apply(firstPosition, committed)
-			s.publishProgressLocked()
-		})
+		s.accessReplica(func(r *replica.Replica) { err = r.Apply(firstPosition, committed) })
 		return err
 	})
 }

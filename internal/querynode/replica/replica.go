@@ -157,6 +157,9 @@ func (r *Replica) AcquireView() View {
 	}
 }
 
+// HasLayoutOf reports whether view holds the same segments and chunks as a view that is acquired now.
+func (r *Replica) HasLayoutOf(view *View) bool { return r.layout == view.layout }
+
 // FindPosition returns the position of the live row with key, or 0 if there is none.
 // The result is valid in a view acquired before the next Apply.
 func (r *Replica) FindPosition(key []byte) uint64 {

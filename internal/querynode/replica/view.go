@@ -25,6 +25,9 @@ type Row struct {
 	Vector          []float32
 }
 
+// Retain allows one more Release. The view must still be valid.
+func (v View) Retain() { v.layout.Retain() }
+
 // Release ends the use of the view. Call it exactly once.
 func (v View) Release() { v.layout.Release() }
 
