@@ -23,8 +23,9 @@ const (
 	// checkInterval is the period of an indexed collection's background checks.
 	checkInterval = time.Second
 	// objectTimeout and minObjectRate, in bytes per second, bound the read of an index object.
-	objectTimeout = 5 * time.Second
-	minObjectRate = 4 << 20
+	objectTimeout  = 5 * time.Second
+	minObjectRate  = 4 << 20
+	fileRetryDelay = 30 * time.Second
 	// Lists are built only if they fit with memoryMargin times their size, so that they are not discarded again at once.
 	memoryMargin = 1.3
 )

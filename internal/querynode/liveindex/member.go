@@ -2,7 +2,9 @@ package liveindex
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/ivf"
@@ -77,7 +79,7 @@ func (m *member) addStoredRows(ctx context.Context, view *replica.View) error {
 			continue
 		}
 		// The file is optional, and whatever it did not provide is encoded.
-		if segment.RowCount > 0 && m.loadIndexFile(ctx, view, segment) == nil {
+		if segment.RowCount > 0 && m.generation.collection.shouldReadFiles() && m.loadIndexFile(ctx, view, segment) == nil {
 			m.lastCovered.Store(segment.End)
 		}
 		if err := m.encodeStoredRows(ctx, view, segment.End); err != nil {
@@ -94,6 +96,11 @@ func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment 
 	}}
 	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(segment.RowCount*int64(g.codebook.EntrySize())))
 	defer cancel()
+	defer func() {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			g.collection.fileTimeoutTime.Store(new(time.Now()))
+		}
+	}()
 	var verifier replica.RowVerifier
 	return files.VisitBlocks(ctx, segment, func(block *indexfile.Block) error {
 		loadedCount := 0

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,15 @@ type Node struct {
 	// generations is a set of *generation.
 	generations sync.Map
 	readahead   readaheadPolicy
+	// fileTimeoutTime is nil, or when the read of an index file last timed out.
+	fileTimeoutTime atomic.Pointer[time.Time]
+}
+
+// shouldReadFiles is false for fileRetryDelay after a timeout. A stalled object store would otherwise cost one
+// timeout for each segment, while encoding its rows needs no store.
+func (n *Node) shouldReadFiles() bool {
+	timeoutTime := n.fileTimeoutTime.Load()
+	return timeoutTime == nil || time.Since(*timeoutTime) > fileRetryDelay
 }
 
 // NewNode registers the metrics of config.

@@ -144,7 +144,7 @@ func (s *Shard) joinInBackground(g *generation) error {
 			m.retire()
 		}
 	}()
-	addCurrentRows := func() (addedCount uint64, isLoaded bool, err error) {
+	addCurrentRows := func(readsFiles bool) (addedCount uint64, isLoaded bool, err error) {
 		view, isLoaded := s.acquireView()
 		if !isLoaded {
 			return 0, false, nil
@@ -156,12 +156,16 @@ func (s *Shard) joinInBackground(g *generation) error {
 			}
 		}
 		previous := m.lastCovered.Load()
-		err = m.addStoredRows(g.ctx, &view)
+		if readsFiles {
+			err = m.addStoredRows(g.ctx, &view)
+		} else {
+			err = m.encodeStoredRows(g.ctx, &view, view.Applied())
+		}
 		return m.lastCovered.Load() - previous, true, err
 	}
 	// A pass that is no shorter than the previous one means that the log is as fast as the build.
 	for previousCount := ^uint64(0); ; {
-		addedCount, isLoaded, err := addCurrentRows()
+		addedCount, isLoaded, err := addCurrentRows(true)
 		if !isLoaded || err != nil {
 			return err
 		}
@@ -170,9 +174,10 @@ func (s *Shard) joinInBackground(g *generation) error {
 		}
 		previousCount = addedCount
 	}
+	// The mutex pauses the log stream of many shards, so this pass must not wait for the object store.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, isLoaded, err := addCurrentRows()
+	_, isLoaded, err := addCurrentRows(false)
 	if isAttached = isLoaded && err == nil && s.resetCount.Load() == resetCount && s.findMember(g) == nil; isAttached {
 		s.attachMemberLocked(m)
 	}
