@@ -57,6 +57,8 @@ type shardLoader struct {
 	segments map[manifest.SegmentID]*replica.Segment
 	// omitsCodes applies to every loaded segment. The exact search's codes are omitted while the lists serve.
 	omitsCodes bool
+	// isReloading is true until the replica reads segments that were loaded with omitsCodes.
+	isReloading bool
 	// loadCount is the number of successful segment loads.
 	loadCount int
 }

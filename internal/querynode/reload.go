@@ -16,31 +16,38 @@ func (l *shardLoader) getSpace() vector.Space {
 }
 
 // reloadSegments adds or removes the exact search's codes after the lists have stopped or started to serve. While
-// other shards are reloading it asks to be called again, so that handoffs continue. After an error, the next
-// handoff loads the remaining segments.
+// other shards are reloading it asks to be called again, so that handoffs continue. It also does so after an
+// error, and then resumes with the segments that it lacks.
 func (l *shardLoader) reloadSegments(ctx context.Context) error {
-	if l.omitsCodes == l.index.IsServing() {
+	if l.omitsCodes == l.index.IsServing() && !l.isReloading {
 		return nil
 	}
+	defer func() {
+		if l.isReloading {
+			l.shard.index.ServingChanged.Notify()
+		}
+	}()
+	l.isReloading = true
 	waitContext, cancel := context.WithTimeout(ctx, reloadWaitTimeout)
 	defer cancel()
 	if l.reloadSlots.Acquire(waitContext, 1) != nil {
-		l.shard.index.ServingChanged.Notify()
 		return ctx.Err()
 	}
 	defer l.reloadSlots.Release(1)
 
-	l.omitsCodes = !l.omitsCodes
+	if omitsCodes := l.index.IsServing(); omitsCodes != l.omitsCodes {
+		// Views still map the cached files, whose codes a load would overwrite.
+		if err := l.cache.RetainSegments(l.shard.id, manifest.Manifest{}); err != nil {
+			return err
+		}
+		l.releaseSegmentsExcept(manifest.Manifest{})
+		l.omitsCodes = omitsCodes
+	}
 	var installed manifest.Manifest
 	l.shard.accessReplica(func(r *replica.Replica) {
 		r.SetOmitsCodes(l.omitsCodes)
 		installed = r.Manifest()
 	})
-	// Views still map the cached files, whose codes a load would overwrite.
-	l.releaseSegmentsExcept(manifest.Manifest{})
-	if err := l.cache.RetainSegments(l.shard.id, manifest.Manifest{}); err != nil {
-		return err
-	}
 	segments, err := l.loadSegments(ctx, installed)
 	if err != nil {
 		return err
@@ -49,5 +56,7 @@ func (l *shardLoader) reloadSegments(ctx context.Context) error {
 	previous, _ := l.shard.acquireReplicaView()
 	defer previous.Release()
 	l.shard.accessReplica(func(r *replica.Replica) { r.ReplaceSegments(segments) })
+	l.isReloading = false
+	l.shard.loadError.Store(nil)
 	return nil
 }
