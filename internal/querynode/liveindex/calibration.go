@@ -17,7 +17,7 @@ const (
 	calibrationRetryDelay  = 2 * time.Second
 )
 
-// calibratePeriodically measures the recall of a new codebook at once. It repeats that while searches use the index.
+// calibratePeriodically measures the recall of a new codebook at once. It repeats that while searches arrive.
 func (g *generation) calibratePeriodically() {
 	c := g.collection
 	var nextTime time.Time
@@ -31,7 +31,7 @@ func (g *generation) calibratePeriodically() {
 			if nextTime.IsZero() {
 				nextTime = time.Now().Add(minCalibrationInterval)
 			}
-			if time.Now().Before(nextTime) || c.queries.offerCount.Load() < calibrationQueryCount/8 {
+			if time.Now().Before(nextTime) || c.searchCount.Load() < calibrationQueryCount/8 {
 				continue
 			}
 			workerCount = getRoutineWorkerCount()
@@ -53,7 +53,8 @@ func (g *generation) calibrate(workerCount int) (time.Duration, error) {
 		return 0, err
 	}
 	defer c.calibrationSlot.Release(1)
-	start, imbalance := time.Now(), g.lists.ComputeImbalance()
+	start, imbalance, rowCount := time.Now(), g.computeLiveImbalance(), c.estimateRowCount()
+	c.searchCount.Store(0)
 	measured, err := measureRecall(g, workerCount)
 	duration := time.Since(start)
 	if err != nil {
@@ -61,7 +62,7 @@ func (g *generation) calibrate(workerCount int) (time.Duration, error) {
 	}
 	c.metrics.calibrations.Inc()
 	return duration, c.updateMetadata(g.ctx, g.id, func(index *metapb.Index) bool {
-		index.Calibration = buildCalibration(index, measured, imbalance)
+		index.Calibration = buildCalibration(index, measured, imbalance, min(rowCount, c.estimateRowCount()))
 		return true
 	})
 }

@@ -57,6 +57,8 @@ type Collection struct {
 	problem   atomic.Pointer[error]
 	summaries summarySet
 	queries   querySample
+	// searchCount counts the searches since the last measurement, also those that a low curve has made exact.
+	searchCount atomic.Int64
 
 	mutex sync.Mutex
 	// generations is replaced, never modified. The newest is last.

@@ -66,12 +66,18 @@ func (c recallCurve) estimateRecall(probeFactor float64) float64 {
 
 // buildCalibration returns the calibration that follows a measurement of the current codebook of index. It keeps the
 // stored curve while that gives about the recall that it promises, because a new probe factor changes results.
-func buildCalibration(index *metapb.Index, measured recallCurve, imbalance float64) *metapb.Calibration {
+//
+// It never lowers the factor while most of the codebook's rows are gone. Any factor finds the neighbors in a nearly
+// empty collection, and the rows can return before the next measurement.
+func buildCalibration(index *metapb.Index, measured recallCurve, imbalance float64, liveRowCount int64) *metapb.Calibration {
 	previous, target, curve := index.Calibration, index.TargetRecall, measured
+	stored := getCurve(previous)
+	factor := stored.chooseProbeFactor(target)
+	if 2*liveRowCount < int64(index.Codebook.RowCount) && measured.chooseProbeFactor(target) < factor {
+		curve = stored
+	}
 	if previous.GetCodebookId() == index.Codebook.Id {
 		imbalance = previous.ListImbalance
-		stored := getCurve(previous)
-		factor := stored.chooseProbeFactor(target)
 		if missRate := 1 - measured.estimateRecall(factor); missRate <= 0.9*(1-target) && measured.chooseProbeFactor(target) >= 0.8*factor {
 			curve = stored
 		}

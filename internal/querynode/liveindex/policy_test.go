@@ -42,21 +42,30 @@ func TestUnreachableTargetSelectsExactSearch(t *testing.T) {
 
 func TestCalibrationKeepsItsCurveUnlessTheRecallMoves(t *testing.T) {
 	index := &metapb.Index{TargetRecall: 0.95, Codebook: &metapb.Codebook{Id: 1}}
-	index.Calibration = buildCalibration(index, newPowerCurve(1), 1.2)
+	index.Calibration = buildCalibration(index, newPowerCurve(1), 1.2, 0)
 	require.InDelta(t, 0.965, index.Calibration.MeasuredRecall, 1e-9)
 
-	noisy := buildCalibration(index, newPowerCurve(1.1), 1.4)
+	noisy := buildCalibration(index, newPowerCurve(1.1), 1.4, 0)
 	require.Equal(t, index.Calibration.Recalls, noisy.Recalls)
 	require.InDelta(t, 1-1.1*0.035, noisy.MeasuredRecall, 1e-9)
 	require.Equal(t, 1.2, noisy.ListImbalance)
 	for _, scale := range []float64{0.5, 1.5} {
-		require.Equal(t, newPowerCurve(scale).recalls, buildCalibration(index, newPowerCurve(scale), 1.2).Recalls)
+		require.Equal(t, newPowerCurve(scale).recalls, buildCalibration(index, newPowerCurve(scale), 1.2, 0).Recalls)
 	}
 
 	index.Codebook.Id = 2
-	replaced := buildCalibration(index, newPowerCurve(1.1), 1.4)
+	replaced := buildCalibration(index, newPowerCurve(1.1), 1.4, 0)
 	require.Equal(t, newPowerCurve(1.1).recalls, replaced.Recalls)
 	require.Equal(t, 1.4, replaced.ListImbalance)
+}
+
+func TestCalibrationOfAShrunkenCollectionOnlyRaisesTheProbeFactor(t *testing.T) {
+	index := &metapb.Index{TargetRecall: 0.95, Codebook: &metapb.Codebook{Id: 1, RowCount: 1000}}
+	require.Equal(t, initialCurve.recalls, buildCalibration(index, newPowerCurve(0), 1, 0).Recalls)
+	index.Calibration = buildCalibration(index, newPowerCurve(1), 1, 1000)
+	require.Equal(t, newPowerCurve(1).recalls, buildCalibration(index, newPowerCurve(0.1), 1, 499).Recalls)
+	require.Equal(t, newPowerCurve(2).recalls, buildCalibration(index, newPowerCurve(2), 1, 499).Recalls)
+	require.Equal(t, newPowerCurve(0.1).recalls, buildCalibration(index, newPowerCurve(0.1), 1, 500).Recalls)
 }
 
 func TestTrainingReasons(t *testing.T) {

@@ -52,6 +52,7 @@ type searcher struct {
 // BeginSearch returns ErrNeedsExactSearch if there are no lists, or only a scan reaches targetRecall, which is 0
 // for that of the index. Otherwise the caller must call End.
 func (c *Collection) BeginSearch(targetRecall float64) (*Search, error) {
+	c.searchCount.Add(1)
 	metadata := c.metadata.Load()
 	probeFactor := getCurve(metadata.GetCalibration()).chooseProbeFactor(cmp.Or(targetRecall, metadata.GetTargetRecall()))
 	// Lists are closed only after they have stopped serving.

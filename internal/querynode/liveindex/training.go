@@ -27,9 +27,29 @@ type trainingInputs struct {
 	imbalance float64
 }
 
+func (in trainingInputs) hasDrifted() bool {
+	calibration := in.metadata.Calibration
+	return calibration.GetCodebookId() == in.metadata.Codebook.GetId() && in.imbalance > retrainingImbalance*calibration.GetListImbalance()
+}
+
+// estimateRowCount returns the live rows of the whole collection. Keys are hashed, so the loaded shards are a sample of it.
+func (c *Collection) estimateRowCount() int64 {
+	rowCount, shardCount := countLiveRows(c.listShards())
+	return rowCount * int64(c.schema.ShardCount) / int64(max(shardCount, 1))
+}
+
+// computeLiveImbalance must not run beside the closing of the lists.
+func (g *generation) computeLiveImbalance() float64 {
+	endSearch, _ := g.lists.BeginSearch()
+	defer endSearch()
+	views := g.acquireViews()
+	defer views.release()
+	return g.lists.ComputeImbalance(views.slots)
+}
+
 // findTrainingReason returns an empty string if no training is needed.
 func findTrainingReason(in trainingInputs) string {
-	codebook, calibration := in.metadata.Codebook, in.metadata.Calibration
+	codebook := in.metadata.Codebook
 	switch {
 	case in.metadata.TrainingRequest != nil || in.metadata.NextCodebook != nil || in.liveRowCount == 0:
 		return ""
@@ -41,8 +61,8 @@ func findTrainingReason(in trainingInputs) string {
 		return fmt.Sprintf("the collection has reached %d rows", in.trainingRowCount)
 	case in.liveRowCount >= retrainingGrowth*int64(codebook.RowCount):
 		return fmt.Sprintf("the collection has grown from %d to %d rows", codebook.RowCount, in.liveRowCount)
-	case calibration.GetCodebookId() == codebook.Id && in.imbalance > retrainingImbalance*calibration.ListImbalance:
-		return fmt.Sprintf("the imbalance of the lists has grown from %.2f to %.2f", calibration.ListImbalance, in.imbalance)
+	case in.hasDrifted():
+		return fmt.Sprintf("the imbalance of the lists has grown from %.2f to %.2f", in.metadata.Calibration.ListImbalance, in.imbalance)
 	}
 	return ""
 }
@@ -52,14 +72,12 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 	if !c.isLeader.Load() {
 		return
 	}
-	// Keys are hashed, so the loaded shards are a sample of the collection.
-	rowCount, shardCount := countLiveRows(c.listShards())
-	inputs := trainingInputs{
-		metadata: metadata, liveRowCount: rowCount * int64(c.schema.ShardCount) / int64(max(shardCount, 1)),
-		trainingRowCount: c.TrainingRowCount, isCodebookLost: indexfile.IsLost(buildErr),
-	}
+	inputs := trainingInputs{metadata: metadata, liveRowCount: c.estimateRowCount(), trainingRowCount: c.TrainingRowCount, isCodebookLost: indexfile.IsLost(buildErr)}
 	if serving := c.serving.Load(); serving != nil && serving.id == metadata.Codebook.GetId() {
-		inputs.imbalance = serving.lists.ComputeImbalance()
+		// Overwrites of one row fill its list with dead entries, which a sweep removes and no training would spread.
+		if inputs.imbalance = serving.lists.ComputeImbalance(nil); inputs.hasDrifted() {
+			inputs.imbalance = serving.computeLiveImbalance()
+		}
 	}
 	reason := findTrainingReason(inputs)
 	if reason == "" {
