@@ -1,0 +1,182 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/checker"
+	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
+	const rowCount, tailRowCount = 2 * trainingRowCount, 500
+	d := startIndexDriver(t, buildIndexConfig(1), client.Collection{ShardCount: 4, SealInterval: time.Hour})
+	d.InsertKeys(0, rowCount)
+	codebook := d.waitForNewCodebook(nil)
+	d.Flush()
+	restartQueryNode := func() {
+		d.cluster.RestartNodes("query")
+		d.VerifyHistory()
+	}
+	damageObjects := func(part string, damage func(path string) error) {
+		for _, path := range d.listIndexKeys() {
+			if strings.Contains(path, part) {
+				require.NoError(t, damage(path))
+			}
+		}
+	}
+	flipMiddleByte := func(path string) error {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		data[len(data)/2] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
+	truncateFile := func(path string) error { return os.Truncate(path, 100) }
+
+	d.waitForFiles(codebook, func(storedCount int) bool { return storedCount == rowCount })
+	d.cluster.KillNodes("flush")
+	d.InsertKeys(rowCount, rowCount+tailRowCount)
+	restartQueryNode()
+	require.EqualValues(t, rowCount, d.sumListMetric("loaded_rows_total"))
+	require.Zero(t, d.sumListMetric("reassigned_rows_total"))
+	require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("entries"))
+	recall := d.MeasureRecall(50, checker.Filter{})
+
+	// No flush node replaces the files, so each restart meets the damage.
+	for index, damage := range []func(string) error{flipMiddleByte, truncateFile, os.Remove} {
+		damageObjects(".index", damage)
+		restartQueryNode()
+		require.Positive(t, d.sumListMetric("reassigned_rows_total"), "damage %d", index)
+		require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("entries"))
+		require.False(t, d.isSearchExact())
+		require.InDelta(t, recall, d.MeasureRecall(50, checker.Filter{}), 0.03)
+		d.cluster.StartNodes("flush")
+		harness.WaitUntil(t, "the files are written again", func() bool { return d.cluster.SumMetric("flush", "veclog_flush_index_files_written_total") > 0 })
+		d.waitForFiles(codebook, func(storedCount int) bool { return storedCount == rowCount })
+		d.cluster.KillNodes("flush")
+	}
+
+	for _, damage := range []func(string) error{flipMiddleByte, os.Remove} {
+		damageObjects(indexfile.GetCodebookKey(d.id, codebook.Id), damage)
+		restartQueryNode()
+		require.True(t, d.isSearchExact())
+		d.cluster.StartNodes("flush")
+		codebook = d.waitForNewCodebook(codebook)
+		require.Greater(t, d.MeasureRecall(100, checker.Filter{}), minRecall)
+		d.cluster.KillNodes("flush")
+	}
+}
+
+func TestStalledIndexFilesDelayNeitherTheLogNorTheLists(t *testing.T) {
+	// With one timeout for each segment, the build would take longer than the harness waits.
+	config := buildIndexConfig(1)
+	config.Environment, config.ExtraFlags["flush"] = []string{"GOMAXPROCS=4"}, nil
+	d := startIndexDriver(t, config, client.Collection{ShardCount: 32})
+	d.cluster.AddFaults("query", faults.Rule{Point: objectstore.FaultGet, Subject: ".index", Action: faults.Hang})
+	d.InsertKeys(0, 2*trainingRowCount)
+	background := d.StartLoad(indexLoadConfig)
+	d.WaitUntilIndexReady()
+	background.WaitForApproximateSearches(20)
+	background.StopAndVerify()
+}
+
+func TestSegmentReloadResumesAfterStorageErrors(t *testing.T) {
+	d := startIndexDriver(t, buildIndexConfig(1, "--map-local-objects=false"), client.Collection{ShardCount: 2})
+	d.InsertKeys(0, trainingRowCount)
+	codebook := d.waitForNewCodebook(nil)
+	d.waitForFiles(codebook, func(storedCount int) bool { return storedCount == trainingRowCount })
+	// Without a flush node no handoff follows.
+	d.cluster.KillNodes("flush")
+	d.cluster.AddFaults("query", faults.Rule{Point: objectstore.FaultGet, Action: faults.Fail})
+	require.NoError(t, d.cluster.Client.DropIndex(t.Context(), d.Name))
+	hasLoadError := func() bool {
+		output, err := d.cluster.RunCommand("status")
+		return strings.Contains(fmt.Sprint(output, err), "cannot load shard")
+	}
+	harness.WaitUntil(t, "the reload fails", hasLoadError)
+	d.VerifyHistory()
+	d.cluster.ClearFaults("query")
+	harness.WaitUntil(t, "the reload succeeds", func() bool { return !hasLoadError() })
+	d.VerifyHistory()
+}
+
+func TestListsThatDoNotFitRefuseNoWrite(t *testing.T) {
+	// At this dimension the lists of the rows take more than half of the limit.
+	const rowCount = 2 * trainingRowCount
+	d := startIndexDriver(t, buildIndexConfig(1, "--memory-limit=8MiB"), client.Collection{Dimension: 2048, ShardCount: 2})
+	for first := uint64(0); first < rowCount; first += 200 {
+		_, err := d.Session.Insert(t.Context(), load.ListKeys(first, first+200), client.WithFailureObserver(func(failure *client.Error) {
+			if strings.Contains(failure.Message, "--memory-limit") {
+				t.Errorf("a write was refused: %v", failure)
+			}
+		}))
+		require.NoError(t, err)
+	}
+	harness.WaitUntil(t, "the index reports the shortage", func() bool {
+		index, err := d.cluster.Client.DescribeIndex(t.Context(), d.Name)
+		return err == nil && strings.Contains(index.Error, "--memory-limit")
+	})
+	_, err := d.Session.Insert(t.Context(), load.ListKeys(rowCount, rowCount+10), client.WithoutRetries())
+	require.NoError(t, err)
+	require.Greater(t, d.MeasureRecall(20, checker.Filter{}), minRecall)
+}
+
+func TestSearchesPastCapacityDoNotBlockWrites(t *testing.T) {
+	const searcherCount = 64
+	config := buildIndexConfig(1, "--max-pending-reads=8")
+	config.Environment = []string{"GOMAXPROCS=2"}
+	indexed := startIndexDriver(t, config, client.Collection{ShardCount: 4})
+	cluster := indexed.cluster
+	unindexed := cluster.CreateCollection(client.Collection{Name: "unindexed", ShardCount: 4})
+	indexed.InsertKeys(0, 2*trainingRowCount)
+	unindexed.InsertKeys(0, 2*trainingRowCount)
+	indexed.WaitUntilIndexReady()
+
+	searchClient := cluster.NewClient(client.Config{})
+	for _, collection := range []*harness.Collection{indexed.Collection, unindexed} {
+		ctx, stopSearches := context.WithCancel(t.Context())
+		var searchers errgroup.Group
+		var successCount atomic.Int64
+		for range searcherCount {
+			searchers.Go(func() error {
+				for ctx.Err() == nil {
+					_, err := searchClient.Search(ctx, collection.Name, client.Query{Vector: make([]float32, collection.Dimension), TopK: 1000}, client.WithoutRetries())
+					if failure, isFailure := errors.AsType[*client.Error](err); err == nil {
+						successCount.Add(1)
+					} else if ctx.Err() == nil && (!isFailure || !failure.Retryable) {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		cluster.WaitForMetricIncrease("query", "veclog_query_refused_reads_total", 100)
+		expectedRowCount, initialSuccessCount := cluster.SumMetric("query", "veclog_query_live_rows")+2000, successCount.Load()
+		for first := uint64(2 * trainingRowCount); first < 2*trainingRowCount+2000; first += 100 {
+			_, err := collection.Session.Insert(t.Context(), load.ListKeys(first, first+100), client.WithoutRetries())
+			require.NoError(t, err)
+		}
+		harness.WaitUntil(t, "the rows are applied, and searches succeed", func() bool {
+			return cluster.SumMetric("query", "veclog_query_live_rows") == expectedRowCount && successCount.Load() > initialSuccessCount+searcherCount
+		})
+		stopSearches()
+		require.NoError(t, searchers.Wait())
+		collection.VerifyHistory()
+	}
+}

@@ -1,0 +1,114 @@
+package test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/checker"
+	"github.com/gunnarsen-visual/veclog/internal/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+var indexLoadConfig = load.Config{KeyCount: 2 * trainingRowCount, WriterCount: 2, ReaderCount: 2, DeleteFraction: 0.1}
+
+func TestIndexTrainsAndRetrainsOnGrowthAndDrift(t *testing.T) {
+	c := startSyntheticCollection(t, buildIndexConfig(2), client.Collection{})
+	c.writeRows(0, trainingRowCount-1, c.generator.FillRow)
+	require.True(t, c.runSearch(client.Query{Key: "1"}).Exact)
+	c.writeRows(trainingRowCount-1, trainingRowCount, c.generator.FillRow)
+	first := c.waitForNewCodebook(nil)
+	require.False(t, c.runSearch(client.Query{Key: "1"}).Exact)
+
+	c.writeRows(trainingRowCount, 4*trainingRowCount, c.generator.FillRow)
+	grown := c.waitForNewCodebook(first)
+	require.Greater(t, grown.ListCount, first.ListCount)
+	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, c.generator.FillQuery), minRecall)
+
+	topic := c.generator.SelectTopic(synthetic.UnseenTopic)
+	c.writeRows(0, 3*trainingRowCount, topic.FillRow)
+	c.waitForNewCodebook(grown)
+	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, topic.FillQuery), minRecall)
+}
+
+func TestOverwritesOfOneRowAreNoDrift(t *testing.T) {
+	c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{})
+	c.writeRows(0, trainingRowCount, c.generator.FillRow)
+	codebook := c.waitForNewCodebook(nil)
+	versions := slices.Repeat([]client.Row{{Key: "0", Vector: buildVector(c.generator.FillRow, 0)}}, 20)
+	harness.WaitUntil(t, "three sweeps have removed the old versions", func() bool {
+		insertRows(t, c.cluster.Client, c.Name, versions...)
+		return c.sumListMetric("sweeps_total") >= 3
+	})
+	index := c.getIndex()
+	require.Nil(t, index.TrainingRequest)
+	require.Equal(t, codebook.Id, index.Codebook.Id)
+}
+
+func TestCalibrationOfAnEmptiedCollectionKeepsTheRecall(t *testing.T) {
+	const rowCount = 3 * trainingRowCount
+	c := startSyntheticCollection(t, buildIndexConfig(1), client.Collection{})
+	c.writeRows(0, rowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	for _, remainingCount := range []uint64{20, 0} {
+		c.deleteRows(remainingCount, rowCount)
+		require.Len(t, c.runSearch(client.Query{Vector: buildVector(c.generator.FillQuery, 0), TopK: 30}).Hits, int(remainingCount))
+		// This makes the next measurement start at once.
+		require.NoError(t, c.metadata.UpdateIndex(t.Context(), c.id, func(index *metapb.Index) bool {
+			index.Calibration.CodebookId = 0
+			return true
+		}))
+		c.WaitUntilIndexReady()
+	}
+	c.writeRows(0, rowCount, c.generator.FillRow)
+	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, c.generator.FillQuery), minRecall)
+}
+
+func TestIndexIsAddedToAndDroppedFromABusyCollection(t *testing.T) {
+	d := startIndexDriver(t, buildIndexConfig(2), client.Collection{})
+	require.NoError(t, d.cluster.Client.DropIndex(t.Context(), d.Name))
+	d.InsertKeys(0, 2*trainingRowCount)
+	background := d.StartLoad(indexLoadConfig)
+	for range 2 {
+		background.WaitForProgress()
+		d.CreateIndex()
+		d.WaitUntilIndexReady()
+		background.WaitForApproximateSearches(50)
+		require.NoError(t, d.cluster.Client.DropIndex(t.Context(), d.Name))
+		require.True(t, d.isSearchExact())
+		harness.WaitUntil(t, "the lists are freed", func() bool { return d.sumListMetric("bytes") == 0 })
+	}
+	background.StopAndVerify()
+}
+
+func TestKillsDuringTrainingAndCodebookSwitches(t *testing.T) {
+	d := startIndexDriver(t, buildIndexConfig(2), client.Collection{ShardCount: 4})
+	d.InsertKeys(0, 2*trainingRowCount)
+	codebook := d.waitForNewCodebook(nil)
+	background := d.StartLoad(indexLoadConfig)
+	for round, point := range []string{indexer.FaultBeforePublish, indexer.FaultBeforePromotion} {
+		victim, trainer := "query-"+strconv.Itoa(round), d.ListShards()[0].FlushNode
+		d.cluster.AddFaults(trainer, faults.Rule{Point: point, Action: faults.Crash})
+		d.requestTraining(2 * trainingRowCount)
+		d.cluster.WaitForCrash(trainer)
+		d.cluster.RestartNodes(victim)
+
+		// The node crashes while it builds the new lists beside the old ones.
+		d.cluster.AddFaults(victim, faults.Rule{Point: "objectstore.get", Subject: ".index", Action: faults.Crash})
+		d.cluster.StartNodes(trainer)
+		d.cluster.WaitForCrash(victim)
+		background.WaitForApproximateSearches(20)
+		d.cluster.StartNodes(victim)
+		codebook = d.waitForNewCodebook(codebook)
+		background.WaitForProgress()
+	}
+	background.StopAndVerify()
+	require.Greater(t, d.MeasureRecall(100, checker.Filter{}), minRecall)
+}
