@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -217,4 +218,29 @@ func TestIdleWriteStreamAndSlowCallOutliveTheTransferTimeouts(t *testing.T) {
 	frame, err := stream.Recv()
 	require.NoError(t, err)
 	require.Nil(t, frame.Results[0].Error)
+}
+
+func TestStreamWithUnreadResponsesTimesOut(t *testing.T) {
+	t.Parallel()
+	gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: 2 * time.Second, Total: time.Hour})
+	stream := gateway.openWriteStream()
+	// Each of these invalid writes has a result. Send blocks once the unread results have stopped the stream.
+	frame := &veclogv1.WriteStreamRequest{Writes: slices.Repeat([]*veclogv1.StreamedWrite{{Id: 1}}, 10_000)}
+	var sentCount atomic.Int64
+	go func() {
+		for stream.Send(frame) == nil {
+			sentCount.Add(1)
+		}
+	}()
+	// The gateway holds the frame that waits for the results, until it ends the stream.
+	require.Eventually(t, func() bool {
+		previousCount := sentCount.Load()
+		time.Sleep(time.Second)
+		return sentCount.Load() == previousCount && previousCount > 0 && gateway.getUsedBytes("WriteStream") == 0
+	}, time.Minute, time.Millisecond)
+	var err error
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	require.Equal(t, codes.DeadlineExceeded, status.Code(err), err)
 }
