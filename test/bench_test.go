@@ -28,7 +28,7 @@ func runBench(t *testing.T, commandLine string, paths ...string) (report bench.R
 func TestBenchInjectsFaultsAndFindsNoViolation(t *testing.T) {
 	t.Parallel()
 	for workload, flags := range map[string]string{
-		"chaos":        " --duration 10s --fault-start 0s --fault-duration 1s",
+		"chaos":        " --duration 10s --fault-start 0s --fault-duration 3s",
 		"chaos-index":  " --duration 6s --fault-start 0s --fault-duration 500ms --preload-rows 5000 --key-count 5000 --node-flag query=--index-training-rows=2000",
 		"slow-storage": " --duration 2s",
 		"stall":        " --duration 3s --fault-start 500ms --fault-duration 1s",

@@ -42,7 +42,7 @@ func TestStatusAndExplainReportCopiesAndFailures(t *testing.T) {
 
 	cluster.PauseNodes("query-0")
 	cluster.KillNodes("meta")
-	output = waitForOutput(t, cluster, "8 of 8 shards have a query replica that is not fresh", 1, "status")
+	output = waitForOutput(t, cluster, "8 shards of collection test, reads continue on 1 of 2 replicas", 1, "status")
 	require.Contains(t, output, "the meta nodes are unavailable")
 	require.Contains(t, output, "node query-0 does not answer")
 	waitForOutput(t, cluster, `"copy":"sealed"`, 1, "explain", "test", "a", "--json")

@@ -2883,12 +2883,14 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 type GetStatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Failures found, as sentences. Empty for a healthy cluster.
+	// One sentence for each element of problem_details. Empty for a healthy cluster.
 	Problems    []string            `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
 	Nodes       []*NodeStatus       `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Collections []*CollectionStatus `protobuf:"bytes,4,rep,name=collections,proto3" json:"collections,omitempty"`
 	// Selects the formats that nodes write. It rises once every registered node supports a higher one.
 	FeatureVersion uint32 `protobuf:"varint,5,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	// Critical problems come first.
+	ProblemDetails []*Problem `protobuf:"bytes,6,rep,name=problem_details,json=problemDetails,proto3" json:"problem_details,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2958,6 +2960,84 @@ func (x *GetStatusResponse) GetFeatureVersion() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetProblemDetails() []*Problem {
+	if x != nil {
+		return x.ProblemDetails
+	}
+	return nil
+}
+
+// Problem is one cause with all its effects.
+type Problem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "critical" if requests fail or will fail, or "warning" if redundancy or speed is reduced.
+	Severity    string `protobuf:"bytes,1,opt,name=severity,proto3" json:"severity,omitempty"`
+	Cause       string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	Consequence string `protobuf:"bytes,3,opt,name=consequence,proto3" json:"consequence,omitempty"`
+	// The nodes that the cause names, the most likely faulty one first.
+	Nodes         []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Problem) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Problem) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Problem) GetConsequence() string {
+	if x != nil {
+		return x.Consequence
+	}
+	return ""
+}
+
+func (x *Problem) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2984,7 +3064,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3076,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3089,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3109,7 +3189,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3201,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3214,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -3176,7 +3256,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3268,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3281,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -3228,7 +3308,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3320,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3333,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -3284,13 +3364,17 @@ type ShardStatus struct {
 	LagRowCount       uint64 `protobuf:"varint,7,opt,name=lag_row_count,json=lagRowCount,proto3" json:"lag_row_count,omitempty"`
 	FreshReplicaCount uint32 `protobuf:"varint,8,opt,name=fresh_replica_count,json=freshReplicaCount,proto3" json:"fresh_replica_count,omitempty"`
 	LiveRowCount      uint64 `protobuf:"varint,9,opt,name=live_row_count,json=liveRowCount,proto3" json:"live_row_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For how long the checkpoint has been behind the head without advancing.
+	CheckpointAgeSeconds float64 `protobuf:"fixed64,10,opt,name=checkpoint_age_seconds,json=checkpointAgeSeconds,proto3" json:"checkpoint_age_seconds,omitempty"`
+	// The names of the fields above that no node could supply. Their values are only lower bounds.
+	UnknownValues []string `protobuf:"bytes,11,rep,name=unknown_values,json=unknownValues,proto3" json:"unknown_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3386,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3399,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3381,6 +3465,20 @@ func (x *ShardStatus) GetLiveRowCount() uint64 {
 	return 0
 }
 
+func (x *ShardStatus) GetCheckpointAgeSeconds() float64 {
+	if x != nil {
+		return x.CheckpointAgeSeconds
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetUnknownValues() []string {
+	if x != nil {
+		return x.UnknownValues
+	}
+	return nil
+}
+
 // ErrorDetail is a gRPC status detail and the body of an HTTP error.
 type ErrorDetail struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3398,7 +3496,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3508,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3521,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -3707,14 +3805,20 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\frow_position\x18\x05 \x01(\x04R\vrowPosition\x12\x12\n" +
 	"\x04copy\x18\x06 \x01(\tR\x04copy\x12\x18\n" +
 	"\asegment\x18\a \x01(\tR\asegment\"\x12\n" +
-	"\x10GetStatusRequest\"\xe3\x01\n" +
+	"\x10GetStatusRequest\"\xa0\x02\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12+\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x15.veclog.v1.NodeStatusR\x05nodes\x12=\n" +
 	"\vcollections\x18\x04 \x03(\v2\x1b.veclog.v1.CollectionStatusR\vcollections\x12'\n" +
-	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\"\x99\x03\n" +
+	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\x12;\n" +
+	"\x0fproblem_details\x18\x06 \x03(\v2\x12.veclog.v1.ProblemR\x0eproblemDetails\"s\n" +
+	"\aProblem\x12\x1a\n" +
+	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12 \n" +
+	"\vconsequence\x18\x03 \x01(\tR\vconsequence\x12\x14\n" +
+	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\x99\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3742,7 +3846,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x15.veclog.v1.CollectionR\n" +
 	"collection\x12.\n" +
-	"\x06shards\x18\x02 \x03(\v2\x16.veclog.v1.ShardStatusR\x06shards\"\xb0\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.veclog.v1.ShardStatusR\x06shards\"\x8d\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3757,7 +3861,10 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"checkpoint\x12\"\n" +
 	"\rlag_row_count\x18\a \x01(\x04R\vlagRowCount\x12.\n" +
 	"\x13fresh_replica_count\x18\b \x01(\rR\x11freshReplicaCount\x12$\n" +
-	"\x0elive_row_count\x18\t \x01(\x04R\fliveRowCount\"\xa7\x01\n" +
+	"\x0elive_row_count\x18\t \x01(\x04R\fliveRowCount\x124\n" +
+	"\x16checkpoint_age_seconds\x18\n" +
+	" \x01(\x01R\x14checkpointAgeSeconds\x12%\n" +
+	"\x0eunknown_values\x18\v \x03(\tR\runknownValues\"\xa7\x01\n" +
 	"\vErrorDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
@@ -3801,7 +3908,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*RestoreState)(nil),              // 0: veclog.v1.RestoreState
 	(*GetRestoreStateRequest)(nil),    // 1: veclog.v1.GetRestoreStateRequest
@@ -3852,22 +3959,23 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*KeyReplica)(nil),                // 46: veclog.v1.KeyReplica
 	(*GetStatusRequest)(nil),          // 47: veclog.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 48: veclog.v1.GetStatusResponse
-	(*NodeStatus)(nil),                // 49: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),           // 50: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),             // 51: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),          // 52: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),               // 53: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),               // 54: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 55: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 56: google.protobuf.Struct
+	(*Problem)(nil),                   // 49: veclog.v1.Problem
+	(*NodeStatus)(nil),                // 50: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 51: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 52: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 53: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 54: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 55: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 56: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 57: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	0,  // 0: veclog.v1.SetRestoreStateRequest.state:type_name -> veclog.v1.RestoreState
-	55, // 1: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	55, // 2: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	56, // 1: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	56, // 2: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	6,  // 3: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	56, // 4: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	56, // 5: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	57, // 4: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	57, // 5: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
 	18, // 6: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	19, // 7: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
 	19, // 8: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
@@ -3875,71 +3983,72 @@ var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	27, // 10: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
 	29, // 11: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
 	25, // 12: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	54, // 13: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	56, // 14: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	56, // 15: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	55, // 13: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	57, // 14: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	57, // 15: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
 	31, // 16: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
 	18, // 17: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
 	18, // 18: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
 	42, // 19: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	53, // 20: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	54, // 20: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
 	46, // 21: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	49, // 22: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	52, // 23: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	50, // 24: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	51, // 25: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	51, // 26: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	6,  // 27: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	53, // 28: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	7,  // 29: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	8,  // 30: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	10, // 31: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	11, // 32: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	22, // 33: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	23, // 34: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	26, // 35: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	20, // 36: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	30, // 37: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	33, // 38: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	35, // 39: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	37, // 40: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	39, // 41: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	14, // 42: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	15, // 43: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	16, // 44: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	41, // 45: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	44, // 46: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	47, // 47: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	4,  // 48: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,  // 49: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	2,  // 50: veclog.v1.Veclog.SetRestoreState:input_type -> veclog.v1.SetRestoreStateRequest
-	6,  // 51: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	9,  // 52: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	6,  // 53: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	12, // 54: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	25, // 55: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	25, // 56: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	28, // 57: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	21, // 58: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	32, // 59: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	34, // 60: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	36, // 61: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	38, // 62: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	40, // 63: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	13, // 64: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	13, // 65: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	17, // 66: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	43, // 67: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	45, // 68: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	48, // 69: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	5,  // 70: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,  // 71: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	3,  // 72: veclog.v1.Veclog.SetRestoreState:output_type -> veclog.v1.SetRestoreStateResponse
-	51, // [51:73] is the sub-list for method output_type
-	29, // [29:51] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	50, // 22: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	53, // 23: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	49, // 24: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	51, // 25: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	52, // 26: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	52, // 27: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	6,  // 28: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	54, // 29: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	7,  // 30: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	8,  // 31: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	10, // 32: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	11, // 33: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	22, // 34: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	23, // 35: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	26, // 36: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	20, // 37: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	30, // 38: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	33, // 39: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	35, // 40: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	37, // 41: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	39, // 42: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	14, // 43: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	15, // 44: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	16, // 45: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	41, // 46: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	44, // 47: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	47, // 48: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	4,  // 49: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,  // 50: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	2,  // 51: veclog.v1.Veclog.SetRestoreState:input_type -> veclog.v1.SetRestoreStateRequest
+	6,  // 52: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	9,  // 53: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	6,  // 54: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	12, // 55: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	25, // 56: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	25, // 57: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	28, // 58: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	21, // 59: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	32, // 60: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	34, // 61: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	36, // 62: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	38, // 63: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	40, // 64: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	13, // 65: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	13, // 66: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	17, // 67: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	43, // 68: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	45, // 69: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	48, // 70: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	5,  // 71: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,  // 72: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	3,  // 73: veclog.v1.Veclog.SetRestoreState:output_type -> veclog.v1.SetRestoreStateResponse
+	52, // [52:74] is the sub-list for method output_type
+	30, // [30:52] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -3956,7 +4065,7 @@ func file_api_veclogv1_veclog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,8 @@ type faultRunner struct {
 	*trial
 	local *devcluster.Cluster
 	rules *ruleReconciler
+	// health is nil unless the scenario checks the status.
+	health *healthChecker
 	// mutex guards trial.faults.
 	mutex sync.Mutex
 }
@@ -98,12 +100,23 @@ func (r *faultRunner) listKinds(role string) []string {
 
 // runNodeFault injects a fault for duration and returns once the node is ready again.
 func (r *faultRunner) runNodeFault(ctx context.Context, kind string, node devcluster.Node, duration time.Duration, random *rand.Rand) error {
-	return r.recordFault(ctx, kind, node.Name, duration, func(ctx context.Context, hold func() error) error {
-		if err := faultKinds[kind].run(fault{r, node, random, hold}, ctx); err != nil {
+	isChecked := r.health.isChecked(kind, duration)
+	err := r.recordFault(ctx, kind, node.Name, duration, func(ctx context.Context, hold func() error) error {
+		holdUntilReported := func() error {
+			if err := hold(); err != nil || !isChecked {
+				return err
+			}
+			return r.waitForProblem(ctx, kind, node.Name)
+		}
+		if err := faultKinds[kind].run(fault{r, node, random, holdUntilReported}, ctx); err != nil {
 			return err
 		}
 		return r.local.WaitUntilReady(ctx, node.Name)
 	})
+	if err != nil || !isChecked {
+		return err
+	}
+	return r.health.waitUntilCleared(ctx, node.Name)
 }
 
 // recordFault calls run, whose hold argument waits for duration or until the load ends.

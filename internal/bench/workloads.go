@@ -47,7 +47,7 @@ func ListWorkloads() []Workload {
 	failover.FaultKinds, failover.FaultRoles = []string{"kill", "pause"}, roles
 
 	chaos := failover
-	chaos.scenario, chaos.FaultKinds = runChaos, listFaultKinds()
+	chaos.scenario, chaos.FaultKinds = checkHealthDuring(runChaos), listFaultKinds()
 	chaos.Duration, chaos.RowRate, chaos.KeyCount, chaos.SealInterval = time.Minute, 4000, 50_000, 2*time.Second
 
 	indexChaos := chaos

@@ -39,6 +39,14 @@ func ReadIdentity(ctx context.Context, store objectstore.Store) (identity Identi
 	return identity, err
 }
 
+// ProbeRead reads one small object. A bucket that is not yet claimed passes.
+func ProbeRead(ctx context.Context, store objectstore.Store) error {
+	if _, err := store.GetSize(ctx, identityKey); !errors.Is(err, objectstore.ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
 // Claim pairs an unused bucket with a cluster that has none, or confirms an existing pairing.
 // Both directions matter: a flush node that wrote to a second bucket would commit segments that no
 // other node can read, and the log would then discard their rows.

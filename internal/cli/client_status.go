@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -42,16 +43,20 @@ func printStatus(ctx context.Context, c *client.Client, output *printer, _ []str
 	}
 	table = append(table, nil, []any{"COLLECTION", "SHARDS", "LIVE ROWS", "UNSEALED WRITES", "UNAPPLIED WRITES"})
 	for _, collection := range status.Collections {
-		var liveCount, unsealedCount, lagCount uint64
-		for _, shard := range collection.Shards {
-			liveCount += shard.LiveRowCount
-			unsealedCount += shard.Head - shard.Checkpoint
-			lagCount += shard.LagRowCount
-		}
-		table = append(table, []any{collection.Collection.Name, len(collection.Shards), liveCount, unsealedCount, lagCount})
+		shards := collection.Shards
+		table = append(table, []any{
+			collection.Collection.Name, len(shards),
+			sumShardValues(shards, (*veclogv1.ShardStatus).GetLiveRowCount, "live_row_count"),
+			sumShardValues(shards, func(shard *veclogv1.ShardStatus) uint64 { return shard.Head - shard.Checkpoint }, "head", "checkpoint"),
+			sumShardValues(shards, (*veclogv1.ShardStatus).GetLagRowCount, "lag_row_count"),
+		})
 	}
 	table = append(table, nil, []any{fmt.Sprintf("The cluster has feature version %d.", status.FeatureVersion)})
-	for _, problem := range status.Problems {
+	for index, problem := range status.Problems {
+		// A gateway of the first release sends no details.
+		if index < len(status.ProblemDetails) {
+			problem = "[" + status.ProblemDetails[index].Severity + "] " + problem
+		}
 		table = append(table, []any{"Problem: " + problem})
 	}
 	if len(status.Problems) == 0 {
@@ -60,15 +65,28 @@ func printStatus(ctx context.Context, c *client.Client, output *printer, _ []str
 	return printResponse(output, status, table)
 }
 
+// sumShardValues returns "unknown" if a shard lacks one of the fields that getValue reads.
+func sumShardValues(shards []*veclogv1.ShardStatus, getValue func(*veclogv1.ShardStatus) uint64, fieldNames ...string) any {
+	var sum uint64
+	for _, shard := range shards {
+		if slices.ContainsFunc(fieldNames, func(name string) bool { return slices.Contains(shard.UnknownValues, name) }) {
+			return "unknown"
+		}
+		sum += getValue(shard)
+	}
+	return sum
+}
+
 func explainKey(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 	response, err := c.ExplainKey(ctx, arguments[0], arguments[1])
 	if err != nil {
 		return err
 	}
-	shard := response.Shard
+	shard, shards := response.Shard, []*veclogv1.ShardStatus{response.Shard}
 	table := [][]any{
 		{"Key", arguments[1]}, {"Shard", shard.Shard}, {"Position", describeLatestPosition(response.Replicas)},
-		{"Head", shard.Head}, {"Checkpoint", shard.Checkpoint},
+		{"Head", sumShardValues(shards, (*veclogv1.ShardStatus).GetHead, "head")},
+		{"Checkpoint", sumShardValues(shards, (*veclogv1.ShardStatus).GetCheckpoint, "checkpoint")},
 		{"Log leader", cmp.Or(shard.LogLeader, "none")}, {"Flush node", cmp.Or(shard.FlushNode, "none")},
 		nil, {"REPLICA", "FRESH", "APPLIED", "ROW POSITION", "COPY", "DETAIL"},
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/metamember"
 	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
 )
 
 // Run runs a meta node until ctx ends.
@@ -33,6 +34,10 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	defer member.Close()
 	registerEtcdMetrics(runtime.Metrics, member.GetEtcd)
+	runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
+		etcd := member.GetEtcd()
+		return &nodepb.NodeHealth{LacksEtcdLeader: etcd == nil || etcd.Server.Lead() == 0}
+	})
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return member.Maintain(ctx, runtime.SetReady) })

@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
+	"github.com/gunnarsen-visual/veclog/internal/health/sensor"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
@@ -55,6 +56,7 @@ type flushNode struct {
 	storage           *storageMonitor
 	// failureLog limits the log volume when an outage fails every shard at once.
 	failureLog *rate.Limiter
+	failures   sensor.Window
 	goroutines sync.WaitGroup
 
 	// mutex guards workers. It is never held together with a worker's mutex.
@@ -93,6 +95,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	n.records = newRecordKeeper(n)
 	n.log.ConfigureSubscriptions(logclient.SubscriptionConfig{DeliveryInterval: deliveryInterval})
 	n.registerMetrics()
+	n.registerHealthReporters()
 	n.createIndexer()
 	if err := n.claimBucket(ctx); err != nil {
 		return fmt.Errorf("--object-store %s: %w", config.ObjectStore, err)
@@ -162,6 +165,9 @@ func (n *flushNode) reportFailure(ctx context.Context, operation, subject string
 	}
 	n.metrics.failures.WithLabelValues(operation).Inc()
 	n.storage.recordFailure(err)
+	if operation != ownShardOperation {
+		n.failures.RecordFailure(time.Now(), operation+": "+err.Error())
+	}
 	if n.failureLog.Allow() {
 		n.runtime.Logger.Warn("operation failed", "operation", operation, "subject", subject, "error", err)
 	}

@@ -60,7 +60,7 @@ func (w *shardWorker) runEpochs(ctx context.Context) {
 		if wait.Sleep(ctx, refenceDelay) != nil {
 			return
 		}
-		w.node.reportFailure(ctx, "own_shard", w.id.String(), err)
+		w.node.reportFailure(ctx, ownShardOperation, w.id.String(), err)
 	}
 }
 

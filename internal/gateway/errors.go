@@ -74,10 +74,14 @@ func convertError(err error) *apiError {
 
 func (e *apiError) Error() string { return e.message }
 
+func (e *apiError) isRetryable() bool {
+	return e.code == codes.ResourceExhausted || e.code == codes.Unavailable || e.code == codes.DeadlineExceeded
+}
+
 func (e *apiError) buildDetail() *veclogv1.ErrorDetail {
 	return &veclogv1.ErrorDetail{
 		Message:     e.message,
-		Retryable:   e.code == codes.ResourceExhausted || e.code == codes.Unavailable || e.code == codes.DeadlineExceeded,
+		Retryable:   e.isRetryable(),
 		RefusedRows: e.refusedRows,
 		UnknownRows: e.unknownRows,
 		Position:    e.position,

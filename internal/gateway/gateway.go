@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/gatewaypb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/searchstream"
 	"github.com/gunnarsen-visual/veclog/internal/security"
 )
@@ -75,7 +76,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	var searchStreams searchstream.Pool
 	api := newService(dependencies{
 		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, indexes: runtime.Catalog, log: log, logger: runtime.Logger,
-		restores: runtime.Meta, features: runtime.Catalog,
+		nodeName: runtime.Name, restores: runtime.Meta, features: runtime.Catalog,
 		connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
 			return searchStreams.WrapConnection(connection), err
@@ -86,6 +87,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err != nil {
 		return err
 	}
+	runtime.AddHealthReporter(api.reportOutcomes)
+	runtime.ReportUnreachableNodes(metapb.RoleLog, metapb.RoleQuery, metapb.RoleFlush)
 	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{catalog: runtime.Catalog})
 	if err := runtime.Serve(); err != nil {
 		return err

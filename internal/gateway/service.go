@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/health/sensor"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
@@ -51,13 +52,14 @@ type logClient interface {
 
 // dependencies is everything that the service uses of the rest of the cluster.
 type dependencies struct {
-	catalog catalog
-	store   metadataStore
-	drainer nodeDrainer
-	indexes indexStore
-	log     logClient
-	connect func(nodeName string) (grpc.ClientConnInterface, error)
-	logger  *slog.Logger
+	nodeName string
+	catalog  catalog
+	store    metadataStore
+	drainer  nodeDrainer
+	indexes  indexStore
+	log      logClient
+	connect  func(nodeName string) (grpc.ClientConnInterface, error)
+	logger   *slog.Logger
 
 	restores restoreStore
 	features featureCatalog
@@ -86,6 +88,7 @@ type methodPolicy struct {
 	pool                       *memoryPool
 	defaultTimeout, maxTimeout time.Duration
 	duration                   prometheus.Observer
+	outcomes                   *sensor.Window
 }
 
 func newService(dependencies dependencies, factory promauto.Factory, maxInFlightBytes int64) *service {
@@ -104,7 +107,7 @@ func newService(dependencies dependencies, factory promauto.Factory, maxInFlight
 	pools := newMemoryPools(factory, maxInFlightBytes)
 	addMethods := func(pool *memoryPool, defaultTimeout, maxTimeout time.Duration, names ...string) {
 		for _, name := range names {
-			s.methods[name] = &methodPolicy{pool, defaultTimeout, maxTimeout, s.metrics.requestDuration.WithLabelValues(name)}
+			s.methods[name] = &methodPolicy{pool, defaultTimeout, maxTimeout, s.metrics.requestDuration.WithLabelValues(name), new(sensor.Window)}
 		}
 	}
 	addMethods(pools.insert, defaultTimeout, maxWriteTimeout, "Insert")
@@ -160,6 +163,7 @@ func serveCall[Request, Response sizedMessage](
 	if err != nil {
 		return none, s.recordFailure(method, err)
 	}
+	policy.outcomes.RecordSuccess(startTime)
 	return response, nil
 }
 
@@ -171,6 +175,7 @@ func (p *methodPolicy) recordDuration(startTime time.Time) {
 func (s *service) recordFailure(method string, err error) *apiError {
 	failure := convertError(err)
 	s.metrics.requestErrors.WithLabelValues(method, failure.code.String()).Inc()
+	s.recordFailedOutcome(method, failure)
 	s.metrics.refusedRows.Add(float64(len(failure.refusedRows)))
 	s.metrics.unknownRows.Add(float64(len(failure.unknownRows)))
 	return failure

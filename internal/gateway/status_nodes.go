@@ -3,15 +3,20 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
 	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/health"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
@@ -28,7 +33,38 @@ const (
 // nodeReport is what one node says about itself.
 type nodeReport struct {
 	*veclogv1.NodeStatus
-	replicas []*querypb.ShardStatus
+	// query is set by a query node. observed is nil for a node of the first release.
+	query    *querypb.GetStatusResponse
+	observed *nodepb.NodeHealth
+}
+
+// addToShards merges what the node reports as a query replica or as a log leader.
+func (r *nodeReport) addToShards(shardsByCollection map[uint64][]shardReport) {
+	for _, replica := range r.query.GetShards() {
+		if shards := shardsByCollection[replica.CollectionId]; int(replica.Shard) < len(shards) {
+			shards[replica.Shard].addReplica(r.Name, replica)
+		}
+	}
+	for _, group := range r.observed.GetLogGroups() {
+		for _, led := range group.Shards {
+			if shards := shardsByCollection[group.CollectionId]; int(led.Shard) < len(shards) {
+				shards[led.Shard].addLeader(r.Name, group.SyncedNodes, led)
+			}
+		}
+	}
+}
+
+func (r *nodeReport) buildObservation(snapshot *metastore.Snapshot) health.Node {
+	node := health.Node{Name: r.Name, Role: r.Role, HasLease: snapshot.LiveNodes[r.Name], Error: r.Error, Report: r.observed, IndexErrors: map[string]string{}}
+	for _, replica := range r.query.GetShards() {
+		if replica.LoadError != "" && node.LoadError == "" {
+			node.LoadError = fmt.Sprintf("shard %d of collection %s: %s", replica.Shard, snapshot.Collections[replica.CollectionId].GetName(), replica.LoadError)
+		}
+	}
+	for _, index := range r.query.GetIndexes() {
+		node.IndexErrors[snapshot.Collections[index.CollectionId].GetName()] = index.Error
+	}
+	return node
 }
 
 // inspectNodes returns a report for each of nodes, in name order.
@@ -52,6 +88,25 @@ func (s *service) inspectNode(ctx context.Context, report *nodeReport) error {
 	if err != nil {
 		return err
 	}
+	var calls errgroup.Group
+	calls.Go(func() error { return report.readMetrics(ctx, connection) })
+	calls.Go(func() (err error) {
+		if report.observed, err = nodepb.NewMonitorClient(connection).GetHealth(ctx, &nodepb.GetHealthRequest{}); status.Code(err) == codes.Unimplemented {
+			return nil
+		}
+		return err
+	})
+	if report.Role == metapb.RoleQuery {
+		calls.Go(func() (err error) {
+			report.query, err = querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{})
+			report.SearchKernel = report.query.GetKernelName()
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func (r *nodeReport) readMetrics(ctx context.Context, connection grpc.ClientConnInterface) error {
 	response, err := nodepb.NewMonitorClient(connection).GetMetrics(ctx, &nodepb.GetMetricsRequest{FamilyNames: []string{
 		obtainedMemoryMetricName, releasedMemoryMetricName, residentMemoryMetricName, memoryLimitMetricName, rowsMetricName, durationMetricName,
 	}})
@@ -62,15 +117,8 @@ func (s *service) inspectNode(ctx context.Context, report *nodeReport) error {
 	if err != nil {
 		return err
 	}
-	switch report.Role {
-	case metapb.RoleQuery:
-		queryStatus, err := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{})
-		if err != nil {
-			return err
-		}
-		report.SearchKernel, report.replicas = queryStatus.KernelName, queryStatus.Shards
-	case metapb.RoleGateway:
-		report.Counters = &veclogv1.GatewayCounters{
+	if r.Role == metapb.RoleGateway {
+		r.Counters = &veclogv1.GatewayCounters{
 			AcknowledgedRowCount: uint64(values[metricKey{rowsMetricName, "acknowledged"}].GetCounter().GetValue()),
 			RefusedRowCount:      uint64(values[metricKey{rowsMetricName, "refused"}].GetCounter().GetValue()),
 			InsertLatency:        convertHistogram(values[metricKey{durationMetricName, "Insert"}]),
@@ -78,8 +126,8 @@ func (s *service) inspectNode(ctx context.Context, report *nodeReport) error {
 		}
 	}
 	getGauge := func(name string) uint64 { return uint64(values[metricKey{name: name}].GetGauge().GetValue()) }
-	report.MemoryBytes = cmp.Or(response.AnonymousMemoryBytes, getGauge(obtainedMemoryMetricName)-getGauge(releasedMemoryMetricName))
-	report.ResidentMemoryBytes, report.MemoryLimitBytes = getGauge(residentMemoryMetricName), getGauge(memoryLimitMetricName)
+	r.MemoryBytes = cmp.Or(response.AnonymousMemoryBytes, getGauge(obtainedMemoryMetricName)-getGauge(releasedMemoryMetricName))
+	r.ResidentMemoryBytes, r.MemoryLimitBytes = getGauge(residentMemoryMetricName), getGauge(memoryLimitMetricName)
 	return nil
 }
 

@@ -174,6 +174,8 @@ func (w *streamedWrite) complete(response *veclogv1.WriteResponse, err error) {
 		if failure.code == codes.ResourceExhausted {
 			w.result.RetryDelayMs = uint32(failure.retryDelay.Milliseconds())
 		}
+	} else {
+		w.owner.service.methods[w.method].outcomes.RecordSuccess(w.startTime)
 	}
 	w.owner.results.addResult(w.result)
 }

@@ -155,7 +155,19 @@ type recordVerdict struct {
 }
 
 // checkRecord runs on the group's worker.
-func (a *admissionControl) checkRecord(g *group, s *shardLog, r record.Record) (verdict recordVerdict) {
+func (a *admissionControl) checkRecord(g *group, s *shardLog, r record.Record) recordVerdict {
+	size := int64(len(r.Bytes()))
+	verdict := a.checkSize(g, s, size)
+	if verdict.insertReason != admission.Admitted {
+		s.refusedSize = size
+	} else if s.refusedSize <= size {
+		s.refusedSize = 0
+	}
+	return verdict
+}
+
+// checkSize returns the verdict for a record of size bytes.
+func (a *admissionControl) checkSize(g *group, s *shardLog, size int64) (verdict recordVerdict) {
 	state := admission.State{
 		Backlog: admission.Usage{Shard: s.backlogBytes, Collection: g.collection.usage.backlogBytes.Load(), Node: a.usage.backlogBytes.Load()},
 		// The shards of a group share one queue, so each is charged for all of it.
@@ -169,7 +181,6 @@ func (a *admissionControl) checkRecord(g *group, s *shardLog, r record.Record) (
 		state.ReplicaFreeDiskBytes = a.findLeastDiskHeadroom(g) + a.insertLimits.DiskReserveBytes
 	}
 	verdict.retryEntries = admission.Usage{Shard: s.retryEntryCount, Collection: g.collection.usage.retryEntryCount.Load(), Node: a.usage.retryEntryCount.Load()}
-	size := int64(len(r.Bytes()))
 	if verdict.insertReason = a.insertLimits.CheckRecord(&state, size); verdict.insertReason != admission.Admitted {
 		verdict.deleteReason = a.deleteLimits.CheckRecord(&state, 0)
 	}

@@ -96,8 +96,10 @@ type shardLog struct {
 	appliedBytes int64
 	// backlogBytes estimates the record bytes in (checkpoint, head].
 	backlogBytes int64
-	stall        admission.StallDetector
-	queryLag     admission.LagTracker
+	// refusedSize is the size of the last refused record, until one as large is admitted.
+	refusedSize int64
+	stall       admission.StallDetector
+	queryLag    admission.LagTracker
 	// retries also holds a leader's unapplied writes, so its last position is the last one assigned.
 	retries *retrytable.Table
 	// retryEntryCount is the size of retries as of the last takeRetryEntryChange.

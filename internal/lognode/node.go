@@ -119,6 +119,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	snapshot := n.runtime.Catalog.Snapshot()
 	n.applyCatalog(snapshot)
 	close(n.started)
+	n.registerHealthChecks()
 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -43,13 +43,17 @@ func (r *Runtime) serveAdmin() error {
 	return nil
 }
 
-func (r *Runtime) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+func (r *Runtime) serveReadiness(writer http.ResponseWriter, request *http.Request) {
 	if r.LacksQuorum.Load() {
 		http.Error(writer, NoQuorumMessage, http.StatusServiceUnavailable)
 		return
 	}
 	if !r.ready.Load() || r.isDrainedGateway() {
 		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	if err := r.runReadinessChecks(request.Context()); err != nil {
+		http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(writer, "ok")

@@ -4,21 +4,20 @@ import (
 	"context"
 	"slices"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/procfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
 )
 
-// monitorService gives gateways the metrics for the cluster status.
+// monitorService gives gateways the metrics and observations for the cluster status.
 type monitorService struct {
 	nodepb.UnimplementedMonitorServer
-	registry prometheus.Gatherer
+	runtime *Runtime
 }
 
 func (s *monitorService) GetMetrics(_ context.Context, request *nodepb.GetMetricsRequest) (*nodepb.GetMetricsResponse, error) {
-	families, err := s.registry.Gather()
+	families, err := s.runtime.Registry.Gather()
 	if err != nil {
 		return nil, err
 	}

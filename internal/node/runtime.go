@@ -66,6 +66,7 @@ type Runtime struct {
 	dialOptions []grpc.DialOption
 	ready       atomic.Bool
 	cleanups    []func()
+	checks      healthChecks
 	// heapBallast is never touched, so it takes no physical memory. It raises the garbage collector's
 	// target, which for a small heap would start dozens of cycles a second (journal/write-path-batching.md).
 	heapBallast []byte
@@ -171,7 +172,7 @@ func (r *Runtime) Serve() error {
 
 // ServeUnready is Serve for a role that calls SetReady later.
 func (r *Runtime) ServeUnready() error {
-	nodepb.RegisterMonitorServer(r.Server, &monitorService{registry: r.Registry})
+	nodepb.RegisterMonitorServer(r.Server, &monitorService{runtime: r})
 	listener, err := r.Security.ListenInternal(r.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("--listen-address: %w", err)

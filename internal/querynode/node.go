@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/clock"
 	"github.com/gunnarsen-visual/veclog/internal/feature"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
@@ -66,6 +67,8 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		getFeatureVersion: func() feature.Version { return runtime.Catalog.Snapshot().FeatureVersion },
 	})
 	n.registerService(runtime.Server)
+	runtime.ReportUnreachableNodes(metapb.RoleLog)
+	runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeRead(ctx, objects) })
 	if err := runtime.ServeUnready(); err != nil {
 		return err
 	}

@@ -25,3 +25,11 @@ func (d *StallDetector) RecordCheckpoint(now time.Time, checkpoint, head uint64,
 
 // IsStalled reports whether the checkpoint was overdue at the last RecordCheckpoint.
 func (d *StallDetector) IsStalled() bool { return d.isStalled }
+
+// GetAge returns for how long the checkpoint has been behind the head without advancing.
+func (d *StallDetector) GetAge(now time.Time) time.Duration {
+	if !d.hasBacklog {
+		return 0
+	}
+	return now.Sub(d.progressTime)
+}

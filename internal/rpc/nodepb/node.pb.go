@@ -119,6 +119,508 @@ func (x *GetMetricsResponse) GetAnonymousMemoryBytes() uint64 {
 	return 0
 }
 
+type GetHealthRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHealthRequest) Reset() {
+	*x = GetHealthRequest{}
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHealthRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHealthRequest) ProtoMessage() {}
+
+func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
+func (*GetHealthRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_node_proto_rawDescGZIP(), []int{2}
+}
+
+// NodeHealth is what a node observes. The zero value reports nothing wrong.
+type NodeHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node is starting, catching up or shutting down.
+	IsUnready             bool `protobuf:"varint,1,opt,name=is_unready,json=isUnready,proto3" json:"is_unready,omitempty"`
+	IsMetadataUnreachable bool `protobuf:"varint,2,opt,name=is_metadata_unreachable,json=isMetadataUnreachable,proto3" json:"is_metadata_unreachable,omitempty"`
+	// The meta nodes have another cluster ID, or have lost committed state.
+	IsMetadataDiverged bool `protobuf:"varint,3,opt,name=is_metadata_diverged,json=isMetadataDiverged,proto3" json:"is_metadata_diverged,omitempty"`
+	// Set by a meta node.
+	LacksEtcdLeader bool `protobuf:"varint,4,opt,name=lacks_etcd_leader,json=lacksEtcdLeader,proto3" json:"lacks_etcd_leader,omitempty"`
+	// The nodes that this node depends on and that do not answer it.
+	UnreachableNodes []string `protobuf:"bytes,5,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	// Set by a log node.
+	Disk *ProbeResult `protobuf:"bytes,6,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Set by a query or flush node.
+	ObjectStore *ProbeResult `protobuf:"bytes,7,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
+	// A gateway's public calls, or a flush node's failed operations.
+	Outcomes []*Outcomes `protobuf:"bytes,8,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The log groups that the node leads.
+	LogGroups     []*LogGroupHealth `protobuf:"bytes,9,rep,name=log_groups,json=logGroups,proto3" json:"log_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeHealth) Reset() {
+	*x = NodeHealth{}
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeHealth) ProtoMessage() {}
+
+func (x *NodeHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
+func (*NodeHealth) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NodeHealth) GetIsUnready() bool {
+	if x != nil {
+		return x.IsUnready
+	}
+	return false
+}
+
+func (x *NodeHealth) GetIsMetadataUnreachable() bool {
+	if x != nil {
+		return x.IsMetadataUnreachable
+	}
+	return false
+}
+
+func (x *NodeHealth) GetIsMetadataDiverged() bool {
+	if x != nil {
+		return x.IsMetadataDiverged
+	}
+	return false
+}
+
+func (x *NodeHealth) GetLacksEtcdLeader() bool {
+	if x != nil {
+		return x.LacksEtcdLeader
+	}
+	return false
+}
+
+func (x *NodeHealth) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *NodeHealth) GetDisk() *ProbeResult {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+func (x *NodeHealth) GetObjectStore() *ProbeResult {
+	if x != nil {
+		return x.ObjectStore
+	}
+	return nil
+}
+
+func (x *NodeHealth) GetOutcomes() []*Outcomes {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *NodeHealth) GetLogGroups() []*LogGroupHealth {
+	if x != nil {
+		return x.LogGroups
+	}
+	return nil
+}
+
+type ProbeResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The longer of the last completed operation and the one in progress.
+	DurationNs    int64  `protobuf:"varint,1,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResult) Reset() {
+	*x = ProbeResult{}
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResult) ProtoMessage() {}
+
+func (x *ProbeResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
+func (*ProbeResult) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProbeResult) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
+func (x *ProbeResult) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// Outcomes counts the recent results of one operation.
+type Outcomes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operation     string                 `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	SuccessCount  uint64                 `protobuf:"varint,2,opt,name=success_count,json=successCount,proto3" json:"success_count,omitempty"`
+	FailureCount  uint64                 `protobuf:"varint,3,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	LastError     string                 `protobuf:"bytes,4,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcomes) Reset() {
+	*x = Outcomes{}
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcomes) ProtoMessage() {}
+
+func (x *Outcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
+func (*Outcomes) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Outcomes) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *Outcomes) GetSuccessCount() uint64 {
+	if x != nil {
+		return x.SuccessCount
+	}
+	return 0
+}
+
+func (x *Outcomes) GetFailureCount() uint64 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *Outcomes) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
+type LogGroupHealth struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// The voters that are reachable and have synced every committed entry.
+	SyncedNodes   []string          `protobuf:"bytes,2,rep,name=synced_nodes,json=syncedNodes,proto3" json:"synced_nodes,omitempty"`
+	Shards        []*LogShardHealth `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogGroupHealth) Reset() {
+	*x = LogGroupHealth{}
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogGroupHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogGroupHealth) ProtoMessage() {}
+
+func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogGroupHealth.ProtoReflect.Descriptor instead.
+func (*LogGroupHealth) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LogGroupHealth) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *LogGroupHealth) GetSyncedNodes() []string {
+	if x != nil {
+		return x.SyncedNodes
+	}
+	return nil
+}
+
+func (x *LogGroupHealth) GetShards() []*LogShardHealth {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type LogShardHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// For how long the checkpoint has been behind the head without advancing.
+	CheckpointAgeNs     int64 `protobuf:"varint,2,opt,name=checkpoint_age_ns,json=checkpointAgeNs,proto3" json:"checkpoint_age_ns,omitempty"`
+	IsCheckpointOverdue bool  `protobuf:"varint,3,opt,name=is_checkpoint_overdue,json=isCheckpointOverdue,proto3" json:"is_checkpoint_overdue,omitempty"`
+	// The message with which an insert would be refused now.
+	InsertRefusal string `protobuf:"bytes,4,opt,name=insert_refusal,json=insertRefusal,proto3" json:"insert_refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogShardHealth) Reset() {
+	*x = LogShardHealth{}
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogShardHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogShardHealth) ProtoMessage() {}
+
+func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogShardHealth.ProtoReflect.Descriptor instead.
+func (*LogShardHealth) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LogShardHealth) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LogShardHealth) GetCheckpointAgeNs() int64 {
+	if x != nil {
+		return x.CheckpointAgeNs
+	}
+	return 0
+}
+
+func (x *LogShardHealth) GetIsCheckpointOverdue() bool {
+	if x != nil {
+		return x.IsCheckpointOverdue
+	}
+	return false
+}
+
+func (x *LogShardHealth) GetInsertRefusal() string {
+	if x != nil {
+		return x.InsertRefusal
+	}
+	return ""
+}
+
+type CheckAddressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeName      string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckAddressRequest) Reset() {
+	*x = CheckAddressRequest{}
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckAddressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckAddressRequest) ProtoMessage() {}
+
+func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckAddressRequest.ProtoReflect.Descriptor instead.
+func (*CheckAddressRequest) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CheckAddressRequest) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *CheckAddressRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type CheckAddressResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsReachable   bool                   `protobuf:"varint,1,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckAddressResponse) Reset() {
+	*x = CheckAddressResponse{}
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckAddressResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckAddressResponse) ProtoMessage() {}
+
+func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_nodepb_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckAddressResponse.ProtoReflect.Descriptor instead.
+func (*CheckAddressResponse) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CheckAddressResponse) GetIsReachable() bool {
+	if x != nil {
+		return x.IsReachable
+	}
+	return false
+}
+
 var File_internal_rpc_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_nodepb_node_proto_rawDesc = "" +
@@ -128,10 +630,50 @@ const file_internal_rpc_nodepb_node_proto_rawDesc = "" +
 	"\ffamily_names\x18\x01 \x03(\tR\vfamilyNames\"f\n" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
-	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes2X\n" +
+	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
+	"\x10GetHealthRequest\"\xc8\x03\n" +
+	"\n" +
+	"NodeHealth\x12\x1d\n" +
+	"\n" +
+	"is_unready\x18\x01 \x01(\bR\tisUnready\x126\n" +
+	"\x17is_metadata_unreachable\x18\x02 \x01(\bR\x15isMetadataUnreachable\x120\n" +
+	"\x14is_metadata_diverged\x18\x03 \x01(\bR\x12isMetadataDiverged\x12*\n" +
+	"\x11lacks_etcd_leader\x18\x04 \x01(\bR\x0flacksEtcdLeader\x12+\n" +
+	"\x11unreachable_nodes\x18\x05 \x03(\tR\x10unreachableNodes\x12,\n" +
+	"\x04disk\x18\x06 \x01(\v2\x18.veclog.node.ProbeResultR\x04disk\x12;\n" +
+	"\fobject_store\x18\a \x01(\v2\x18.veclog.node.ProbeResultR\vobjectStore\x121\n" +
+	"\boutcomes\x18\b \x03(\v2\x15.veclog.node.OutcomesR\boutcomes\x12:\n" +
+	"\n" +
+	"log_groups\x18\t \x03(\v2\x1b.veclog.node.LogGroupHealthR\tlogGroups\"D\n" +
+	"\vProbeResult\x12\x1f\n" +
+	"\vduration_ns\x18\x01 \x01(\x03R\n" +
+	"durationNs\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\x91\x01\n" +
+	"\bOutcomes\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\tR\toperation\x12#\n" +
+	"\rsuccess_count\x18\x02 \x01(\x04R\fsuccessCount\x12#\n" +
+	"\rfailure_count\x18\x03 \x01(\x04R\ffailureCount\x12\x1d\n" +
+	"\n" +
+	"last_error\x18\x04 \x01(\tR\tlastError\"\x8d\x01\n" +
+	"\x0eLogGroupHealth\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12!\n" +
+	"\fsynced_nodes\x18\x02 \x03(\tR\vsyncedNodes\x123\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1b.veclog.node.LogShardHealthR\x06shards\"\xad\x01\n" +
+	"\x0eLogShardHealth\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
+	"\x11checkpoint_age_ns\x18\x02 \x01(\x03R\x0fcheckpointAgeNs\x122\n" +
+	"\x15is_checkpoint_overdue\x18\x03 \x01(\bR\x13isCheckpointOverdue\x12%\n" +
+	"\x0einsert_refusal\x18\x04 \x01(\tR\rinsertRefusal\"L\n" +
+	"\x13CheckAddressRequest\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
+	"\x14CheckAddressResponse\x12!\n" +
+	"\fis_reachable\x18\x01 \x01(\bR\visReachable2\xf2\x01\n" +
 	"\aMonitor\x12M\n" +
 	"\n" +
-	"GetMetrics\x12\x1e.veclog.node.GetMetricsRequest\x1a\x1f.veclog.node.GetMetricsResponseB8Z6github.com/gunnarsen-visual/veclog/internal/rpc/nodepbb\x06proto3"
+	"GetMetrics\x12\x1e.veclog.node.GetMetricsRequest\x1a\x1f.veclog.node.GetMetricsResponse\x12C\n" +
+	"\tGetHealth\x12\x1d.veclog.node.GetHealthRequest\x1a\x17.veclog.node.NodeHealth\x12S\n" +
+	"\fCheckAddress\x12 .veclog.node.CheckAddressRequest\x1a!.veclog.node.CheckAddressResponseB8Z6github.com/gunnarsen-visual/veclog/internal/rpc/nodepbb\x06proto3"
 
 var (
 	file_internal_rpc_nodepb_node_proto_rawDescOnce sync.Once
@@ -145,19 +687,36 @@ func file_internal_rpc_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_rpc_nodepb_node_proto_rawDescData
 }
 
-var file_internal_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_rpc_nodepb_node_proto_goTypes = []any{
-	(*GetMetricsRequest)(nil),  // 0: veclog.node.GetMetricsRequest
-	(*GetMetricsResponse)(nil), // 1: veclog.node.GetMetricsResponse
+	(*GetMetricsRequest)(nil),    // 0: veclog.node.GetMetricsRequest
+	(*GetMetricsResponse)(nil),   // 1: veclog.node.GetMetricsResponse
+	(*GetHealthRequest)(nil),     // 2: veclog.node.GetHealthRequest
+	(*NodeHealth)(nil),           // 3: veclog.node.NodeHealth
+	(*ProbeResult)(nil),          // 4: veclog.node.ProbeResult
+	(*Outcomes)(nil),             // 5: veclog.node.Outcomes
+	(*LogGroupHealth)(nil),       // 6: veclog.node.LogGroupHealth
+	(*LogShardHealth)(nil),       // 7: veclog.node.LogShardHealth
+	(*CheckAddressRequest)(nil),  // 8: veclog.node.CheckAddressRequest
+	(*CheckAddressResponse)(nil), // 9: veclog.node.CheckAddressResponse
 }
 var file_internal_rpc_nodepb_node_proto_depIdxs = []int32{
-	0, // 0: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
-	1, // 1: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
+	4, // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
+	5, // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
+	6, // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
+	7, // 4: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
+	0, // 5: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
+	2, // 6: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
+	8, // 7: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
+	1, // 8: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
+	3, // 9: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
+	9, // 10: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_nodepb_node_proto_init() }
@@ -171,7 +730,7 @@ func file_internal_rpc_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_nodepb_node_proto_rawDesc), len(file_internal_rpc_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

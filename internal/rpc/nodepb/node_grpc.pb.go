@@ -19,7 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Monitor_GetMetrics_FullMethodName = "/veclog.node.Monitor/GetMetrics"
+	Monitor_GetMetrics_FullMethodName   = "/veclog.node.Monitor/GetMetrics"
+	Monitor_GetHealth_FullMethodName    = "/veclog.node.Monitor/GetHealth"
+	Monitor_CheckAddress_FullMethodName = "/veclog.node.Monitor/CheckAddress"
 )
 
 // MonitorClient is the client API for Monitor service.
@@ -29,6 +31,10 @@ const (
 // Monitor is served by every node. Unlike the admin address, the internal address is reachable from gateways.
 type MonitorClient interface {
 	GetMetrics(ctx context.Context, in *GetMetricsRequest, opts ...grpc.CallOption) (*GetMetricsResponse, error)
+	// GetHealth measures on demand, for about half a second at most.
+	GetHealth(ctx context.Context, in *GetHealthRequest, opts ...grpc.CallOption) (*NodeHealth, error)
+	// CheckAddress reports whether this node reaches another one through a new lookup of its address.
+	CheckAddress(ctx context.Context, in *CheckAddressRequest, opts ...grpc.CallOption) (*CheckAddressResponse, error)
 }
 
 type monitorClient struct {
@@ -49,6 +55,26 @@ func (c *monitorClient) GetMetrics(ctx context.Context, in *GetMetricsRequest, o
 	return out, nil
 }
 
+func (c *monitorClient) GetHealth(ctx context.Context, in *GetHealthRequest, opts ...grpc.CallOption) (*NodeHealth, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeHealth)
+	err := c.cc.Invoke(ctx, Monitor_GetHealth_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *monitorClient) CheckAddress(ctx context.Context, in *CheckAddressRequest, opts ...grpc.CallOption) (*CheckAddressResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckAddressResponse)
+	err := c.cc.Invoke(ctx, Monitor_CheckAddress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MonitorServer is the server API for Monitor service.
 // All implementations must embed UnimplementedMonitorServer
 // for forward compatibility.
@@ -56,6 +82,10 @@ func (c *monitorClient) GetMetrics(ctx context.Context, in *GetMetricsRequest, o
 // Monitor is served by every node. Unlike the admin address, the internal address is reachable from gateways.
 type MonitorServer interface {
 	GetMetrics(context.Context, *GetMetricsRequest) (*GetMetricsResponse, error)
+	// GetHealth measures on demand, for about half a second at most.
+	GetHealth(context.Context, *GetHealthRequest) (*NodeHealth, error)
+	// CheckAddress reports whether this node reaches another one through a new lookup of its address.
+	CheckAddress(context.Context, *CheckAddressRequest) (*CheckAddressResponse, error)
 	mustEmbedUnimplementedMonitorServer()
 }
 
@@ -68,6 +98,12 @@ type UnimplementedMonitorServer struct{}
 
 func (UnimplementedMonitorServer) GetMetrics(context.Context, *GetMetricsRequest) (*GetMetricsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMetrics not implemented")
+}
+func (UnimplementedMonitorServer) GetHealth(context.Context, *GetHealthRequest) (*NodeHealth, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetHealth not implemented")
+}
+func (UnimplementedMonitorServer) CheckAddress(context.Context, *CheckAddressRequest) (*CheckAddressResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckAddress not implemented")
 }
 func (UnimplementedMonitorServer) mustEmbedUnimplementedMonitorServer() {}
 func (UnimplementedMonitorServer) testEmbeddedByValue()                 {}
@@ -108,6 +144,42 @@ func _Monitor_GetMetrics_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Monitor_GetHealth_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetHealthRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MonitorServer).GetHealth(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Monitor_GetHealth_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MonitorServer).GetHealth(ctx, req.(*GetHealthRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Monitor_CheckAddress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckAddressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MonitorServer).CheckAddress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Monitor_CheckAddress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MonitorServer).CheckAddress(ctx, req.(*CheckAddressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Monitor_ServiceDesc is the grpc.ServiceDesc for Monitor service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +190,14 @@ var Monitor_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetMetrics",
 			Handler:    _Monitor_GetMetrics_Handler,
+		},
+		{
+			MethodName: "GetHealth",
+			Handler:    _Monitor_GetHealth_Handler,
+		},
+		{
+			MethodName: "CheckAddress",
+			Handler:    _Monitor_CheckAddress_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -464,18 +464,32 @@ class GetStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetStatusResponse(_message.Message):
-    __slots__ = ("cluster_id", "problems", "nodes", "collections", "feature_version")
+    __slots__ = ("cluster_id", "problems", "nodes", "collections", "feature_version", "problem_details")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     PROBLEMS_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
     FEATURE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    PROBLEM_DETAILS_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     problems: _containers.RepeatedScalarFieldContainer[str]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeStatus]
     collections: _containers.RepeatedCompositeFieldContainer[CollectionStatus]
     feature_version: int
-    def __init__(self, cluster_id: _Optional[str] = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., collections: _Optional[_Iterable[_Union[CollectionStatus, _Mapping]]] = ..., feature_version: _Optional[int] = ...) -> None: ...
+    problem_details: _containers.RepeatedCompositeFieldContainer[Problem]
+    def __init__(self, cluster_id: _Optional[str] = ..., problems: _Optional[_Iterable[str]] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., collections: _Optional[_Iterable[_Union[CollectionStatus, _Mapping]]] = ..., feature_version: _Optional[int] = ..., problem_details: _Optional[_Iterable[_Union[Problem, _Mapping]]] = ...) -> None: ...
+
+class Problem(_message.Message):
+    __slots__ = ("severity", "cause", "consequence", "nodes")
+    SEVERITY_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
+    CONSEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    severity: str
+    cause: str
+    consequence: str
+    nodes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, severity: _Optional[str] = ..., cause: _Optional[str] = ..., consequence: _Optional[str] = ..., nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
     __slots__ = ("name", "role", "zone", "address", "state", "feature_version", "error", "memory_bytes", "resident_memory_bytes", "memory_limit_bytes", "search_kernel", "counters")
@@ -534,7 +548,7 @@ class CollectionStatus(_message.Message):
     def __init__(self, collection: _Optional[_Union[Collection, _Mapping]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ...) -> None: ...
 
 class ShardStatus(_message.Message):
-    __slots__ = ("shard", "log_leader", "flush_node", "query_nodes", "head", "checkpoint", "lag_row_count", "fresh_replica_count", "live_row_count")
+    __slots__ = ("shard", "log_leader", "flush_node", "query_nodes", "head", "checkpoint", "lag_row_count", "fresh_replica_count", "live_row_count", "checkpoint_age_seconds", "unknown_values")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     LOG_LEADER_FIELD_NUMBER: _ClassVar[int]
     FLUSH_NODE_FIELD_NUMBER: _ClassVar[int]
@@ -544,6 +558,8 @@ class ShardStatus(_message.Message):
     LAG_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     FRESH_REPLICA_COUNT_FIELD_NUMBER: _ClassVar[int]
     LIVE_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_AGE_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_VALUES_FIELD_NUMBER: _ClassVar[int]
     shard: int
     log_leader: str
     flush_node: str
@@ -553,7 +569,9 @@ class ShardStatus(_message.Message):
     lag_row_count: int
     fresh_replica_count: int
     live_row_count: int
-    def __init__(self, shard: _Optional[int] = ..., log_leader: _Optional[str] = ..., flush_node: _Optional[str] = ..., query_nodes: _Optional[_Iterable[str]] = ..., head: _Optional[int] = ..., checkpoint: _Optional[int] = ..., lag_row_count: _Optional[int] = ..., fresh_replica_count: _Optional[int] = ..., live_row_count: _Optional[int] = ...) -> None: ...
+    checkpoint_age_seconds: float
+    unknown_values: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, shard: _Optional[int] = ..., log_leader: _Optional[str] = ..., flush_node: _Optional[str] = ..., query_nodes: _Optional[_Iterable[str]] = ..., head: _Optional[int] = ..., checkpoint: _Optional[int] = ..., lag_row_count: _Optional[int] = ..., fresh_replica_count: _Optional[int] = ..., live_row_count: _Optional[int] = ..., checkpoint_age_seconds: _Optional[float] = ..., unknown_values: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ErrorDetail(_message.Message):
     __slots__ = ("message", "retryable", "refused_rows", "unknown_rows", "position")

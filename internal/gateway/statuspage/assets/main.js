@@ -2,11 +2,12 @@ import { createElement } from "./dom.js";
 import { formatBytes, formatCount } from "./format.js";
 import { renderPlots } from "./plots.js";
 import { buildSample, sumValues } from "./samples.js";
-import { addCheckpointAges, createShardMaps, describeShard } from "./shards.js";
+import { createShardMaps, describeShard, getShardValue } from "./shards.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_SAMPLE_COUNT = 300;
+const HEALTH_LABELS = { warning: "Degraded", critical: "Failing" };
 const API_KEY_STORAGE_NAME = "veclog-api-key";
 
 const getElement = (id) => document.getElementById(id);
@@ -20,8 +21,9 @@ const getSelectedCollection = () => latest.status.collections.find(({ collection
 
 function renderHealth(label, problems) {
   getElement("health").textContent = label;
-  getElement("health").classList.toggle("healthy", problems.length === 0);
-  getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", {}, problem)));
+  getElement("health").className = problems[0]?.severity ?? "healthy";
+  getElement("problems").replaceChildren(...problems.map(({ severity, cause, consequence }) =>
+    createElement("li", { class: severity }, createElement("b", {}, `${severity}: `), cause, createElement("p", {}, consequence))));
 }
 
 function renderNodes(nodes) {
@@ -46,12 +48,12 @@ function renderCollectionOptions(names) {
 function renderShardDetail() {
   const selected = getSelectedCollection();
   const shard = selected?.shards[selectedShardIndex];
-  const hint = "Point at a shard for its details. Checkpoint ages count from when this page was opened.";
+  const hint = "Point at a shard for its details.";
   getElement("shard-detail").textContent = shard ? describeShard(shard) : selected ? hint : "";
 }
 
 function describeCollection({ collection, shards }) {
-  const rowCount = formatCount(sumValues(shards, (shard) => shard.live_row_count));
+  const rowCount = formatCount(sumValues(shards, (shard) => getShardValue(shard, "live_row_count")));
   return `${rowCount} rows, ${collection.dimension} dimensions, ${collection.metric}, ${shards.length} shards`;
 }
 
@@ -63,7 +65,7 @@ function renderCollection() {
 }
 
 function renderStatus(status) {
-  renderHealth(status.problems.length ? "Degraded" : "Healthy", status.problems);
+  renderHealth(HEALTH_LABELS[status.problem_details[0]?.severity] ?? "Healthy", status.problem_details);
   getElement("summary").textContent = `Cluster ${status.cluster_id}, ${status.nodes.length} nodes, updated ${new Date().toLocaleTimeString()}`;
   renderPlots(getElement("plots"), samples);
   renderNodes(status.nodes);
@@ -86,12 +88,11 @@ async function pollStatus() {
   try {
     const current = { status: await fetchStatus(), time: performance.now() / 1000 };
     samples = [...samples, buildSample(latest, current)].slice(-MAX_SAMPLE_COUNT);
-    addCheckpointAges(current.status.collections, current.time);
     latest = current;
     renderStatus(current.status);
     content.classList.remove("outdated");
   } catch (error) {
-    renderHealth("Disconnected", [`The status request failed: ${error.message}`]);
+    renderHealth("Disconnected", [{ severity: "critical", cause: `the status request failed: ${error.message}`, consequence: "the values below are outdated" }]);
     content.classList.add("outdated");
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);

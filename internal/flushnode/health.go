@@ -1,0 +1,21 @@
+package flushnode
+
+import (
+	"context"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
+)
+
+// ownShardOperation also fails whenever a shard moves, so it is not reported as a problem.
+const ownShardOperation = "own_shard"
+
+func (n *flushNode) registerHealthReporters() {
+	n.runtime.ReportUnreachableNodes(metapb.RoleLog)
+	n.runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeWrite(ctx, n.storage.store) })
+	n.runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
+		return &nodepb.NodeHealth{Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}}
+	})
+}

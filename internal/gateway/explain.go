@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/shard"
+)
+
+func (s *service) explainKey(ctx context.Context, request *veclogv1.ExplainRequest) (*veclogv1.ExplainResponse, error) {
+	target, err := s.collections.resolveName(ctx, request.Collection)
+	if err != nil {
+		return nil, err
+	}
+	if err := shard.ValidateKey(request.Key); err != nil {
+		return nil, newInvalidError("key: %v", err)
+	}
+	report := s.inspectShards(ctx, target.schema, []uint32{shard.RouteKey(request.Key, target.schema.ShardCount)})[0]
+	response := &veclogv1.ExplainResponse{}
+	for _, nodeName := range report.status.QueryNodes {
+		location, err := s.locateKey(ctx, nodeName, &querypb.LocateKeyRequest{CollectionId: target.schema.Id, Key: request.Key})
+		report.addReplica(nodeName, location.GetStatus())
+		response.Replicas = append(response.Replicas, &veclogv1.KeyReplica{
+			Node: nodeName, Error: status.Convert(err).Message(),
+			IsFresh: location.GetStatus().GetIsFresh(), Applied: location.GetStatus().GetApplied(),
+			RowPosition: location.GetPosition(), Copy: describeCopy(location), Segment: location.GetSegmentKey(),
+		})
+	}
+	response.Shard = report.describe()
+	return response, nil
+}
+
+func (s *service) locateKey(ctx context.Context, nodeName string, request *querypb.LocateKeyRequest) (*querypb.LocateKeyResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	connection, err := s.connect(nodeName)
+	if err != nil {
+		return nil, err
+	}
+	location, err := querypb.NewQueryClient(connection).LocateKey(ctx, request)
+	if err == nil && location.Status == nil {
+		return nil, errors.New("the node does not hold the shard")
+	}
+	return location, err
+}
+
+func describeCopy(location *querypb.LocateKeyResponse) string {
+	switch {
+	case location.GetPosition() == 0:
+		return ""
+	case location.SegmentKey != "":
+		return "sealed"
+	case location.IsSpilled:
+		return "spilled"
+	default:
+		return "growing"
+	}
+}

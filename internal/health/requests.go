@@ -1,0 +1,60 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// OutcomeWindow is the period over which nodes count successes and failures.
+	OutcomeWindow = 10 * time.Second
+
+	warningFailureShare  = 0.01
+	criticalFailureShare = 0.5
+)
+
+var methodClasses = map[string]requestClass{"Insert": writes, "Delete": writes, "Search": reads, "Get": reads, "Count": reads}
+
+// ListMethods returns the API methods whose outcomes a gateway reports.
+func ListMethods() []string { return slices.Sorted(maps.Keys(methodClasses)) }
+
+// addRequestImpacts runs after the other impacts are known, because they may explain the failures.
+func (d *diagnosis) addRequestImpacts() {
+	for _, method := range ListMethods() {
+		var callCount, failureCount uint64
+		var gateways []string
+		var lastError string
+		for _, node := range d.Nodes {
+			for _, outcomes := range node.Report.GetOutcomes() {
+				if outcomes.Operation != method {
+					continue
+				}
+				callCount, failureCount = callCount+outcomes.SuccessCount+outcomes.FailureCount, failureCount+outcomes.FailureCount
+				if outcomes.FailureCount > 0 {
+					gateways, lastError = append(gateways, node.Name), outcomes.LastError
+				}
+			}
+		}
+		if failureCount == 0 || float64(failureCount) < warningFailureShare*float64(callCount) {
+			continue
+		}
+		observed := impact{description: fmt.Sprintf("%d of %d %s calls failed in the last %s", failureCount, callCount, method, OutcomeWindow)}
+		if float64(failureCount) >= criticalFailureShare*float64(callCount) {
+			observed.severity = Critical
+		}
+		explanations := d.listFindingsThatFail(methodClasses[method])
+		if len(explanations) == 0 && len(d.listFaults(gateways...)) == len(gateways) {
+			explanations = d.listFaults(gateways...)
+		}
+		addImpact(d.explainBy(explanations, fmt.Sprintf("calls fail on %s: %s", strings.Join(gateways, ", "), lastError), gateways...), observed)
+	}
+}
+
+func (d *diagnosis) listFindingsThatFail(class requestClass) []*finding {
+	return slices.DeleteFunc(slices.Clone(d.findings), func(f *finding) bool {
+		return !slices.ContainsFunc(f.impacts, func(scoped *scopedImpact) bool { return scoped.failingClass == class })
+	})
+}
