@@ -82,7 +82,7 @@ Single runs of the real code on a directory store, 24 inputs with 36-byte keys, 
 | 330,000 rows of 768 dimensions (1 GB) | 0.3 s | 0.2 s | 3.6 s | 109 MiB |
 | 7.8 million rows of 8 dimensions | 1.1 s | 7.4 s | 1.2 s | 181 MiB |
 
-A merge still reads its batches one at a time and uploads afterwards. On a store that gives one connection 80 MB/s, a merge of 4 GiB would take about
+A merge reads its inputs (now [with one request each](slow-object-store.md)) and uploads afterwards. On a store that gives one connection 80 MB/s, a merge of 4 GiB would take about
 two minutes (an estimate), and its shard would pass 32 segments until it ends. The second job of the next section prevents that.
 
 ## Full shards
