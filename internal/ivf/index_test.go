@@ -36,7 +36,9 @@ func trainCodebook(t testing.TB, metric vector.Metric, rows [][]float32, listCou
 	return book
 }
 
-// computeDistance is the oracle, in float64.
+// computeDistance is the oracle, in float64. The race detector would multiply the time of the tests that call it.
+//
+//go:norace
 func computeDistance(metric vector.Metric, query, row []float32) float64 {
 	var dot, squaredDistance float64
 	for index, value := range query {

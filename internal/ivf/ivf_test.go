@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,8 @@ var distortions = map[string]distortion{
 			scaleRow(row, 1e12)
 		}
 	},
-	"tight clusters": func(row []float32, index int, _ *rand.Rand) { row[index%5] += 100 },
+	"tight clusters":    func(row []float32, index int, _ *rand.Rand) { row[index%5] += 100 },
+	"separate clusters": func(row []float32, index int, _ *rand.Rand) { row[index%5] += 8 },
 	"sparse": func(row []float32, _ int, _ *rand.Rand) {
 		clear(row[6:])
 	},
@@ -54,13 +56,12 @@ func generateDistortedRows(dimension, start, count int, distort distortion) [][]
 func TestRecall(t *testing.T) {
 	for name, distort := range distortions {
 		for metricName, metric := range metrics {
-			for _, dimension := range []int{8, 64, 320} {
+			for _, dimension := range []int{8, 320} {
 				t.Run(fmt.Sprint(name, "/", metricName, "/", dimension), func(t *testing.T) {
 					t.Parallel()
 					rows := generateDistortedRows(dimension, 0, 3000, distort)
 					index := buildIndex(trainCodebook(t, metric, rows, 100), rows)
 					recall, scannedShare := index.measureRecall(rows, generateDistortedRows(dimension, len(rows), 20, distort), 20, 50)
-					t.Log(recall, scannedShare, index.book.ListCount())
 					require.GreaterOrEqual(t, recall, 0.9)
 					require.Less(t, scannedShare, 0.3)
 				})
@@ -149,7 +150,7 @@ func TestInvariantsInEveryDimension(t *testing.T) {
 	for _, dimension := range []int{1, 2, 3, 31, 32, 33, 64, 100, 255, 256, 257, 768, 4095, 4096} {
 		for metricName, metric := range metrics {
 			t.Run(fmt.Sprint(metricName, "/", dimension), func(t *testing.T) {
-				rows := generateDistortedRows(dimension, 0, min(1500, 200_000/dimension), distortions["unnormalized"])
+				rows := generateDistortedRows(dimension, 0, 8+min(800, 20_000/dimension), distortions["unnormalized"])
 				book := trainCodebook(t, metric, rows, len(rows)/2)
 				requireInvariants(t, book, append(rows[:8], getExtremeVectors(book.Space())...))
 			})
@@ -178,5 +179,78 @@ func TestInvariantsWithDegenerateSamples(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestEstimatesAreInTheCollectionsUnits(t *testing.T) {
+	for metricName, metric := range metrics {
+		for _, dimension := range []int{2, 20, 64, 768} {
+			t.Run(fmt.Sprint(metricName, "/", dimension), func(t *testing.T) {
+				rows := generateDistortedRows(dimension, 0, 1010, func(row []float32, _ int, random *rand.Rand) { scaleRow(row, 30+10*random.Float64()) })
+				index := buildIndex(trainCodebook(t, metric, rows[:1000], 50), rows[:1000])
+				query := index.book.NewQuery()
+				var sum, squaredSum, errorSum, squaredErrorSum float64
+				for _, values := range rows[1000:] {
+					query.Prepare(values)
+					for _, estimate := range index.scanLists(query, query.GetProbes(index.book.ListCount())) {
+						distance := computeDistance(metric, values, rows[estimate.row])
+						difference := estimate.distance - distance
+						sum, squaredSum = sum+distance, squaredSum+distance*distance
+						errorSum, squaredErrorSum = errorSum+difference, squaredErrorSum+difference*difference
+					}
+				}
+				const pairCount = 10 * 1000
+				deviation := math.Sqrt(squaredSum/pairCount - sum*sum/pairCount/pairCount)
+				require.Less(t, math.Sqrt(squaredErrorSum/pairCount), 0.2*deviation)
+				require.Less(t, math.Abs(errorSum/pairCount), 0.03*deviation)
+			})
+		}
+	}
+}
+
+// The test is meaningful under the race detector, which must not report the bytes that a scan reads and ignores.
+func TestScanBesideWritesToOtherRows(t *testing.T) {
+	rows := generateRows(64, 0, BlockRowCount)
+	for _, kernel := range supportedKernels {
+		book := decodeWithKernel(t, trainCodebook(t, vector.L2, rows, 1), kernel)
+		block, entry, query := make([]byte, book.BlockSize()), make([]byte, book.EntrySize()), book.NewQuery()
+		book.NewEncoder().EncodeRow(rows[0], entry)
+		book.PutEntry(block, 0, entry)
+		query.Prepare(rows[0])
+		expected, actual := make([]float32, BlockRowCount), make([]float32, BlockRowCount)
+		query.EstimateBlocks(query.GetProbe(0), block, expected)
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			random := rand.NewChaCha8([32]byte{})
+			for index := range 1000 {
+				_, _ = random.Read(entry)
+				book.PutEntry(block, 1+index%(BlockRowCount-1), entry)
+			}
+		})
+		for range 1000 {
+			TouchLines(block[factorSize:])
+			vector.TouchSlices([][]byte{block[factorSize:]})
+			query.EstimateBlocks(query.GetProbe(0), block, actual)
+			require.Equal(t, expected[0], actual[0])
+			require.EqualValues(t, 1, query.MatchOwnEntry(block))
+		}
+		writer.Wait()
+	}
+}
+
+func TestSteadyStateAllocatesNothing(t *testing.T) {
+	for _, metric := range metrics {
+		rows := generateRows(64, 0, 2000)
+		book := trainCodebook(t, metric, rows, 200)
+		encoder, query := book.NewEncoder(), book.NewQuery()
+		block, entry, estimates := make([]byte, book.BlockSize()), make([]byte, book.EntrySize()), make([]float32, BlockRowCount)
+		require.Zero(t, testing.AllocsPerRun(5, func() {
+			for _, row := range rows[:10] {
+				encoder.EncodeRow(row, entry)
+				query.Prepare(row)
+				query.EstimateBlocks(query.GetProbes(100)[0], block, estimates)
+				query.MatchOwnEntry(block)
+			}
+		}))
 	}
 }

@@ -46,10 +46,12 @@ type frontier struct {
 	// waiting holds a sort key for each scored node that is not accepted: its rank in the high half, and its index in scored.
 	waiting  []uint64
 	accepted []scoredNode
+	// errorSum adds the rank less the estimate of each scored node.
+	errorSum float64
 }
 
 func (f *frontier) reset() {
-	*f = frontier{f.estimates[:0], f.blocks[:0], f.scored[:0], f.waiting[:0], f.accepted[:0]}
+	*f = frontier{f.estimates[:0], f.blocks[:0], f.scored[:0], f.waiting[:0], f.accepted[:0], 0}
 }
 
 // reset must follow each change of the scorer's vector.
@@ -63,22 +65,29 @@ func (r *router) reset() {
 func (r *router) getLists(count int) []scoredNode {
 	count = min(count, r.book.ListCount())
 	for len(r.lists.accepted) < count {
-		if r.round == (round{}) {
-			r.expandNode(&r.groups, scoredNode{0, r.rootScore})
-		}
-		if r.round = getNextRound(r.round); r.isAssigning {
-			r.round = assignmentRound
-		}
-		groups := r.acceptNodes(&r.groups, r.round.scoredGroupCount, r.round.groupCount)
-		for _, group := range groups {
-			TouchLines(r.getChildBlocks(group.index))
-		}
-		for _, group := range groups {
-			r.expandNode(&r.lists, group)
-		}
-		r.acceptNodes(&r.lists, r.round.scoredListCount, r.round.listCount)
+		r.runRound()
 	}
 	return r.lists.accepted[:count]
+}
+
+func (r *router) runRound() {
+	if r.round == (round{}) {
+		r.expandNode(&r.groups, scoredNode{0, r.rootScore})
+	}
+	if r.round = getNextRound(r.round); r.isAssigning {
+		r.round = assignmentRound
+	}
+	r.scoreBestNodes(&r.groups, r.round.scoredGroupCount)
+	r.scoreUncertainGroups()
+	groups := r.groups.acceptNodes(r.round.groupCount)
+	for _, group := range groups {
+		TouchLines(r.getChildBlocks(group.index))
+	}
+	for _, group := range groups {
+		r.expandNode(&r.lists, group)
+	}
+	r.scoreBestNodes(&r.lists, r.round.scoredListCount)
+	r.lists.acceptNodes(r.round.listCount)
 }
 
 func (r *router) getChildBlocks(parent uint32) []byte {
@@ -106,10 +115,40 @@ func (r *router) getRankWeight() float32 {
 	return r.rankWeight
 }
 
-// acceptNodes scores the nodes with the best estimates until about scoredCount are scored, and accepts the best of
-// them until acceptedCount are accepted. It returns those that it accepted, best first.
-func (r *router) acceptNodes(f *frontier, scoredCount, acceptedCount int) []scoredNode {
+// scoreBestNodes scores the nodes with the best estimates until at least scoredCount are scored.
+func (r *router) scoreBestNodes(f *frontier, scoredCount int) {
 	r.indexes = r.book.kernel.appendSmallest(r.indexes[:0], f.estimates, scoredCount-len(f.scored))
+	r.scoreNodes(f)
+}
+
+// scoreUncertainGroups scores the groups whose estimates are too imprecise to exclude them from the round. An
+// estimate's error is proportional to the group's distance from the root, so it exceeds the differences among the
+// groups of a cluster that is far from the others. The best estimates are then underestimates, which shows that error.
+func (r *router) scoreUncertainGroups() {
+	f := &r.groups
+	if count := min(r.round.groupCount-len(f.accepted), len(f.waiting)); count > 0 {
+		limit := float64(getSortKeyValue(uint32(f.waiting[count-1]>>32))) + 2*f.errorSum/float64(len(f.scored))
+		r.indexes = r.book.kernel.appendIndexesInRange(r.indexes[:0], f.estimates, float32(math.Inf(-1)), float32(limit))
+		r.scoreNodes(f)
+	}
+}
+
+// acceptNodes accepts the best scored nodes until acceptedCount are accepted, and returns them, best first.
+func (f *frontier) acceptNodes(acceptedCount int) []scoredNode {
+	start := len(f.accepted)
+	count := min(acceptedCount-start, len(f.waiting))
+	for _, key := range f.waiting[:count] {
+		f.accepted = append(f.accepted, f.scored[uint32(key)])
+	}
+	f.waiting = slices.Delete(f.waiting, 0, count)
+	return f.accepted[start:]
+}
+
+// scoreNodes scores the nodes whose estimates are at r.indexes, and leaves f.waiting sorted.
+func (r *router) scoreNodes(f *frontier) {
+	if len(r.indexes) == 0 {
+		return
+	}
 	for _, row := range r.indexes {
 		index := f.blocks[row/BlockRowCount].index + row%BlockRowCount
 		TouchLines(cast.Slice[byte](r.book.nodes[index : index+1]))
@@ -119,15 +158,10 @@ func (r *router) acceptNodes(f *frontier, scoredCount, acceptedCount int) []scor
 		block := f.blocks[row/BlockRowCount]
 		index := block.index + row%BlockRowCount
 		score := r.computeScore(index, block.score)
-		f.waiting = append(f.waiting, uint64(getSortKey(float32(score)+float32(r.getRankWeight()*r.book.getRankTerm(index))))<<32|uint64(len(f.scored)))
-		f.scored, f.estimates[row] = append(f.scored, scoredNode{index, score}), float32(math.NaN())
+		rank := float32(score) + float32(r.getRankWeight()*r.book.getRankTerm(index))
+		f.waiting, f.scored = append(f.waiting, uint64(getSortKey(rank))<<32|uint64(len(f.scored))), append(f.scored, scoredNode{index, score})
+		f.errorSum += float64(rank) - float64(f.estimates[row])
+		f.estimates[row] = float32(math.NaN())
 	}
 	slices.Sort(f.waiting)
-	start := len(f.accepted)
-	count := min(acceptedCount-start, len(f.waiting))
-	for _, key := range f.waiting[:count] {
-		f.accepted = append(f.accepted, f.scored[uint32(key)])
-	}
-	f.waiting = slices.Delete(f.waiting, 0, count)
-	return f.accepted[start:]
 }
