@@ -28,6 +28,8 @@ type replicaCall struct {
 	isHedge bool
 	// isOverdue is true once the read no longer relies on this call. Its response may still be used.
 	isOverdue bool
+	// isTentative is described in querypb.Selection. Such a call does not count as an attempt.
+	isTentative bool
 	cancel    context.CancelFunc
 }
 
@@ -59,6 +61,8 @@ type coverageTracker struct {
 	uncoveredCount      int
 	activeCalls         []*replicaCall
 	longestCallDuration time.Duration
+	// isTentative applies to the calls of the next planCalls only.
+	isTentative bool
 }
 
 func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTracker {
@@ -99,15 +103,18 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 		}
 		callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName })
 		if callIndex < 0 {
-			callIndex, calls = len(calls), append(calls, &replicaCall{nodeName: nodeName, startTime: now})
+			callIndex, calls = len(calls), append(calls, &replicaCall{nodeName: nodeName, startTime: now, isTentative: t.isTentative})
 		}
 		call := calls[callIndex]
 		call.shards = append(call.shards, shardIndex)
 		call.isRepeat = call.isRepeat || int(progress.attemptCount) >= len(replicas)
 		call.isHedge = call.isHedge || progress.overdueCallCount > 0
-		progress.attemptCount++
+		if !call.isTentative {
+			progress.attemptCount++
+		}
 		progress.isAwaited = true
 	}
+	t.isTentative = false
 	t.activeCalls = append(t.activeCalls, calls...)
 	return calls
 }

@@ -201,6 +201,9 @@ func (c *fakeCluster) readSelection(nodeName string, selection *querypb.Selectio
 			rows[string(row.Key)] = row
 		}
 	}
+	if selection.IsTentative && len(coverage.Shards) < len(selection.Shards) {
+		return &querypb.Coverage{}, nil
+	}
 	maps.DeleteFunc(rows, func(_ string, row record.Row) bool { return row.Deleted })
 	return coverage, rows
 }

@@ -87,6 +87,8 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	if f.plan.usesIndex {
 		routes, health := f.service.getRoutes(f.plan.collection), f.service.health
 		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, health.listSuspects(time.Now()), &health.calls))
+		// A node that lacks a served position is behind its mirror, which can answer at once. Any other position is worth waiting for.
+		f.tracker.isTentative = f.plan.requiresOnlyServedPositions()
 	}
 	for f.tracker.uncoveredCount > 0 {
 		if err := f.service.collections.checkNotDropped(f.plan.collection); err != nil {
@@ -168,6 +170,7 @@ func (f *fanOut[Response]) sendCall(ctx context.Context, call *replicaCall) (non
 		Shards:           call.shards,
 		MinimumPositions: selectPositions(f.tracker.minimumPositions, call.shards),
 		WaitTimeoutMs:    uint32(viewWaitTimeout.Milliseconds()),
+		IsTentative:      call.isTentative,
 	})
 }
 
@@ -190,7 +193,9 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 			return newError(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 		}
 	}
-	if len(f.tracker.listUncovered(call.shards)) > 0 && ctx.Err() == nil {
+	if call.isTentative && errors.Is(err, errNotFresh) {
+		f.service.metrics.readRedirects.Inc()
+	} else if len(f.tracker.listUncovered(call.shards)) > 0 && ctx.Err() == nil {
 		f.service.metrics.readRetries.Inc()
 		if status.Code(err) != codes.ResourceExhausted {
 			f.service.health.calls.recordFailure(call.nodeName)

@@ -14,7 +14,7 @@ type metrics struct {
 	requestDuration                            *prometheus.HistogramVec
 	requestErrors                              *prometheus.CounterVec
 	acknowledgedRows, refusedRows, unknownRows prometheus.Counter
-	readRetries, hedges                        prometheus.Counter
+	readRetries, readRedirects, hedges         prometheus.Counter
 }
 
 func newMetrics(factory promauto.Factory) metrics {
@@ -34,6 +34,9 @@ func newMetrics(factory promauto.Factory) metrics {
 		unknownRows:      rows.WithLabelValues("unknown"),
 		hedges: factory.NewCounter(prometheus.CounterOpts{
 			Name: "veclog_gateway_hedges_total", Help: "Query node calls for shards that another call had not answered in time.",
+		}),
+		readRedirects: factory.NewCounter(prometheus.CounterOpts{
+			Name: "veclog_gateway_read_redirects_total", Help: "Calls of index searches that a lagging query node left to its mirror.",
 		}),
 		readRetries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "veclog_gateway_read_retries_total", Help: "Query node calls that failed or left shards uncovered.",

@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -95,6 +97,24 @@ func TestImpairedMirrorGetsFewSearches(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestIndexSearchCombinesMirrorsThatLagOnDifferentShards(t *testing.T) {
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		recorder := newSearchRecorder(fixture, func(context.Context, string) error { return nil })
+		fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool { return nodeName == fmt.Sprint("query-", shardIndex) }
+		require.Zero(t, recorder.runSearches(1, false), "no attempt is delayed")
+		require.EqualValues(t, 200, testutil.ToFloat64(fixture.service.metrics.readRedirects))
+	})
+}
+
+func TestOnlySearchesOfServedPositionsAreTentative(t *testing.T) {
+	plan := &readPlan{collection: newCollection(&metapb.Collection{ShardCount: 2}), tokenPositions: []uint64{0, 5}}
+	require.False(t, plan.requiresOnlyServedPositions())
+	plan.advanceServedPosition(1, 5)
+	require.True(t, plan.requiresOnlyServedPositions())
+	plan.isStrong = true
+	require.False(t, plan.requiresOnlyServedPositions())
 }
 
 func TestChooseMirrorsScansFewShards(t *testing.T) {

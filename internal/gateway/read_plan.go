@@ -81,6 +81,16 @@ func (s *service) isReplaced(ctx context.Context, target *collection, tokenColle
 	return snapshot.CollectionsByName[target.schema.Name].GetId() != target.schema.Id
 }
 
+// requiresOnlyServedPositions reports whether some query node is known to have applied each required position.
+func (p *readPlan) requiresOnlyServedPositions() bool {
+	for shardIndex, position := range p.tokenPositions {
+		if position > 0 && position > p.servedPositions[shardIndex].Load() {
+			return false
+		}
+	}
+	return !p.isStrong
+}
+
 // getMinimumPositions returns, indexed by shard, the position that a view of each of shards must have applied.
 func (s *service) getMinimumPositions(ctx context.Context, plan *readPlan, shards []uint32) ([]uint64, error) {
 	if plan.isStrong {

@@ -30,6 +30,11 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 	isSelected := make([]bool, len(collection.loaders))
 	for index, shardIndex := range shardIndexes {
 		loader := collection.getLoader(shardIndex)
+		required := requirement{position: minimumPositions[index], freshTime: freshTime}
+		isReady := loader != nil && loader.shard.meetsRequirement(required)
+		if !isReady && selection.IsTentative {
+			return collection, nil, nil
+		}
 		if loader == nil {
 			continue
 		}
@@ -37,7 +42,7 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 			return nil, nil, status.Errorf(codes.InvalidArgument, "selection lists shard %d twice", shardIndex)
 		}
 		isSelected[shardIndex] = true
-		if required := (requirement{position: minimumPositions[index], freshTime: freshTime}); !loader.shard.meetsRequirement(required) {
+		if !isReady {
 			if waitContext == nil {
 				var cancel context.CancelFunc
 				waitContext, cancel = context.WithTimeout(ctx, time.Duration(selection.WaitTimeoutMs)*time.Millisecond)

@@ -79,6 +79,17 @@ func TestReadWaitsForMinimumPosition(t *testing.T) {
 	f.requireCurrentRows()
 }
 
+func TestTentativeReadCoversAllShardsOrNone(t *testing.T) {
+	f := newFixture(t)
+	f.insertRow(makeKey(0, 0), 1)
+	f.startNode().requireCurrentRows()
+	selection := f.selectHeads(time.Hour)
+	selection.IsTentative = true
+	f.waitUntil("both shards are fresh", func() bool { return len(f.getCoveredShards(selection)) == testShardCount })
+	selection.MinimumPositions[1]++
+	require.Empty(t, f.getCoveredShards(selection))
+}
+
 func TestShardWithoutFreshnessProofIsNotCovered(t *testing.T) {
 	for name, setFault := range map[string]func(*fakeShardLog, bool){
 		"no confirmed head": func(s *fakeShardLog, isActive bool) { s.isLeaderAbsent = isActive },

@@ -32,8 +32,10 @@ type Selection struct {
 	WaitTimeoutMs uint32 `protobuf:"varint,4,opt,name=wait_timeout_ms,json=waitTimeoutMs,proto3" json:"wait_timeout_ms,omitempty"`
 	// If not zero, a search or get whose rows take more bytes fails with OUT_OF_RANGE.
 	ReservedResponseSize uint32 `protobuf:"varint,5,opt,name=reserved_response_size,json=reservedResponseSize,proto3" json:"reserved_response_size,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If set, the node does not wait: it covers either all of shards or none, because a mirror can answer instead.
+	IsTentative   bool `protobuf:"varint,6,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
@@ -99,6 +101,13 @@ func (x *Selection) GetReservedResponseSize() uint32 {
 		return x.ReservedResponseSize
 	}
 	return 0
+}
+
+func (x *Selection) GetIsTentative() bool {
+	if x != nil {
+		return x.IsTentative
+	}
+	return false
 }
 
 // Coverage lists the selected shards that a response includes. The gateway reads the others elsewhere.
@@ -1384,13 +1393,14 @@ var File_internal_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	" internal/rpc/querypb/query.proto\x12\fveclog.query\"\xd3\x01\n" +
+	" internal/rpc/querypb/query.proto\x12\fveclog.query\"\xf6\x01\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
 	"\x11minimum_positions\x18\x03 \x03(\x04R\x10minimumPositions\x12&\n" +
 	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\x124\n" +
-	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\"O\n" +
+	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\x12!\n" +
+	"\fis_tentative\x18\x06 \x01(\bR\visTentative\"O\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\"\xff\x01\n" +

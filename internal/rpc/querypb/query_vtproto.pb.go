@@ -30,6 +30,7 @@ func (m *Selection) CloneVT() *Selection {
 	r.CollectionId = m.CollectionId
 	r.WaitTimeoutMs = m.WaitTimeoutMs
 	r.ReservedResponseSize = m.ReservedResponseSize
+	r.IsTentative = m.IsTentative
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -557,6 +558,9 @@ func (this *Selection) EqualVT(that *Selection) bool {
 		return false
 	}
 	if this.ReservedResponseSize != that.ReservedResponseSize {
+		return false
+	}
+	if this.IsTentative != that.IsTentative {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1248,6 +1252,16 @@ func (m *Selection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTentative {
+		i--
+		if m.IsTentative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReservedResponseSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedResponseSize))
@@ -2534,6 +2548,9 @@ func (m *Selection) SizeVT() (n int) {
 	if m.ReservedResponseSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedResponseSize))
 	}
+	if m.IsTentative {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3216,6 +3233,26 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6265,6 +6302,26 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

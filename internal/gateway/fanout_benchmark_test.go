@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/token"
+)
+
+// emptyNode covers every selected shard at its minimum position, and has no rows.
+type emptyNode struct{ grpc.ClientConnInterface }
+
+func (emptyNode) Invoke(_ context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
+	selection := request.(*querypb.SearchRequest).Selection
+	response.(*querypb.SearchResponse).Coverage = &querypb.Coverage{Shards: selection.Shards, AppliedPositions: selection.MinimumPositions}
+	return nil
+}
+
+func BenchmarkIndexSearchFanOut(b *testing.B) {
+	const shardCount = 256
+	for _, pairCount := range []int{1, 16} {
+		b.Run(fmt.Sprint("pairs=", pairCount), func(b *testing.B) {
+			cluster := newFakeCluster()
+			schema, err := cluster.CreateCollection(b.Context(), &metapb.Collection{Name: "items", ShardCount: shardCount})
+			require.NoError(b, err)
+			cluster.updateCatalog(func(next *metastore.Snapshot) {
+				next.Indexes = map[uint64]*metapb.Index{schema.Id: {Codebook: &metapb.Codebook{}}}
+				for index := range shardCount {
+					next.Placements[schema.Id].Shards[index] = &metapb.ShardPlacement{QueryNodes: []string{fmt.Sprint("query-a", index%pairCount), fmt.Sprint("query-b", index%pairCount)}}
+				}
+			})
+			api := newTestService(cluster, defaultMaxInFlightBytes)
+			api.connect = func(string) (grpc.ClientConnInterface, error) { return emptyNode{}, nil }
+			request := &veclogv1.SearchRequest{Collection: "items", Positions: []string{token.FromPositions(schema.Id, slices.Repeat([]uint64{40000}, shardCount)).Encode()}}
+			b.ReportAllocs()
+			for b.Loop() {
+				plan, err := api.planRead(b.Context(), request)
+				if err == nil {
+					_, err = api.findBestHits(b.Context(), plan, &responseReservation{}, &querypb.SearchRequest{TopK: 10})
+				}
+				require.NoError(b, err)
+			}
+		})
+	}
+}
