@@ -44,4 +44,8 @@ var (
 	branchCollectedSegment   = registerBranch("query: segment is deleted before its download")
 	branchViewAcrossHandoff  = registerBranch("query: view is held across a handoff")
 	branchSpillAcrossHandoff = registerBranch("query: spill completes after a handoff")
+
+	branchOmittedNeighbor   = registerBranch("index: search omits a neighbor")
+	branchSweepBehindSearch = registerBranch("index: sweep waits for a search with an older view")
+	branchReusedSlot        = registerBranch("index: slot is reused after a sweep")
 )

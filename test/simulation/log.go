@@ -30,7 +30,7 @@ func (c *cluster) appendRecord() {
 func (c *cluster) drawRow(position int) record.Row {
 	row := record.Row{Key: []byte{byte('0' + c.random.IntN(c.parameters.keyCount))}, Deleted: c.random.Float64() < c.parameters.deleteRate}
 	if !row.Deleted {
-		row.Vector = vector.AsBytes([]float32{float32(position), c.random.Float32()})
+		row.Vector = vector.AsBytes(getIndexData().drawVector(c.random))
 		row.Attributes = bytes.Repeat([]byte{byte(position)}, c.random.IntN(c.parameters.maxAttributeSize+1))
 	}
 	return row

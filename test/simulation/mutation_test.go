@@ -22,6 +22,7 @@ type mutation struct {
 
 const (
 	replicaDirectory = "querynode/replica/"
+	listDirectory    = "querynode/postings/"
 	ownerDirectory   = "flushnode/shardowner/"
 )
 
@@ -33,6 +34,13 @@ var mutations = []mutation{
 	{"chunk freed under a view", replicaDirectory + "handoff.go", "chunks = chunks[1:]", "clear(chunks[0].data); chunks = chunks[1:]"},
 	{"rebuild keeps deleted keys", replicaDirectory + "rebuild.go", "r.unindexDroppedRows(previous)", ""},
 	{"fresh before the head is applied", replicaDirectory + "freshness.go", "if head <= applied {", "if head <= applied+1 {"},
+	{"compacted row taken as live", replicaDirectory + "stored_row.go", "return StoredRow{p, v, row}, isStored", "return StoredRow{p, v, row}, isStored || p != nil"},
+	{"own entries not rescored", listDirectory + "scan.go", "if rank == 0 {", "if false {"},
+	{"ties broken by slot", listDirectory + "matches.go", "return cmp.Or(cmp.Compare(f.views[", "return cmp.Or(cmp.Compare(left.reference, right.reference), cmp.Compare(f.views["},
+	{"sweep ignores older views", listDirectory + "sweep.go", "still live.\n\tl.readers.waitForReaders()", "still live."},
+	{"sweep removes newer rows", listDirectory + "sweep.go", "isLive || !views.includes(row)", "isLive"},
+	{"slot reused with its entries", listDirectory + "sweep.go", "s.isRetired[slot] = true", "s.isRetired[slot] = false"},
+	{"filtered search not widened", listDirectory + "search.go", "if neededCount <= probeCount {", "if neededCount <= probeCount || len(matches) < requiredCount {"},
 	{"tombstone dropped early", "compaction/job.go", "!j.Exhaustive && j.First > 0", "false"},
 	{"flush reported before the commit", ownerDirectory + "sealing.go", "{ return m.manifest.Checkpoint }", "{ return m.sealing.buffer.start }"},
 	{"seal at the checkpoint collected", ownerDirectory + "garbage.go", "id.Start < b.manifest.Checkpoint", "id.Start <= b.manifest.Checkpoint"},

@@ -19,6 +19,7 @@ type queryNode struct {
 	process
 	index     int
 	replica   *replica.Replica
+	lists     *nodeIndex
 	freshness replica.Freshness
 	segments  replicatest.SegmentSet
 	// receivedHead is the last position that the subscription has delivered.
@@ -39,6 +40,7 @@ func (c *cluster) startQueryNode(index int) *queryNode {
 			HashKey: func(key []byte) uint64 { return xxhash.Sum64(key) & hashMask },
 		}),
 	}
+	q.lists = c.newNodeIndex(q.replica)
 	c.traceEvent("query %d: start", index)
 	q.receiveRecords(c.log.Head())
 	q.requestManifest()
@@ -47,6 +49,7 @@ func (c *cluster) startQueryNode(index int) *queryNode {
 
 func (q *queryNode) crash() {
 	q.isCrashed = true
+	q.lists.close()
 	q.replica.Close()
 	q.segments.ReleaseExcept(manifest.Manifest{})
 }
@@ -58,6 +61,7 @@ func (q *queryNode) receiveRecords(head uint64) {
 		q.requestManifest()
 	} else {
 		for applied := q.replica.Applied(); applied < q.receivedHead; applied = q.replica.Applied() {
+			q.lists.addNextRecord()
 			checkNoError(q.replica.Apply(applied+1, q.log.GetRecordAfter(applied)))
 		}
 	}
@@ -76,6 +80,7 @@ func (q *queryNode) receiveRecords(head uint64) {
 func (q *queryNode) readView() {
 	view := q.replica.AcquireView()
 	q.checkView(view)
+	q.lists.runRandomOperation()
 	if q.random.IntN(8) > 0 {
 		view.Release()
 		return
@@ -158,6 +163,7 @@ func (q *queryNode) loadManifest(m manifest.Manifest) {
 	q.traceEvent("query %d: rebuild from position %d at version %d", q.index, q.replica.Applied(), m.Version)
 	q.recordBranchIf(q.replica.Applied() > 0, branchIncrementalRebuild)
 	q.replica.Rebuild(m, segments)
+	q.lists.addStoredRows()
 	q.readView()
 	q.receiveRecords(q.receivedHead)
 }

@@ -1,5 +1,5 @@
-// Package simulation runs the real flush state machine, compaction, garbage collection, segment format
-// and query replica of one shard against a simulated clock, log, metadata store, object store and
+// Package simulation runs the real flush state machine, compaction, garbage collection, segment format,
+// query replica and inverted lists of one shard against a simulated clock, log, metadata store, object store and
 // network. A seed determines the whole run. docs/simulation.md describes the faults and checks.
 package simulation
 
@@ -36,8 +36,8 @@ var (
 // Result summarizes a run.
 type Result struct {
 	// HandoffCount counts installs that advance a checkpoint, over all query replicas.
-	HandoffCount, CommitCount, ViewCount int64
-	BranchCounts                         map[Branch]int64
+	HandoffCount, CommitCount, ViewCount, SearchCount int64
+	BranchCounts                                      map[Branch]int64
 }
 
 // Add accumulates other into r.
@@ -45,6 +45,7 @@ func (r *Result) Add(other Result) {
 	r.HandoffCount += other.HandoffCount
 	r.CommitCount += other.CommitCount
 	r.ViewCount += other.ViewCount
+	r.SearchCount += other.SearchCount
 	if r.BranchCounts == nil {
 		r.BranchCounts = make(map[Branch]int64)
 	}

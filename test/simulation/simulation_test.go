@@ -55,7 +55,7 @@ func TestSimulation(t *testing.T) {
 	for ; total.HandoffCount < *handoffCount; seed += seedBatchSize {
 		require.NoError(t, runSeedBatch(seed, &total), "to see the trace: go test ./test/simulation -v -run TestReplay -seed SEED")
 	}
-	t.Logf("seeds %d to %d: %d handoffs, %d commits, %d view checks", *firstSeed, seed-1, total.HandoffCount, total.CommitCount, total.ViewCount)
+	t.Logf("seeds %d to %d: %d handoffs, %d commits, %d view checks, %d indexed searches", *firstSeed, seed-1, total.HandoffCount, total.CommitCount, total.ViewCount, total.SearchCount)
 	for _, branch := range Branches {
 		t.Logf("%9d %s", total.BranchCounts[branch], branch)
 		if total.BranchCounts[branch] == 0 {

@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
+)
+
+const searchesPerCheck = 3
+
+// keyFilters pass all rows, about half of them, and only those of the simulated shard.
+var keyFilters = []func(key []byte) bool{nil, nil, func(key []byte) bool { return key[0]%2 == 0 }, func(key []byte) bool { return len(key) == 1 }}
+
+type searchHit struct {
+	key      string
+	position uint64
+	distance float32
+}
+
+type liveRow struct {
+	record.Row
+	position uint64
+}
+
+// checkIndexedSearches compares searches of lists with a replay of the log, and with lists that have no history.
+func (x *nodeIndex) checkIndexedSearches(lists shardLists, view *replica.View) {
+	data, reference := getIndexData(), newShardLists(true)
+	defer reference.Close()
+	var rows []liveRow
+	for _, position := range slices.Backward(slices.Sorted(maps.Values(x.log.Replay(view.Applied())))) {
+		rows = append(rows, liveRow{x.log.GetRow(position), position})
+		reference.Add(reference.slot, data.encodeEntry(x.encoder, position, vector.AsFloats(x.log.GetRow(position).Vector)))
+	}
+	simulatedRowCount := len(rows)
+	for position := uint64(1); position <= staticRowCount; position++ {
+		rows = append(rows, liveRow{data.staticLog.GetRow(position), position})
+	}
+	for range searchesPerCheck {
+		// The guarantees hold for any probe factor, and one below 1 leaves no margin that could hide a fault.
+		query := postings.Query{
+			Vector: data.drawVector(x.random), TopK: drawChoice(x.random, 1, 5, 20), ProbeFactor: drawChoice(x.random, 0.25, 4), MaxFilteredRowCount: math.MaxInt,
+		}
+		if simulatedRowCount > 0 && x.random.IntN(2) == 0 {
+			query.Vector = vector.AsFloats(rows[x.random.IntN(simulatedRowCount)].Vector)
+		}
+		acceptKey := drawChoice(x.random, keyFilters...)
+		if acceptKey != nil {
+			query.Accept = func(row replica.StoredRow) bool { return acceptKey(row.GetKey()) }
+		}
+		hits, isExact := searchLists(lists, view, &query)
+		x.result.SearchCount++
+		x.checkHits(hits, isExact, rankRows(rows, query.Vector, acceptKey), query.TopK)
+		referenceHits, _ := searchLists(reference, view, &query)
+		checkCondition(slices.Equal(hits, referenceHits), "the result depends on the history of the lists: hits are %v, expected %v", hits, referenceHits)
+	}
+}
+
+func searchLists(lists shardLists, view *replica.View, query *postings.Query) (hits []searchHit, isExact bool) {
+	result, err := lists.NewSearcher(space.ComputeDistances).Search(context.Background(), lists.buildViews(view), query)
+	checkNoError(err)
+	for _, hit := range result.Hits {
+		hits = append(hits, searchHit{string(hit.GetKey()), hit.GetPosition(), hit.Distance})
+	}
+	return hits, result.IsExact
+}
+
+// rankRows returns the rows that pass acceptKey, which may be nil, in the order of an exact search.
+func rankRows(rows []liveRow, query []float32, acceptKey func([]byte) bool) (ranked []searchHit) {
+	vectors, distances := make([][]float32, len(rows)), make([]float32, len(rows))
+	for index, row := range rows {
+		vectors[index] = vector.AsFloats(row.Vector)
+	}
+	space.ComputeDistances(query, vectors, distances)
+	for index, row := range rows {
+		if acceptKey == nil || acceptKey(row.Key) {
+			ranked = append(ranked, searchHit{string(row.Key), row.position, distances[index]})
+		}
+	}
+	slices.SortFunc(ranked, func(left, right searchHit) int {
+		return cmp.Or(cmp.Compare(left.distance, right.distance), cmp.Compare(left.key, right.key))
+	})
+	return ranked
+}
+
+func (c *cluster) checkHits(hits []searchHit, isExact bool, ranked []searchHit, topK int) {
+	remaining, expected := ranked, ranked[:min(len(ranked), topK)]
+	for _, hit := range hits {
+		index := slices.Index(remaining, hit)
+		checkCondition(index >= 0, "hit %v is dead, repeated, out of order, filtered out or has a wrong distance", hit)
+		remaining = remaining[index+1:]
+	}
+	checkCondition(len(hits) == len(expected), "the search has %d hits, expected %d", len(hits), len(expected))
+	for _, hit := range expected {
+		if !slices.Contains(hits, hit) {
+			checkCondition(hit.distance > 0, "the vector of row %v does not find it", hit)
+			checkCondition(!isExact, "an exact result omits row %v", hit)
+			c.recordBranch(branchOmittedNeighbor)
+		}
+	}
+}
