@@ -135,7 +135,7 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int) {
 				runLength = 0
 				continue
 			}
-			scanned := scannedBlock{(*[ivf.BlockRowCount]reference)(current.references[block*ivf.BlockRowCount:]), uint32(rank), uint16(pageMask)}
+			scanned := scannedBlock{current.getBlockReferences(block), uint32(rank), uint16(pageMask)}
 			if rank == 0 {
 				s.takeOwnRows(&scanned, current.getBlocks(block*blockSize, blockSize))
 			}
