@@ -21,6 +21,9 @@ const (
 	RuleMonotonicRead Rule = "monotonic-read" // a read includes the earlier reads of its gateway
 	RuleUniqueKey     Rule = "unique-key"     // a result holds a key at most once
 	RuleContent       Rule = "content"        // a result equals the log replayed through its token
+	RuleExact         Rule = "exact"          // an answer is approximate only with an index, and without the exact option
+	RuleFindable      Rule = "findable"       // a row's own vector finds it whenever an exact search would
+	RuleRecall        Rule = "recall"         // approximate searches reach the target recall
 	RuleResultOrder   Rule = "result-order"   // hits ascend by distance and key; get keeps the request order
 	RuleFlush         Rule = "flush"          // flushed writes are below the checkpoint and in the object store
 	RuleRetryable     Rule = "retryable"      // a valid call fails only with a retryable error
@@ -48,9 +51,12 @@ type call struct {
 }
 
 type checker struct {
-	calls      []*call
-	log        replayedLog
-	violations []Violation
+	calls  []*call
+	log    replayedLog
+	recall recallCounts
+	// firstIndexCreation is nil if there is none. Such calls are serial.
+	firstIndexCreation *call
+	violations         []Violation
 }
 
 // CheckHistory returns the violations in a history that holds every write of one collection.
@@ -61,6 +67,9 @@ func CheckHistory(events []Event) []Violation {
 		current.positions = c.decodeToken(current, current.Response.Token)
 		copy(current.positions[:], current.Response.Checkpoints)
 		c.calls = append(c.calls, current)
+		if current.Request.Operation == CreateIndex && c.firstIndexCreation == nil {
+			c.firstIndexCreation = current
+		}
 		if failure := current.Response.Failure; failure != nil && !failure.IsRetryable {
 			c.report(RuleRetryable, current, "the error is not retryable: %s", failure.Message)
 		}
@@ -72,6 +81,7 @@ func CheckHistory(events []Event) []Violation {
 			c.checkResult(current)
 		}
 	}
+	c.checkRecall()
 	return c.violations
 }
 

@@ -43,7 +43,7 @@ func (c *checker) checkOrdering() {
 		switch operation := current.Request.Operation; {
 		case operation.isWrite():
 			o.checkWrite(current)
-		case current.Response.Failure != nil:
+		case current.Response.Failure != nil || operation == CreateIndex || operation == DropIndex:
 		case operation == Flush:
 			o.requirePositions(RuleFlush, current, o.acknowledged.getPositionsBefore(current.Start))
 			o.flushed = o.flushed.addPositions(current.End, current.positions)

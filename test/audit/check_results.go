@@ -101,13 +101,26 @@ func (c *checker) checkSearch(read *call) {
 			c.report(RuleContent, read, "hit is %+v, expected %+v (matches the search: %t)", hit, expected, isMatch)
 		}
 	}
+	var omitted []Row
 	for key := range c.log.entries {
 		isOmissible := func(version int) bool {
 			hit, isMatch := computeHit(search, key, version)
 			return !isMatch || len(hits) >= search.TopK && compareHits(hit, hits[len(hits)-1]) > 0
 		}
 		if versions := c.log.getVersions(key, &read.positions); !returnedKeys[key] && !slices.ContainsFunc(versions, isOmissible) {
-			c.report(RuleContent, read, "key %q with versions %v is missing from the top %d", key, versions, search.TopK)
+			// Of the versions that the key can have, the farthest is the one that is certain to break a rule.
+			candidates := make([]Row, len(versions))
+			for index, version := range versions {
+				candidates[index], _ = computeHit(search, key, version)
+			}
+			omitted = append(omitted, slices.MaxFunc(candidates, compareHits))
 		}
+	}
+	if read.Response.IsApproximate {
+		c.checkApproximateSearch(read, omitted)
+		return
+	}
+	for _, row := range omitted {
+		c.report(RuleContent, read, "key %q with version %d is missing from the top %d", row.Key, row.Version, search.TopK)
 	}
 }

@@ -82,6 +82,19 @@ var corruptions = []struct {
 	{"duplicate hit", RuleUniqueKey, func(h *corruptibleHistory) { rows := *h.findRows(Search); rows[1] = rows[0] }},
 	{"unsorted hits", RuleResultOrder, func(h *corruptibleHistory) { slices.Reverse(*h.findRows(Search)) }},
 	{"unsorted rows", RuleResultOrder, func(h *corruptibleHistory) { slices.Reverse(*h.findRows(Get)) }},
+	{"approximate without an index", RuleExact, func(h *corruptibleHistory) { h.findEvent(Search, 0).Response.IsApproximate = true }},
+	{"ignored exact option", RuleExact, func(h *corruptibleHistory) {
+		h.addIndex()
+		search := h.findEvent(Search, 0)
+		search.Request.IsExact, search.Response.IsApproximate = true, true
+	}},
+	{"too few approximate hits", RuleContent, func(h *corruptibleHistory) {
+		for _, search := range h.addIndex() {
+			search.Response.Rows = search.Response.Rows[:len(search.Response.Rows)/2]
+		}
+	}},
+	{"own vector not found", RuleFindable, (*corruptibleHistory).omitNearerHits},
+	{"low recall", RuleRecall, (*corruptibleHistory).omitNearerHits},
 	{"position acknowledged twice", RuleDurability, (*corruptibleHistory).reusePosition},
 	{"position in the past", RuleWriteOrder, (*corruptibleHistory).reusePosition},
 	{"resend written again", RuleDeduplication, func(h *corruptibleHistory) {
@@ -114,6 +127,28 @@ var corruptions = []struct {
 	{"write without a token", RuleProtocol, func(h *corruptibleHistory) { h.findEvent(Insert, 1).Response.Token = "" }},
 }
 
+// addIndex makes every search that allows it approximate, and returns those.
+func (h *corruptibleHistory) addIndex() (searches []*Event) {
+	h.events = append(h.events, Event{Request: Request{Operation: CreateIndex}})
+	for index, event := range h.events {
+		if event.Request.Operation == Search && !event.Request.IsExact && event.Response.Failure == nil {
+			h.events[index].Response.IsApproximate = true
+			searches = append(searches, &h.events[index])
+		}
+	}
+	return searches
+}
+
+// omitNearerHits leaves every search with top_k valid hits, but not the nearest.
+func (h *corruptibleHistory) omitNearerHits() {
+	for _, search := range h.addIndex() {
+		if omittedCount := len(search.Response.Rows) / 4; omittedCount > 0 {
+			search.Response.Rows = search.Response.Rows[omittedCount:]
+			search.Request.TopK = len(search.Response.Rows)
+		}
+	}
+}
+
 // reusePosition acknowledges a new write at the positions of an earlier one, as a log that lost it would.
 func (h *corruptibleHistory) reusePosition() {
 	write := *h.findEvent(Insert, 1)
@@ -124,11 +159,12 @@ func (h *corruptibleHistory) reusePosition() {
 func TestCheckerRejectsCorruptedHistories(t *testing.T) {
 	cluster := startDevCluster(t, "--meta-nodes", "1", "--log-nodes", "1", "--query-nodes", "1", "--flush-nodes", "1")
 	path := filepath.Join(t.TempDir(), "history.jsonl")
-	require.NoError(t, SaveHistory(path, recordHistory(t, cluster, 1, func(recorder *Recorder) error {
+	require.NoError(t, SaveHistory(path, recordHistory(t, cluster, Config{Seed: 1}, func(recorder *Recorder) error {
 		return waitUntil("1,000 calls are recorded", func() bool { return len(recorder.GetHistory()) >= 1000 })
 	})))
 	for _, corruption := range corruptions {
 		t.Run(corruption.name, func(t *testing.T) {
+			t.Parallel()
 			events, err := LoadHistory(path)
 			require.NoError(t, err)
 			history := &corruptibleHistory{t, events}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -28,8 +29,13 @@ const (
 )
 
 // TestGuaranteesUnderFaults runs an independent sequence of faults on each role. A round ends with SIGKILL
-// of all nodes and the loss of all query and flush disks.
+// of all nodes and the loss of all query and flush disks, and with damage to the index's objects.
 func TestGuaranteesUnderFaults(t *testing.T) {
+	t.Run("exact", func(t *testing.T) { runFaults(t, false) })
+	t.Run("indexed", func(t *testing.T) { runFaults(t, true) })
+}
+
+func runFaults(t *testing.T, hasIndex bool) {
 	duration, err := time.ParseDuration(cmp.Or(os.Getenv("VECLOG_TEST_AUDIT_DURATION"), "8s"))
 	require.NoError(t, err)
 	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("VECLOG_TEST_AUDIT_SEED"), "1"), 10, 64)
@@ -39,6 +45,8 @@ func TestGuaranteesUnderFaults(t *testing.T) {
 	t.Setenv("VECLOG_PURGE_DELAY", "3s")
 	t.Setenv("VECLOG_GC_GRACE_PERIOD", "1s")
 	t.Setenv("VECLOG_RETENTION_TIME", "1s")
+	// The index is trained again as the collection grows to its full size.
+	t.Setenv("VECLOG_INDEX_TRAINING_ROWS", "150")
 	startCluster := startDevCluster
 	if os.Getenv("VECLOG_TEST_AUDIT_S3") != "" {
 		startCluster = startClusterOnFaultyS3
@@ -46,14 +54,18 @@ func TestGuaranteesUnderFaults(t *testing.T) {
 	cluster := startCluster(t, "--gateways", "2")
 
 	var faultCount atomic.Int64
-	events := recordHistory(t, cluster, seed, func(recorder *Recorder) error {
+	events := recordHistory(t, cluster, Config{Seed: seed, HasIndex: hasIndex}, func(recorder *Recorder) error {
 		random := rand.New(rand.NewPCG(seed, 0))
 		for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
 			if err := runFaultRound(t, cluster, random, min(roundDuration, time.Until(deadline)), &faultCount); err != nil {
 				return err
 			}
 		}
-		return waitUntil("a segment is compacted", func() bool { return hasCompactedSegment(t.Context(), recorder.bucket.transport.(bucketTransport)) })
+		expectedCount := countApproximateSearches(recorder.GetHistory()) + 200
+		return errors.Join(
+			waitUntil("a segment is compacted", func() bool { return hasCompactedSegment(t.Context(), recorder.bucket.transport.(bucketTransport)) }),
+			waitUntil("searches use the index", func() bool { return !hasIndex || countApproximateSearches(recorder.GetHistory()) >= expectedCount }),
+		)
 	})
 	t.Logf("seed %d; %d faults; %s", seed, faultCount.Load(), SummarizeHistory(events))
 }
@@ -69,12 +81,11 @@ func hasCompactedSegment(ctx context.Context, bucket bucketTransport) bool {
 }
 
 // recordHistory runs scenario under load, and fails the test if the history has a violation.
-func recordHistory(t *testing.T, cluster *devCluster, seed uint64, scenario func(*Recorder) error) []Event {
+func recordHistory(t *testing.T, cluster *devCluster, config Config, scenario func(*Recorder) error) []Event {
 	t.Setenv("PYTHONPATH", "../../clients/python/src")
-	recorder, err := NewRecorder(t.Context(), Config{
-		GRPCAddresses: cluster.getGatewayFlags("--grpc-address"), HTTPAddresses: cluster.getGatewayFlags("--http-address"),
-		Python: os.Getenv("VECLOG_TEST_PYTHON"), ObjectStore: cluster.objectStore, Seed: seed,
-	})
+	config.GRPCAddresses, config.HTTPAddresses = cluster.getGatewayFlags("--grpc-address"), cluster.getGatewayFlags("--http-address")
+	config.Python, config.ObjectStore = os.Getenv("VECLOG_TEST_PYTHON"), cluster.objectStore
+	recorder, err := NewRecorder(t.Context(), config)
 	require.NoError(t, err)
 	ctx, stopLoad := context.WithCancel(t.Context())
 	var load sync.WaitGroup
@@ -111,7 +122,7 @@ func runFaultRound(t *testing.T, cluster *devCluster, random *rand.Rand, duratio
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := errors.Join(group.Wait(), damageIndexObjects(cluster, rand.New(rand.NewPCG(random.Uint64(), 0)))); err != nil {
 		return err
 	}
 	logFault(t, "kill", cluster.Nodes, 0)
@@ -123,6 +134,19 @@ func runFaultRound(t *testing.T, cluster *devCluster, random *rand.Rand, duratio
 		return node.emptyDisk()
 	})
 	return errors.Join(err, applyToNodes(cluster.Nodes, (*devNode).waitUntilReady))
+}
+
+// damageIndexObjects truncates a third of the codebooks and index files of a directory store.
+func damageIndexObjects(cluster *devCluster, random *rand.Rand) error {
+	return filepath.WalkDir(filepath.Join(cluster.directory, "objects"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && strings.Contains(path, "/index/") && random.IntN(3) == 0 {
+			err = os.Truncate(path, random.Int64N(200))
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
 }
 
 // faultInjector injects one fault at a time into the nodes of one role.

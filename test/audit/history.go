@@ -29,15 +29,17 @@ type Operation string
 
 // The recorded operations. ReadBucket reads one shard from the object store's files, without the cluster.
 const (
-	Insert     Operation = "insert"
-	Delete     Operation = "delete"
-	Search     Operation = "search"
-	Get        Operation = "get"
-	Count      Operation = "count"
-	Export     Operation = "export"
-	Flush      Operation = "flush"
-	ListShards Operation = "shards"
-	ReadBucket Operation = "bucket"
+	Insert      Operation = "insert"
+	Delete      Operation = "delete"
+	Search      Operation = "search"
+	Get         Operation = "get"
+	Count       Operation = "count"
+	Export      Operation = "export"
+	Flush       Operation = "flush"
+	ListShards  Operation = "shards"
+	ReadBucket  Operation = "bucket"
+	CreateIndex Operation = "create-index"
+	DropIndex   Operation = "drop-index"
 )
 
 func (o Operation) isWrite() bool { return o == Insert || o == Delete }
@@ -54,6 +56,7 @@ type Request struct {
 	TopK        int       `json:"top_k,omitempty"`
 	MinVersion  int       `json:"min_version,omitempty"`
 	MaxDistance *float32  `json:"max_distance,omitempty"`
+	IsExact     bool      `json:"is_exact,omitempty"`
 
 	Shard    int           `json:"shard,omitempty"` // of Export and ReadBucket
 	Tokens   []string      `json:"tokens,omitempty"`
@@ -79,11 +82,12 @@ type Failure struct {
 
 // Response is what a client received.
 type Response struct {
-	Token       string   `json:"token,omitempty"`
-	Rows        []Row    `json:"rows,omitempty"`
-	RowCount    int      `json:"row_count,omitempty"`
-	Checkpoints []uint64 `json:"checkpoints,omitempty"`
-	Failure     *Failure `json:"failure,omitempty"`
+	Token         string   `json:"token,omitempty"`
+	Rows          []Row    `json:"rows,omitempty"`
+	IsApproximate bool     `json:"is_approximate,omitempty"`
+	RowCount      int      `json:"row_count,omitempty"`
+	Checkpoints   []uint64 `json:"checkpoints,omitempty"`
+	Failure       *Failure `json:"failure,omitempty"`
 }
 
 // Event is one call. Start and End are readings of the recorder's monotonic clock.

@@ -14,7 +14,7 @@ func TestGuaranteesUnderOverload(t *testing.T) {
 	signalFlushNodes := func(signal syscall.Signal) error {
 		return applyToNodes(cluster.getNodes("flush"), func(node *devNode) error { return node.sendSignal(signal) })
 	}
-	events := recordHistory(t, cluster, 1, func(recorder *Recorder) error {
+	events := recordHistory(t, cluster, Config{Seed: 1}, func(recorder *Recorder) error {
 		return errors.Join(
 			signalFlushNodes(syscall.SIGSTOP),
 			waitUntil("100 writes are refused", func() bool { return countBacklogRefusals(recorder.GetHistory()) >= 100 }),

@@ -13,7 +13,7 @@ def call_method(client, collection, operation, body):
         return {"position": client.insert(collection, *columns, **body)}
     result = getattr(client, operation)(collection, **body)
     if operation == "search":
-        return {"position": result.position, "hits": [hit._asdict() for hit in result]}
+        return {"position": result.position, "exact": result.exact, "hits": [hit._asdict() for hit in result]}
     if operation == "get":
         rows = zip(result.keys, result.vectors.tolist(), result.attributes)
         return {"position": result.position, "rows": [dict(zip(("key", "vector", "attributes"), row)) for row in rows]}

@@ -16,6 +16,8 @@ import (
 const (
 	workersPerTransport = 3
 	sealInterval        = 500 * time.Millisecond
+	// indexLifetime is the time after which the index is dropped and created again.
+	indexLifetime = 25 * time.Second
 	// recoveryTimeout is the time that a cluster without faults has to answer.
 	recoveryTimeout = 2 * time.Minute
 )
@@ -28,7 +30,9 @@ type Config struct {
 	Python string
 	// ObjectStore is the URL of the cluster's object store. It is optional.
 	ObjectStore string
-	Seed        uint64
+	// HasIndex gives the collection an index, which is used only if --index-training-rows is below 500.
+	HasIndex bool
+	Seed     uint64
 }
 
 // endpoint is a transport with the Event fields that identify it.
@@ -42,6 +46,8 @@ type Recorder struct {
 	start   time.Time
 	workers []*worker // the first uses raw gRPC
 	bucket  *endpoint // nil without Config.ObjectStore
+	// indexClient is nil without Config.HasIndex.
+	indexClient *endpoint
 
 	lastVersion atomic.Int64
 	lastToken   atomic.Pointer[string] // of any worker's latest successful call
@@ -89,6 +95,9 @@ func (r *Recorder) addWorkers(config Config, collection string) error {
 	sharedClient, err := openGoTransport(config.GRPCAddresses, collection)
 	if err != nil {
 		return err
+	}
+	if config.HasIndex {
+		r.indexClient = &endpoint{transport: sharedClient, name: "go"}
 	}
 	for index := range workersPerTransport {
 		grpcEndpoints, grpcErr := openRawEndpoints("grpc", config.GRPCAddresses, collection, openGRPCTransport)
@@ -141,7 +150,31 @@ func (r *Recorder) RunLoad(ctx context.Context) {
 	for _, worker := range r.workers {
 		group.Go(func() { worker.sendCalls(ctx) })
 	}
+	if r.indexClient != nil {
+		r.recreateIndexPeriodically(ctx)
+	}
 	group.Wait()
+}
+
+func (r *Recorder) recreateIndexPeriodically(ctx context.Context) {
+	for {
+		r.recordCall(r.indexClient, Request{Operation: CreateIndex, Timeout: recoveryTimeout})
+		select {
+		case <-time.After(indexLifetime):
+			r.recordCall(r.indexClient, Request{Operation: DropIndex, Timeout: recoveryTimeout})
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func countApproximateSearches(events []Event) (count int) {
+	for _, event := range events {
+		if event.Response.IsApproximate && event.Response.Failure == nil {
+			count++
+		}
+	}
+	return count
 }
 
 // RecordFinalState requires a successful call of each kind from every client, then reads every shard from the
@@ -201,5 +234,5 @@ func SummarizeHistory(events []Event) string {
 			failureCounts[event.Transport]++
 		}
 	}
-	return fmt.Sprintf("%d calls; succeeded: %v; failed: %v", len(events), successCounts, failureCounts)
+	return fmt.Sprintf("%d calls; succeeded: %v; failed: %v; approximate searches: %d", len(events), successCounts, failureCounts, countApproximateSearches(events))
 }

@@ -48,9 +48,9 @@ func (t *goTransport) callMethod(ctx context.Context, request *Request) (Respons
 		result, err := t.Delete(ctx, t.collection, request.Keys)
 		return Response{Token: result.Position}, err
 	case Search:
-		query := client.Query{Vector: request.Vector, TopK: request.TopK, Filter: request.getFilter(), MaxDistance: request.MaxDistance}
+		query := client.Query{Vector: request.Vector, TopK: request.TopK, Filter: request.getFilter(), MaxDistance: request.MaxDistance, Exact: request.IsExact}
 		result, err := t.Search(ctx, t.collection, query, options...)
-		response := Response{Token: result.Position}
+		response := Response{Token: result.Position, IsApproximate: !result.Exact}
 		for _, hit := range result.Hits {
 			response.Rows = append(response.Rows, Row{Key: hit.Key, Version: getVersion(hit.Attributes), Distance: hit.Distance})
 		}
@@ -68,6 +68,11 @@ func (t *goTransport) callMethod(ctx context.Context, request *Request) (Respons
 	case Flush:
 		token, err := t.Flush(ctx, t.collection)
 		return Response{Token: token}, err
+	case CreateIndex:
+		_, err := t.CreateIndex(ctx, t.collection, client.IndexOptions{})
+		return Response{}, err
+	case DropIndex:
+		return Response{}, t.DropIndex(ctx, t.collection)
 	default:
 		return Response{}, fmt.Errorf("operation %q is not recorded through the Go client", request.Operation)
 	}

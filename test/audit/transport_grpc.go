@@ -66,9 +66,9 @@ func (t *grpcTransport) callMethod(ctx context.Context, request *Request) (Respo
 	case Search:
 		result, err := t.stub.Search(ctx, &veclogv1.SearchRequest{
 			Collection: t.collection, Vector: request.Vector, TopK: new(uint32(request.TopK)), Filter: request.getFilter(),
-			MaxDistance: request.MaxDistance, Positions: tokens, Consistency: consistency,
+			MaxDistance: request.MaxDistance, Exact: request.IsExact, Positions: tokens, Consistency: consistency,
 		})
-		response := Response{Token: result.GetPosition()}
+		response := Response{Token: result.GetPosition(), IsApproximate: !result.GetExact()}
 		for _, hit := range result.GetHits() {
 			response.Rows = append(response.Rows, Row{Key: hit.Key, Version: getVersion(hit.Attributes.AsMap()), Distance: hit.Distance})
 		}

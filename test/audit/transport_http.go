@@ -42,7 +42,7 @@ func buildJSONBody(request *Request) map[string]any {
 	case Delete, Get:
 		body["keys"] = request.Keys
 	case Search:
-		body["vector"], body["top_k"] = request.Vector, request.TopK
+		body["vector"], body["top_k"], body["exact"] = request.Vector, request.TopK, request.IsExact
 		body["filter"], body["max_distance"] = request.getFilter(), request.MaxDistance
 	}
 	if request.Operation.isWrite() {
@@ -90,12 +90,13 @@ func parseJSONResponse(body []byte) Response {
 		Position string    `json:"position"`
 		Hits     []jsonRow `json:"hits"`
 		Rows     []jsonRow `json:"rows"`
+		IsExact  *bool     `json:"exact"`
 		RowCount int       `json:"row_count,string"`
 	}
 	if err := json.Unmarshal(body, &result); err != nil {
 		return newProtocolFailure("response %q: %v", body, err)
 	}
-	response := Response{Token: result.Position, RowCount: result.RowCount, Failure: result.Failure}
+	response := Response{Token: result.Position, RowCount: result.RowCount, Failure: result.Failure, IsApproximate: result.IsExact != nil && !*result.IsExact}
 	for _, row := range append(result.Hits, result.Rows...) {
 		response.Rows = append(response.Rows, Row{row.Key, getVersion(row.Attributes), row.Distance, hashVector(row.Vector)})
 	}

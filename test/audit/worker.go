@@ -83,6 +83,11 @@ func (w *worker) sendWrite(request Request) {
 		read.Keys = request.Keys
 		w.sendRequest(read)
 	}
+	if response.Failure == nil && request.Operation == Insert && w.drawChance(30) {
+		search := w.generateRequest(Search)
+		search.Vector, search.Tokens = generateVector(request.Keys[0], request.Version), []string{response.Token}
+		w.sendRequest(search)
+	}
 }
 
 // resendWrites stops at the first failure.
@@ -143,6 +148,7 @@ func (w *worker) generateRequest(operation Operation) Request {
 
 func (w *worker) setSearchFields(request *Request) {
 	request.Vector, request.TopK = generateVector("query", w.random.Int()), 1+w.random.IntN(30)
+	request.IsExact = w.drawChance(10)
 	if w.drawChance(3) {
 		request.TopK = 2 * keyCount
 	}

@@ -23,6 +23,7 @@ func main() {
 	pflag.StringSliceVar(&config.HTTPAddresses, "http-address", nil, "HTTP addresses of the gateways")
 	pflag.StringVar(&config.Python, "python", "", "Python interpreter that can import veclog")
 	pflag.StringVar(&config.ObjectStore, "object-store", "", "URL of the cluster's object store, to read flushed rows from")
+	pflag.BoolVar(&config.HasIndex, "index", false, "give the collection an index; query nodes need --index-training-rows below 500")
 	pflag.Uint64Var(&config.Seed, "seed", 1, "seed of the calls")
 	duration := pflag.Duration("duration", time.Minute, "duration of the load; SIGINT or SIGTERM ends it earlier")
 	historyPath := pflag.String("history", "history.jsonl", "file that holds the recorded calls")
