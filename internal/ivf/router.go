@@ -127,8 +127,8 @@ func (r *router) scoreBestNodes(f *frontier, scoredCount int) {
 func (r *router) scoreUncertainGroups() {
 	f := &r.groups
 	if count := min(r.round.groupCount-len(f.accepted), len(f.waiting)); count > 0 {
-		limit := float64(getSortKeyValue(uint32(f.waiting[count-1]>>32))) + 2*f.errorSum/float64(len(f.scored))
-		r.indexes = r.book.kernel.appendIndexesInRange(r.indexes[:0], f.estimates, float32(math.Inf(-1)), float32(limit))
+		limit := float64(GetSortKeyValue(uint32(f.waiting[count-1]>>32))) + 2*f.errorSum/float64(len(f.scored))
+		r.indexes = r.book.kernel.appendIndexesInRange(r.indexes[:0], f.estimates, negativeInfinity, float32(limit))
 		r.scoreNodes(f)
 	}
 }
@@ -159,7 +159,7 @@ func (r *router) scoreNodes(f *frontier) {
 		index := block.index + row%BlockRowCount
 		score := r.computeScore(index, block.score)
 		rank := float32(score) + float32(r.getRankWeight()*r.book.getRankTerm(index))
-		f.waiting, f.scored = append(f.waiting, uint64(getSortKey(rank))<<32|uint64(len(f.scored))), append(f.scored, scoredNode{index, score})
+		f.waiting, f.scored = append(f.waiting, uint64(GetSortKey(rank))<<32|uint64(len(f.scored))), append(f.scored, scoredNode{index, score})
 		f.errorSum += float64(rank) - float64(f.estimates[row])
 		f.estimates[row] = float32(math.NaN())
 	}

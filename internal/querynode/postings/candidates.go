@@ -1,7 +1,6 @@
 package postings
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -9,80 +8,66 @@ import (
 )
 
 // selectionStepSize is the number of estimates between two chances to lower the threshold.
-const selectionStepSize = 512
+const selectionStepSize = 4096
 
-var infinity = float32(math.Inf(1))
+var (
+	infinity   = float32(math.Inf(1))
+	noEstimate = float32(math.NaN())
+)
 
-// candidate is an index into the estimates of a listScanner.
-type candidate struct {
-	estimate float32
-	index    uint32
+// candidate is an estimate and its index in a listScanner, packed so that candidates sort as integers.
+type candidate uint64
+
+func newCandidate(estimate float32, index uint32) candidate {
+	return candidate(ivf.GetSortKey(estimate))<<32 | candidate(index)
 }
+
+func (c candidate) getEstimate() float32 { return ivf.GetSortKeyValue(uint32(c >> 32)) }
+func (c candidate) getIndex() int        { return int(uint32(c)) }
 
 // candidateSelector takes the rows with the lowest estimates from a listScanner.
 type candidateSelector struct {
 	candidates []candidate
-	indexes    []uint32
+	// values[i] is the estimate at indexes[i].
+	indexes []uint32
+	values  []float32
 }
 
-// takeCandidates returns, in ascending order, all pending rows with an estimate of at most threshold, and clears them.
+// takeCandidates returns, in ascending order, all estimates of at most threshold, and replaces them with noEstimate.
 // threshold is limit, or lower if at least count rows remain. The result is valid until the next call.
-func (c *candidateSelector) takeCandidates(scanner *listScanner, count int, limit float32) (taken []candidate, threshold float32) {
-	taken, threshold = c.candidates[:0], limit
+func (c *candidateSelector) takeCandidates(estimates []float32, count int, limit float32) (taken []candidate, threshold float32) {
+	threshold, c.indexes, c.values = limit, c.indexes[:0], c.values[:0]
 	capacity := 2 * count
-	for start := 0; start < len(scanner.estimates); start += selectionStepSize {
-		estimates := scanner.estimates[start:min(start+selectionStepSize, len(scanner.estimates))]
-		c.indexes = ivf.AppendIndexesInRange(c.indexes[:0], estimates, -infinity, threshold)
-		for _, offset := range c.indexes {
-			if index := uint32(start) + offset; scanner.blocks[index/ivf.BlockRowCount].pendingRows>>(index%ivf.BlockRowCount)&1 != 0 {
-				taken = append(taken, candidate{estimates[offset], index})
-			}
+	for start := 0; start < len(estimates); start += selectionStepSize {
+		step, previousCount := estimates[start:min(start+selectionStepSize, len(estimates))], len(c.indexes)
+		threshold = ivf.FindThreshold(step, count, threshold)
+		c.indexes = ivf.AppendIndexesInRange(c.indexes, step, -infinity, threshold)
+		for index := previousCount; index < len(c.indexes); index++ {
+			c.indexes[index] += uint32(start)
+			c.values = append(c.values, estimates[c.indexes[index]])
 		}
-		if len(taken) >= capacity {
-			taken, threshold = keepLowest(taken, count)
-			capacity = 2 * len(taken)
+		if len(c.values) >= capacity {
+			threshold, capacity = c.lowerThreshold(count, threshold), 2*len(c.values)
 		}
 	}
-	if len(taken) > count {
-		taken, threshold = keepLowest(taken, count)
+	threshold, taken = c.lowerThreshold(count, threshold), c.candidates[:0]
+	for position, index := range c.indexes {
+		if c.values[position] <= threshold {
+			taken, estimates[index] = append(taken, newCandidate(c.values[position], index)), noEstimate
+		}
 	}
-	for _, row := range taken {
-		scanner.blocks[row.index/ivf.BlockRowCount].pendingRows &^= 1 << (row.index % ivf.BlockRowCount)
-	}
-	slices.SortFunc(taken, func(left, right candidate) int { return cmp.Compare(left.estimate, right.estimate) })
+	slices.Sort(taken)
 	c.candidates = taken
 	return taken, threshold
 }
 
-// keepLowest keeps the count lowest estimates, and all that equal the highest of them, which it also returns.
-func keepLowest(candidates []candidate, count int) (_ []candidate, threshold float32) {
-	partitionAt(candidates, count-1)
-	threshold = candidates[count-1].estimate
-	ties := slices.DeleteFunc(candidates[count:], func(row candidate) bool { return row.estimate > threshold })
-	return candidates[:count+len(ties)], threshold
-}
-
-// partitionAt is quickselect: it puts the candidate at index where a sort would, with no higher one before it.
-func partitionAt(candidates []candidate, index int) {
-	for start, last := 0, len(candidates)-1; start < last; {
-		pivot, up, down := candidates[index].estimate, start, last
-		for up <= down {
-			for candidates[up].estimate < pivot {
-				up++
-			}
-			for pivot < candidates[down].estimate {
-				down--
-			}
-			if up <= down {
-				candidates[up], candidates[down] = candidates[down], candidates[up]
-				up, down = up+1, down-1
-			}
-		}
-		if down < index {
-			start = up
-		}
-		if index < up {
-			last = down
-		}
+// lowerThreshold returns a threshold that about count of the collected values do not exceed.
+func (c *candidateSelector) lowerThreshold(count int, limit float32) float32 {
+	valueCount := len(c.values)
+	for len(c.values)%ivf.BlockRowCount != 0 {
+		c.values = append(c.values, noEstimate)
 	}
+	threshold := ivf.FindThreshold(c.values, count, limit)
+	c.values = c.values[:valueCount]
+	return threshold
 }

@@ -72,13 +72,13 @@ func (f *matchFinder) findMatches(ctx context.Context, count int) ([]match, erro
 			return f.matches[:min(count, len(f.matches))], nil
 		}
 		var taken []candidate
-		taken, f.completeThrough = f.selector.takeCandidates(&f.scanner, batchSize, limit)
+		taken, f.completeThrough = f.selector.takeCandidates(f.scanner.estimates, batchSize, limit)
 		f.newMatches = f.newMatches[:0]
 		for group := range slices.Chunk(taken, filterGroupSize) {
 			var rows [filterGroupSize]match
 			for index, row := range group {
-				block := &f.scanner.blocks[row.index/ivf.BlockRowCount]
-				rows[index] = match{reference: block.references[row.index%ivf.BlockRowCount], estimate: row.estimate, rank: block.rank}
+				block := &f.scanner.blocks[row.getIndex()/ivf.BlockRowCount]
+				rows[index] = match{reference: block.references[row.getIndex()%ivf.BlockRowCount], estimate: row.getEstimate(), rank: block.rank}
 			}
 			var err error
 			if f.newMatches, err = f.appendMatches(ctx, f.newMatches, rows[:len(group)]); err != nil {

@@ -28,8 +28,8 @@ type scannedBlock struct {
 	references *[ivf.BlockRowCount]reference
 	// rank is the index of the block's list in the query's probe order.
 	rank uint32
-	// pendingRows has a bit for each row that may match and has not been taken as a candidate.
-	pendingRows uint16
+	// selectableRows has a bit for each row that may match and is not one of ownRows.
+	selectableRows uint16
 }
 
 // blockRun is adjacent blocks of one page.
@@ -47,8 +47,9 @@ type listScanner struct {
 	filter     *attributeindex.SummaryFilter
 	probeCount int
 	blocks     []scannedBlock
-	estimates  []float32
-	// ownRows have the entry of the query itself. They are not pending in blocks.
+	// estimates is NaN for a row that is not selectable, or has been taken as a candidate.
+	estimates []float32
+	// ownRows have the entry of the query itself.
 	ownRows []reference
 
 	loadedLists [listGroupSize]loadedList
@@ -149,8 +150,8 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int) {
 }
 
 func (s *listScanner) takeOwnRows(scanned *scannedBlock, data []byte) {
-	own := s.query.MatchOwnEntry(data) & scanned.pendingRows
-	for scanned.pendingRows &^= own; own != 0; own &= own - 1 {
+	own := s.query.MatchOwnEntry(data) & scanned.selectableRows
+	for scanned.selectableRows &^= own; own != 0; own &= own - 1 {
 		s.ownRows = append(s.ownRows, scanned.references[bits.TrailingZeros16(own)])
 	}
 }
@@ -170,5 +171,10 @@ func (s *listScanner) estimateRuns(probes []ivf.Probe) {
 		count := len(run.data) / blockSize * ivf.BlockRowCount
 		s.query.EstimateBlocks(probes[run.rank], run.data, output[:count])
 		output = output[count:]
+	}
+	for index := start / ivf.BlockRowCount; index < len(s.blocks); index++ {
+		for rows := ^s.blocks[index].selectableRows; rows != 0; rows &= rows - 1 {
+			s.estimates[index*ivf.BlockRowCount+bits.TrailingZeros16(rows)] = noEstimate
+		}
 	}
 }
