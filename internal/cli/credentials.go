@@ -20,9 +20,16 @@ func newCredentialsCommand() *cobra.Command {
 	outputDirectory := command.Flags().String("output-dir", "", "directory of the credentials (required)")
 	hosts := command.Flags().StringSlice("hosts", nil, "DNS names and IP addresses at which clients reach the gateways, besides loopback (default: unchanged)")
 	validity := command.Flags().Duration("validity", 365*24*time.Hour, "lifetime of the node and gateway certificates")
+	rotationStep := command.Flags().String("rotate-authority", "",
+		"step of replacing the certificate authority: add, switch, then remove; distribute the files after each")
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		bundle := security.Bundle(*outputDirectory)
+		if *rotationStep != "" {
+			if err := bundle.RotateAuthority(*rotationStep); err != nil {
+				return fmt.Errorf("--rotate-authority: %w", err)
+			}
+		}
 		if err := bundle.Generate(*hosts, *validity); err != nil {
 			return err
 		}

@@ -63,6 +63,14 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		config: config, security: policy, lock: lock, stopping: make(chan struct{}),
 		ports: portAllocator{dataDirectory: config.DataDirectory, locks: map[int]net.Listener{}},
 	}
+	if policy.IsEnabled() {
+		reloadContext, stopReloading := context.WithCancel(context.Background())
+		go policy.ReloadPeriodically(reloadContext, config.Logger)
+		go func() {
+			<-c.stopping
+			stopReloading()
+		}()
+	}
 	if err = c.startAllNodes(ctx); err == nil {
 		err = c.completeStart(ctx)
 	}

@@ -64,6 +64,9 @@ type Member struct {
 	Server *etcdserver.EtcdServer
 	// ClientAddress is the address of the client listener.
 	ClientAddress string
+	// AuthoritiesChanged is closed when the member must be restarted to trust the current certificate authorities.
+	// etcd reads them once, and has no hook for the TLS settings of its peer connections.
+	AuthoritiesChanged <-chan struct{}
 
 	etcd         *embed.Etcd
 	clientServer *grpc.Server
@@ -80,6 +83,7 @@ func Start(config Config) (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("etcd client address: %w", err)
 	}
+	authoritiesChanged := config.Security.WatchAuthorities()
 	etcd, err := embed.StartEtcd(config.buildEmbedConfig())
 	if err != nil {
 		listener.Close()
@@ -91,7 +95,7 @@ func Start(config Config) (*Member, error) {
 		etcd.Close()
 		return nil, err
 	}
-	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), etcd: etcd}
+	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd}
 	member.clientServer = v3rpc.Server(etcd.Server, nil, nil, append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall))...)
 	if config.RegisterServices != nil {
 		config.RegisterServices(member.clientServer)
@@ -111,6 +115,16 @@ func (m *Member) admitCall(ctx context.Context, call *tap.Info) (context.Context
 		return nil, status.Error(codes.Unavailable, "the meta node has not verified its data yet")
 	}
 	return ctx, nil
+}
+
+// GetRank returns the number of members with a lower ID.
+func (m *Member) GetRank() (rank int) {
+	for _, member := range m.Server.Cluster().Members() {
+		if member.ID < m.Server.MemberID() {
+			rank++
+		}
+	}
+	return rank
 }
 
 // Close transfers etcd leadership, if the member has it, and stops the member.

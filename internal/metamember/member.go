@@ -28,12 +28,15 @@ const (
 	requestTimeout = 2 * time.Second
 	// waitLogInterval limits how often a wait is logged.
 	waitLogInterval = 10 * time.Second
+	// restartStagger separates the restarts of members whose authorities change together, to keep the quorum.
+	restartStagger = 3 * time.Second
 )
 
 var (
 	// errMustRejoin marks evidence, found while etcd ran, that its data must not be used again.
-	errMustRejoin  = errors.New("the etcd member is unusable")
-	errEtcdStopped = fmt.Errorf("%w: it stopped, as it does when it is removed from the cluster", errMustRejoin)
+	errMustRejoin         = errors.New("the etcd member is unusable")
+	errEtcdStopped        = fmt.Errorf("%w: it stopped, as it does when it is removed from the cluster", errMustRejoin)
+	errAuthoritiesChanged = errors.New("the certificate authorities have changed")
 )
 
 // Config configures a Member.
@@ -79,8 +82,8 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	return m, nil
 }
 
-// Maintain announces sync counters, defragments, and rejoins after a removal or a corruption, until ctx ends.
-// It calls setReady with false before each rejoin and with true after it.
+// Maintain announces sync counters, defragments, and rejoins after a removal, a corruption or a change of the
+// certificate authorities, until ctx ends. It calls setReady with false before each rejoin and with true after it.
 func (m *Member) Maintain(ctx context.Context, setReady func(bool)) (err error) {
 	for err == nil {
 		err = m.runWhileEtcdRuns(ctx, m.monitorVoter)
@@ -112,13 +115,21 @@ func (m *Member) stopEtcd() {
 	}
 }
 
-// rejoinAfterFault restarts the member for as long as err is errMustRejoin, and returns any other result.
+// rejoinAfterFault restarts the member for as long as err asks for that, and returns any other result.
 func (m *Member) rejoinAfterFault(ctx context.Context, err error) error {
-	for errors.Is(err, errMustRejoin) {
+	for {
+		inspect := m.inspectDisk
+		switch {
+		case errors.Is(err, errMustRejoin):
+			inspect = func(context.Context) (diskCondition, error) { return diskUnusable, err }
+		case errors.Is(err, errAuthoritiesChanged):
+			m.config.Logger.Info("restarting the etcd member", "reason", err)
+		default:
+			return err
+		}
 		m.stopEtcd()
-		err = m.startVoter(ctx, func(context.Context) (diskCondition, error) { return diskUnusable, err })
+		err = m.startVoter(ctx, inspect)
 	}
-	return err
 }
 
 func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (diskCondition, error)) error {
@@ -196,21 +207,25 @@ func (m *Member) checkCaughtUp(ctx context.Context) error {
 	return m.GetEtcd().Server.LinearizableReadNotify(ctx)
 }
 
-// runWhileEtcdRuns cancels task if etcd stops by itself, and then returns errEtcdStopped.
+// runWhileEtcdRuns cancels task if etcd stops by itself or must restart, and then returns errEtcdStopped or errAuthoritiesChanged.
 func (m *Member) runWhileEtcdRuns(ctx context.Context, task func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stopping := m.GetEtcd().Server.StoppingNotify()
+	etcd := m.GetEtcd()
 	go func() {
 		select {
-		case <-stopping:
+		case <-etcd.Server.StoppingNotify():
 			cancel(errEtcdStopped)
+		case <-etcd.AuthoritiesChanged:
+			if wait.Sleep(ctx, time.Duration(etcd.GetRank())*restartStagger) == nil {
+				cancel(errAuthoritiesChanged)
+			}
 		case <-ctx.Done():
 		}
 	}()
 	err := task(ctx)
-	if errors.Is(context.Cause(ctx), errEtcdStopped) {
-		return errEtcdStopped
+	if cause := context.Cause(ctx); errors.Is(cause, errEtcdStopped) || errors.Is(cause, errAuthoritiesChanged) {
+		return cause
 	}
 	return err
 }

@@ -23,6 +23,8 @@ const (
 // credentials is the immutable content of a security directory.
 type credentials struct {
 	authorities *x509.CertPool
+	// authoritiesReplaced is closed once credentials with other authorities are in force.
+	authoritiesReplaced chan struct{}
 	// gateway is nil if its file does not exist.
 	node, gateway []tls.Certificate
 	expiry        time.Time
@@ -38,7 +40,7 @@ func readCredentials(directory string) (*credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &credentials{authorities: authorities, node: []tls.Certificate{node}}
+	c := &credentials{authorities: authorities, authoritiesReplaced: make(chan struct{}), node: []tls.Certificate{node}}
 	if gateway, err := readKeyPair(filepath.Join(directory, gatewayFile)); err == nil {
 		c.gateway, chain = []tls.Certificate{gateway}, append(chain, gateway.Leaf)
 	} else if !errors.Is(err, fs.ErrNotExist) {

@@ -76,10 +76,11 @@ func (b Bundle) Generate(hosts []string, validity time.Duration) error {
 	if err != nil {
 		return err
 	}
+	if err := b.writeTrustedAuthorities(); err != nil {
+		return err
+	}
 	node := &x509.Certificate{Subject: pkix.Name{CommonName: NodeName}, DNSNames: []string{NodeName}, ExtKeyUsage: nodeUsages}
 	return errors.Join(
-		disk.ReplaceFile(b.GetAuthorityPath(), encodeCertificate(authority.Leaf.Raw)),
-		disk.ReplaceFile(filepath.Join(b.GetNodeDirectory(), authorityFile), encodeCertificate(authority.Leaf.Raw)),
 		writeKeyPair(filepath.Join(b.GetNodeDirectory(), nodeFile), node, validity, &authority),
 		writeKeyPair(filepath.Join(b.GetNodeDirectory(), gatewayFile), gateway, validity, &authority),
 		b.createMissingAPIKey(Read), b.createMissingAPIKey(Write), b.createMissingAPIKey(Admin),
@@ -101,21 +102,24 @@ func newGatewayTemplate(hosts []string) (*x509.Certificate, error) {
 }
 
 func (b Bundle) readOrCreateAuthority() (tls.Certificate, error) {
-	path := filepath.Join(string(b), "ca.pem")
+	path := b.getPath(currentAuthorityFile)
 	if authority, err := readKeyPair(path); !errors.Is(err, fs.ErrNotExist) {
 		return authority, err
 	}
 	if _, err := os.Stat(filepath.Join(b.GetNodeDirectory(), authorityFile)); err == nil {
 		return tls.Certificate{}, fmt.Errorf("%s does not exist; restore it to renew these credentials, or use an empty directory", path)
 	}
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "veclog authority " + rand.Text()[:8]},
-		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
-	}
-	if err := writeKeyPair(path, template, authorityValidity, nil); err != nil {
+	if err := createAuthority(path); err != nil {
 		return tls.Certificate{}, err
 	}
 	return readKeyPair(path)
+}
+
+func createAuthority(path string) error {
+	return writeKeyPair(path, &x509.Certificate{
+		Subject: pkix.Name{CommonName: "veclog authority " + rand.Text()[:8]},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}, authorityValidity, nil)
 }
 
 // writeKeyPair writes a new private key with its certificate, which is self-signed if issuer is nil.

@@ -100,13 +100,30 @@ func (p Policy) ReloadPeriodically(ctx context.Context, logger *slog.Logger) {
 		case <-ticks:
 		}
 		if loaded, err := readCredentials(p.config.Directory); err == nil {
-			p.credentials.Store(loaded)
+			p.replaceCredentials(loaded)
 			lastMessage = ""
 		} else if err.Error() != lastMessage {
 			lastMessage = err.Error()
 			logger.Error("credentials were not reloaded; the previous certificates and API keys stay in force", "error", err)
 		}
 	}
+}
+
+func (p Policy) replaceCredentials(loaded *credentials) {
+	if previous := p.credentials.Load(); previous.authorities.Equal(loaded.authorities) {
+		loaded.authoritiesReplaced = previous.authoritiesReplaced
+	} else {
+		defer close(previous.authoritiesReplaced)
+	}
+	p.credentials.Store(loaded)
+}
+
+// WatchAuthorities returns a channel that is closed when the trusted authorities next change, or nil without TLS.
+func (p Policy) WatchAuthorities() <-chan struct{} {
+	if !p.IsEnabled() {
+		return nil
+	}
+	return p.credentials.Load().authoritiesReplaced
 }
 
 // ResolveListenAddress resolves address, and returns an error if listening on it is not permitted.
