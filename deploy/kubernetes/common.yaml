@@ -30,10 +30,14 @@ spec:
             - name: VECLOG_ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            - name: POD_IP
+              valueFrom:
+                fieldRef: {fieldPath: status.podIP}
             - {name: VECLOG_DATA_DIR, value: /data}
             - {name: VECLOG_SECURITY_DIR, value: /credentials}
             - {name: VECLOG_LISTEN_ADDRESS, value: ":7402"}
-            - {name: VECLOG_ADVERTISE_ADDRESS, value: "$(VECLOG_NAME).veclog-nodes:7402"}
+            # Other nodes learn a new address from the metadata at once, whereas DNS caches keep the old one for 30 s.
+            - {name: VECLOG_ADVERTISE_ADDRESS, value: "[$(POD_IP)]:7402"}
             - {name: VECLOG_ADMIN_ADDRESS, value: ":7403"}
             - name: VECLOG_META_ENDPOINTS
               value: veclog-meta-0.veclog-nodes:7410,veclog-meta-1.veclog-nodes:7410,veclog-meta-2.veclog-nodes:7410
@@ -42,6 +46,7 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: admin, scheme: HTTPS}
             periodSeconds: 2
+            timeoutSeconds: 3
           livenessProbe:
             httpGet: {path: /healthz, port: admin, scheme: HTTPS}
             timeoutSeconds: 5

@@ -13,7 +13,8 @@ spec:
     spec:
       containers:
         - name: veclog
-          args: [node, meta, "--etcd-client-address=:7410", "--etcd-peer-address=:7411"]
+          # etcd needs a stable host. The pod turns ready once every node resolves it to the new address.
+          args: [node, meta, "--advertise-address=$(VECLOG_NAME).veclog-nodes:7402", "--etcd-client-address=:7410", "--etcd-peer-address=:7411"]
           resources:
             requests: {cpu: "1"}
             limits: {memory: 2Gi}
@@ -114,6 +115,10 @@ spec:
       containers:
         - name: veclog
           args: [node, gateway, "--http-address=:7400", "--grpc-address=:7401"]
+          # The service keeps sending new connections for a moment after the pod is deleted.
+          lifecycle:
+            preStop:
+              sleep: {seconds: 5}
           resources:
             requests: {cpu: "2"}
             limits: {memory: 4Gi}

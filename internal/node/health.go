@@ -60,7 +60,7 @@ func (r *Runtime) runReadinessChecks(ctx context.Context) error {
 // ReportUnreachableNodes adds to the observations which nodes of roles do not answer this node.
 func (r *Runtime) ReportUnreachableNodes(roles ...string) {
 	r.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
-		names := r.listLiveNodes(func(role string) bool { return slices.Contains(roles, role) })
+		names := r.listLiveNodes(roles...)
 		return &nodepb.NodeHealth{UnreachableNodes: selectConcurrently(names, func(name string) bool {
 			connection, err := r.Connect(name)
 			return err != nil || !rpc.PingNode(ctx, connection)
@@ -80,10 +80,11 @@ func (r *Runtime) ReportObjectStore(probe func(context.Context) error) {
 	})
 }
 
-func (r *Runtime) listLiveNodes(isRoleSelected func(role string) bool) (names []string) {
+// listLiveNodes selects all roles if none is given.
+func (r *Runtime) listLiveNodes(roles ...string) (names []string) {
 	snapshot := r.Catalog.Snapshot()
 	for name, registration := range snapshot.Nodes {
-		if snapshot.LiveNodes[name] && isRoleSelected(registration.Role) {
+		if snapshot.LiveNodes[name] && (len(roles) == 0 || slices.Contains(roles, registration.Role)) {
 			names = append(names, name)
 		}
 	}

@@ -84,7 +84,7 @@ func Open(config Config) (*Runtime, error) {
 		Logger:   slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", config.Name),
 		Registry: prometheus.NewRegistry(),
 	}
-	r.Server = grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(func() rpc.Identity { return r.GetIdentity(r.Name) }))...)
+	r.Server = grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(func() rpc.Identity { return r.GetIdentity(r.Name) })...)...)
 	r.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r.Metrics = promauto.With(r.Registry)
 	if config.FaultInjection {
@@ -196,6 +196,7 @@ func (r *Runtime) ServeUnready() error {
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 		AddressGeneration: r.AddressGeneration, MemoryLimitBytes: int64(r.MemoryLimit), FeatureVersion: uint32(feature.Latest),
 	})
+	r.delayReadinessUntilResolved(registration)
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)
 	return nil
 }

@@ -1,8 +1,10 @@
 package rpc
 
 import (
+	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -11,12 +13,14 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/tcp"
 )
 
 func startServer(t *testing.T, identity Identity) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := grpc.NewServer(RejectMisdirectedCalls(func() Identity { return identity }))
+	server := grpc.NewServer(RejectMisdirectedCalls(func() Identity { return identity })...)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -32,6 +36,19 @@ func TestCallReachesOnlyTheNamedNode(t *testing.T) {
 		_, err = grpc_health_v1.NewHealthClient(connection).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{}, grpc.WaitForReady(true))
 		require.Equal(t, expected, status.Code(err), identity)
 	}
+}
+
+func TestMisdirectedConnectionLooksTheHostUpAgain(t *testing.T) {
+	identity := Identity{"a", "log-0"}
+	lookups := make(chan string, 2)
+	lookups <- startServer(t, Identity{"a", "log-1"})
+	lookups <- startServer(t, identity)
+	pool := NewPool(grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return tcp.Dial(ctx, <-lookups) }))
+	defer pool.Close()
+	connection, err := pool.Get(identity, "log-0.test:7402")
+	require.NoError(t, err)
+	require.False(t, PingNode(t.Context(), connection))
+	require.Eventually(t, func() bool { return PingNode(t.Context(), connection) }, time.Minute, 10*time.Millisecond)
 }
 
 func TestAddressChangeClosesThePreviousConnection(t *testing.T) {
