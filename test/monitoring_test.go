@@ -23,7 +23,10 @@ func TestAlertRulesUseExportedMetricsAndHaveRunbooks(t *testing.T) {
 	require.NoError(t, err)
 	manual, err := os.ReadFile("../docs/monitoring.md")
 	require.NoError(t, err)
+	ruleTests, err := os.ReadFile("../deploy/prometheus/alerts_test.yml")
+	require.NoError(t, err)
 	for _, alert := range regexp.MustCompile(`Veclog\w+`).FindAllString(string(rules), -1) {
+		require.Contains(t, string(ruleTests), "- alertname: "+alert+"\n", "no test makes the alert fire")
 		require.Contains(t, string(manual), "### "+alert+"\n")
 	}
 

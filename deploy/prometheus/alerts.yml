@@ -1,7 +1,16 @@
 # docs/monitoring.md has the runbook of each alert. Scrape each cluster as one job.
+# A range needs two samples, so each spans at least three of Prometheus's default scrape intervals (1 minute).
 groups:
   - name: veclog
     rules:
+      - alert: VeclogClusterDown
+        # Every node exports this metric. The last term covers a cluster that has not been scraped for a week, or ever.
+        expr: (count by (job) (last_over_time(veclog_memory_limit_bytes[7d])) unless count by (job) (veclog_memory_limit_bytes)) or absent(last_over_time(veclog_memory_limit_bytes[7d]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of the cluster can be scraped"
+          runbook: docs/monitoring.md#veclogclusterdown
       - alert: VeclogNodeDown
         expr: max by (job, node, role) (veclog_cluster_node_live) == 0
         for: 1m
@@ -44,15 +53,15 @@ groups:
           summary: "No replica move has finished for 30 minutes"
           runbook: docs/monitoring.md#veclogmovesstuck
       - alert: VeclogWritesRefused
-        expr: sum by (job, reason) (rate(veclog_log_refused_rows_total[1m])) > 0
-        for: 2m
+        expr: sum by (job, reason) (rate(veclog_log_refused_rows_total[3m])) > 0
+        for: 3m
         labels: {severity: critical}
         annotations:
           summary: "Log nodes refuse writes: {{ $labels.reason }}"
           runbook: docs/monitoring.md#veclogwritesrefused
       - alert: VeclogRequestsFailing
-        expr: sum by (job, method) (rate(veclog_gateway_request_errors_total{code=~"Unavailable|DeadlineExceeded|ResourceExhausted|Internal"}[2m])) > 0.01 * sum by (job, method) (rate(veclog_gateway_request_duration_seconds_count[2m]))
-        for: 2m
+        expr: sum by (job, method) (rate(veclog_gateway_request_errors_total{code=~"Unavailable|DeadlineExceeded|ResourceExhausted|Internal"}[3m])) > 0.01 * sum by (job, method) (rate(veclog_gateway_request_duration_seconds_count[3m]))
+        for: 3m
         labels: {severity: critical}
         annotations:
           summary: "Over 1% of {{ $labels.method }} calls fail"
@@ -64,6 +73,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 10 GiB of free disk"
           runbook: docs/monitoring.md#vecloglogdisklow
+      - alert: VeclogLogDiskHung
+        expr: veclog_log_pending_write_seconds > 10
+        labels: {severity: critical}
+        annotations:
+          summary: "A disk write of {{ $labels.instance }} hangs"
+          runbook: docs/monitoring.md#vecloglogdiskhung
       - alert: VeclogLogPeersUnstable
         expr: increase(veclog_log_peer_failures_total[15m]) > 10
         labels: {severity: warning}
@@ -71,7 +86,7 @@ groups:
           summary: "{{ $labels.instance }} keeps losing its log peers"
           runbook: docs/monitoring.md#vecloglogpeersunstable
       - alert: VeclogFlushFailing
-        expr: rate(veclog_flush_failures_total[2m]) > 0
+        expr: rate(veclog_flush_failures_total[3m]) > 0
         for: 3m
         labels: {severity: critical}
         annotations:

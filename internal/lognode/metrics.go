@@ -43,6 +43,8 @@ func registerMetrics(n *logNode) metrics {
 		func() float64 { return float64(n.store.GetIdentity().SyncCounter) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "veclog_log_copied_bytes_total", Help: "Bytes rewritten in order to release old WAL files."},
 		func() float64 { return float64(n.store.GetUsage().CopiedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "veclog_log_pending_write_seconds", Help: "Age of the WAL write in progress, or 0 if there is none."},
+		func() float64 { return n.store.GetUsage().WriteDuration.Seconds() })
 	registerGauge("veclog_log_disk_generation", "Ordinal of this node's disk. It rises when an empty, old or corrupt disk is replaced.",
 		func() int64 { return int64(n.disk.Generation) })
 	registerGauge("veclog_log_led_groups", "Raft groups that this node leads.", n.leaderLoad.ledGroupCount.Load)

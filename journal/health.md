@@ -1,0 +1,48 @@
+# Health from what users get
+
+## Problem
+
+The status asked only whether nodes answered and whether shards had a leader, a flush node and fresh replicas. It said
+"healthy" while every insert was refused, every upload failed, or a log node's disk hung. That node's `/readyz` was also 200, so
+an operator would stop a second one. A stopped node, in turn, made one line for itself and more for every collection.
+
+## Where to measure
+
+| Option | Verdict |
+|---|---|
+| Nodes publish their state in etcd | Not built: it costs writes on an idle cluster, and is lost with the meta nodes |
+| The gateway compares two samples of the counters | Not built: a single `veclog status` has no earlier sample |
+| A canary collection | Not built: it writes all the time, and misses limits of other collections |
+| Nodes measure when a status request arrives | Chosen. No timer is added. A successful call adds one atomic increment |
+
+Passive counts are not enough. An idle WAL never touches a hung disk, and a query node may not read the object store for
+hours, so both have a probe. The disk probe has its own file, because an extra fsync of a WAL file could consume a write error
+that the WAL must see. `/readyz` runs it at most every 5 s, which is the only cost on an idle cluster, and only if something polls `/readyz`.
+
+A refusal is reported from the leader's state, so it outlasts the traffic. Checking a record of size zero would not do: usage
+stops just below a limit. The leader therefore keeps the size that it last refused.
+
+The leader's own `caughtUp` flag means "within one tick", which would flap under load. The report instead fixes the commit index
+and gives followers 0.5 s to reach it.
+
+## One problem per cause
+
+`health.FindProblems` separates faults (of one node) from impacts (on shards and calls), and attributes each impact to the faults of
+the nodes involved. Broken links are covered greedily by the nodes with the most of them. A property test stops 500 random sets of nodes and
+requires exactly one problem for each.
+
+`optional` fields would have expressed unknown values, but they change the Go field types and drop keys from the JSON, which
+breaks existing programs. `unknown_values` lists the names instead.
+
+## Checks
+
+A 150 s chaos run with 95 faults of up to 6 s passed with the assertions, on a shared machine. Overlapping faults can name a node for
+another reason, so `--fault-roles` with one role is the stricter form.
+
+The first upload test waited in vain: its fault rule matched `.parquet`, and segments end in `.arrow`.
+
+## Alerts
+
+`rate(x[1m])` has one sample at the default scrape interval, and so no value. The ranges are now 3 minutes, with a `for` of 3
+minutes so that a single increment does not fire. Every alert depended on a live exporter. `VeclogClusterDown` compares a metric with its own
+past instead of using `up`, because the job's name is the operator's choice.
