@@ -3,7 +3,7 @@
 ## Problem
 
 100 empty collections of 256 shards used 4.7 cores on a shared 32-core machine, against 0.28 with none and 0.39 with one. The target is 0.5.
-Nothing limited their number either. All runs below are single, 10 s long, with a load average between 20 and 110.
+Nothing limited their number either. All runs below are single, 10 s long, with a load average between 20 and 170.
 
 | Role | Cores | Where, from a profile |
 |---|---|---|
@@ -39,7 +39,7 @@ Two first designs were wrong, and were found by reasoning before they were built
 |---|---|
 | The log client reconciles only after an event, and the spiller waits for a signal | No collections: 0.28 to 0.16 core. Flush nodes: 0.085 to 0.003 each |
 | An idle Raft group ticks every 3 s | Not isolated. Full quiescence was again rejected, because a lost wake-up would then stop a group instead of delaying it |
-| No maintenance for a group with an empty log and empty retry tables | It was 19% of a log node's profile |
+| An idle group's maintenance runs every 12 s | At 3 s it was 15-19% of a log node's profile. Skipping it only for groups with empty retry tables did nothing for five minutes after a write |
 | No listing of a new, empty shard's objects after the grace period | Listings were 0.11 core per flush node in a run with rows, where they remain, once after a seal and then hourly |
 | One goroutine per query shard instead of three | 25 to 17 KiB of resident memory per shard |
 
@@ -47,11 +47,13 @@ Two first designs were wrong, and were found by reasoning before they were built
 
 | Collections | All | log, each | query, each | flush, each |
 |---|---|---|---|---|
-| 0 | 0.17 | 0.013 | 0.013 | 0.003 |
-| 1 | 0.25 | 0.034 | 0.021 | 0.002 |
-| 105 | 0.36 | 0.063 | 0.025 | 0.003 |
+| 0 | 0.15 | 0.011 | 0.011 | 0.004 |
+| 1 | 0.21 | 0.030 | 0.017 | 0.002 |
+| 100 | 0.30 | 0.050 | 0.021 | 0.006 |
 
-What still grows is the term check, per log group and not per shard: about 0.1 core per 1,200 groups, mostly cache misses. A per-node counter of term changes
+Before the last change to maintenance, 105 empty collections used 0.36, and 100 with 1,000 rows each used 0.43, two minutes after their last write.
+
+What still grows is the term check, per log group and not per shard: about 0.06 core per 1,200 groups, mostly cache misses. A per-node counter of term changes
 would remove it, at the price of a third proof on the path of a promise. It was not built.
 
 `veclog bench peak` ran with and without these changes at the same time, seven times. Log nodes used 1.37-2.50 cores without and 1.37-2.48 with them. The

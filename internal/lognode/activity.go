@@ -10,11 +10,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
-// An idle group gets only one slow tick in ticksPerIdleTick, which spreads out its heartbeats and its maintenance.
+// An idle group gets only one slow tick in ticksPerIdleTick, which spreads out its heartbeats.
 // It is never suspended entirely, so a missed activation only delays work (journal/idle-collections.md).
 const (
 	// ticksPerIdleTick is well below the election timeout of a follower that is still active.
 	ticksPerIdleTick = 6 * ticksPerSlowTick
+	// ticksPerIdleMaintenance delays only the end of the retention time and the expiry of retry entries.
+	ticksPerIdleMaintenance = 4 * ticksPerIdleTick
 	// activeTicks is the time from the last event until a group is idle.
 	activeTicks = 20
 	// peerChangeActiveDuration exceeds the longest election timeout, which backs up the failure detector.

@@ -57,13 +57,11 @@ type group struct {
 	appliedBytes int64
 	clock        logClock
 	// marks is never empty. marks[0] is at the index through which the log is truncated.
-	marks []mark
-	// drainedIndex is the last appliedIndex at which the log and the retry tables were empty, so that no maintenance was left.
-	drainedIndex uint64
-	proposals    proposalQueue
-	election     electionState
-	transfer     transferState
-	activity     activityState
+	marks     []mark
+	proposals proposalQueue
+	election  electionState
+	transfer  transferState
+	activity  activityState
 	// queuedBytes is the size of the records that have positions and are not applied.
 	queuedBytes int64
 	// pinned is the log after the last flushed mark, as of the last maintenance.

@@ -104,9 +104,6 @@ func chooseTruncation(marks []mark, now time.Time, marginBytes int64, marginTime
 
 // runMaintenance follows the checkpoints, expires retry entries and truncates the log.
 func (g *group) runMaintenance() {
-	if g.appliedIndex == g.drainedIndex {
-		return
-	}
 	if g.appliedIndex > g.getLastMark().index {
 		g.addMark()
 		g.marks = thinMarks(g.marks, g.getMarkBytes())
@@ -126,8 +123,6 @@ func (g *group) runMaintenance() {
 	g.setPinnedLog(g.stampFlushedMarks())
 	if err := g.truncateLog(); err != nil {
 		g.abort(err)
-	} else if len(g.marks) == 1 && g.retryEntryCount == 0 {
-		g.drainedIndex = g.appliedIndex
 	}
 }
 

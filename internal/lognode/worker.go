@@ -128,13 +128,14 @@ func (w *worker) runRound(now time.Time, output *roundOutput) time.Time {
 func (w *worker) tickGroups() {
 	w.tickCount++
 	slow := w.tickCount%ticksPerSlowTick == 0
-	includesIdleGroups := w.tickCount%ticksPerIdleTick == 0 || w.node.areAllGroupsActive()
+	areAllActive := w.node.areAllGroupsActive()
 	for _, g := range w.groups {
-		if g.collection.frozen.Load() || !g.updateActivity() && !includesIdleGroups {
+		isActive := g.updateActivity() || areAllActive
+		if g.collection.frozen.Load() || !isActive && w.tickCount%ticksPerIdleTick != 0 {
 			continue
 		}
 		g.tick(slow)
-		if slow && !g.isClosed() {
+		if slow && !g.isClosed() && (isActive || w.tickCount%ticksPerIdleMaintenance == 0) {
 			g.runMaintenance()
 		}
 	}

@@ -14,7 +14,7 @@ type StallDetector struct {
 	isStalled    bool
 }
 
-// RecordCheckpoint is called periodically while the shard has a backlog.
+// RecordCheckpoint is called periodically, and rarely while the shard is idle.
 func (d *StallDetector) RecordCheckpoint(now time.Time, checkpoint, head uint64, sealInterval time.Duration) {
 	if checkpoint > d.checkpoint || checkpoint >= head || !d.hasBacklog {
 		d.checkpoint, d.progressTime = checkpoint, now
