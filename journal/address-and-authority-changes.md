@@ -21,6 +21,9 @@ server closes any connection that carries a misdirected call.
 The test gives each node its own hosts file in a mount namespace, and restarts one node of every role at once. Its first
 run hung because Linux sends the parent-death signal when the forking thread ends, and other tests end threads.
 
+With `-dns-cache-duration 30s` on a shared machine, no request failed in three rounds of restarts. The slowest insert and search together
+took 166 ms when all nodes advertised names, and 154 ms with the manifests' settings.
+
 Kubernetes cannot order the updates of several StatefulSets, so they use `OnDelete` and a script.
 
 ## A new certificate authority

@@ -74,8 +74,11 @@ func TestBrokenLinksAndStoppedNodesAreOneProblemEach(t *testing.T) {
 	cluster.PartitionNodes("log-2", "log-0")
 	cluster.PartitionNodes("log-2", "log-1")
 	waitForProblems(t, cluster, "^warning log-2: .*no working link with log-0, log-1.*2 of 3 replicas")
+	waitForReadiness(t, cluster, "log-2", http.StatusServiceUnavailable)
+	waitForReadiness(t, cluster, "log-0", http.StatusOK)
 	cluster.ClearFaults()
 	waitForProblems(t, cluster)
+	waitForReadiness(t, cluster, "log-2", http.StatusOK)
 
 	cluster.KillNodes("log-0", "log-1")
 	waitForProblems(t, cluster, "^critical log-0: .*writes fail.*reads fail", "^critical log-1: ")
@@ -124,4 +127,13 @@ func TestFailedCallsAreAProblem(t *testing.T) {
 	require.Error(t, err)
 	waitForProblems(t, cluster, `^critical query-0: .*reads fail.*Count calls failed`)
 	require.Regexp(t, `test +8 +unknown +0 +unknown\n`, waitForOutput(t, cluster, "Problem:", 1, "status"))
+}
+
+func TestIndexThatCannotBeBuiltIsAProblem(t *testing.T) {
+	d := startIndexDriver(t, buildIndexConfig(1), client.Collection{ShardCount: 2})
+	d.cluster.AddFaults("query", faults.Rule{Point: objectstore.FaultGet, Subject: "/index/", Action: faults.Fail})
+	d.InsertKeys(0, 2*trainingRowCount)
+	waitForProblems(t, d.cluster, "^warning query-0: .*cannot build the index of collection test: .*injected fault.*slower$")
+	d.cluster.ClearFaults()
+	waitForProblems(t, d.cluster)
 }

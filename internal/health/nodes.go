@@ -56,12 +56,12 @@ func (d *diagnosis) describeFault(node Node) string {
 		return "cannot write to its disk: " + disk.Error
 	case hasDiskFault(node):
 		return "has a slow or hung disk: a write has taken " + formatDuration(disk.DurationNs)
+	case node.LoadError != "":
+		return "cannot load " + node.LoadError
 	case store.GetError() != "":
 		return "cannot use the object store: " + store.Error
 	case hasStorageFault(node):
 		return "has waited " + formatDuration(store.DurationNs) + " for one request to the object store"
-	case node.LoadError != "":
-		return "cannot load " + node.LoadError
 	case d.MetadataError != "":
 		// Every remaining cause follows from a failure of the meta nodes.
 		return ""

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/health"
 	"github.com/gunnarsen-visual/veclog/internal/health/sensor"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
 	"github.com/gunnarsen-visual/veclog/internal/wait"
 	"github.com/gunnarsen-visual/veclog/internal/wal"
@@ -39,12 +40,24 @@ func (n *logNode) registerHealthChecks() {
 		}
 		return nil
 	})
+	n.runtime.AddReadinessCheck(n.checkQuorums)
 	n.runtime.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
 		return &nodepb.NodeHealth{Disk: measureDisk(ctx, statusProbeInterval)}
 	})
 	n.runtime.AddHealthReporter(func(ctx context.Context) *nodepb.NodeHealth {
 		return &nodepb.NodeHealth{LogGroups: n.inspectLedGroups(ctx), UnreachableNodes: n.listUnavailablePeers()}
 	})
+}
+
+// checkQuorums fails once a replica has had no leader for longer than an election takes, as on a node that is cut off.
+func (n *logNode) checkQuorums(ctx context.Context) error {
+	leaderless, err := collectFromGroups(ctx, n, func(g *group) (struct{}, bool) {
+		return struct{}{}, g.lacksLeader() && !g.isCatchingUp() && !g.collection.frozen.Load()
+	})
+	if len(leaderless) > 0 {
+		return node.ErrNoQuorum
+	}
+	return err
 }
 
 // writeProbeFile reveals a hung disk while the WAL is idle. Syncing a WAL file instead could consume the error

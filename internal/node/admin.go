@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -12,10 +13,16 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/security"
 )
 
-const adminHeaderTimeout = 10 * time.Second
+const (
+	adminHeaderTimeout = 10 * time.Second
+	unreadyPrefix      = "not ready: "
+)
 
-// NoQuorumMessage is the body of /readyz while Runtime.LacksQuorum is set.
-const NoQuorumMessage = "not ready: a log group has no quorum"
+// ErrNoQuorum is the result of a readiness check of a log node that cannot serve without other nodes or a recovery.
+var ErrNoQuorum = errors.New("a log group has no quorum")
+
+// NoQuorumMessage is the body of /readyz for ErrNoQuorum, and while Runtime.LacksQuorum is set.
+var NoQuorumMessage = unreadyPrefix + ErrNoQuorum.Error()
 
 // serveAdmin starts the HTTP server of metrics, health checks and profiles.
 func (r *Runtime) serveAdmin() error {
@@ -53,7 +60,7 @@ func (r *Runtime) serveReadiness(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	if err := r.runReadinessChecks(request.Context()); err != nil {
-		http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
+		http.Error(writer, unreadyPrefix+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(writer, "ok")
