@@ -23,6 +23,8 @@ const (
 	minProbeGrowth = 1.25
 	// minRescoringStep is large enough to overlap the cache misses of the vectors.
 	minRescoringStep = 16
+	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.
+	ownRescoringStep = 256
 )
 
 // Query is one search.
@@ -82,7 +84,9 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 	// These rows are rescored whatever their number and estimates, so a row's own vector always finds it.
 	var err error
 	s.ownMatches, err = finder.appendOwnMatches(ctx, s.ownMatches[:0])
-	s.rescoreMatches(s.ownMatches)
+	for batch := range slices.Chunk(s.ownMatches, max(query.TopK, ownRescoringStep)) {
+		s.rescoreMatches(batch)
+	}
 	clear(s.ownMatches)
 	if err != nil {
 		return Result{}, err
@@ -207,8 +211,8 @@ func (s *Searcher) rescoreMatches(matches []match) {
 	s.rescoredRowCount += len(s.vectors)
 	clear(s.vectors)
 
-	bound, distances := infinity, s.distances
-	if len(s.hits) == query.TopK {
+	bound, distances, isFull := infinity, s.distances, len(s.hits) == query.TopK
+	if isFull {
 		bound = s.hits[query.TopK-1].Distance
 	} else if query.MaxDistance != nil {
 		bound = *query.MaxDistance
@@ -216,7 +220,7 @@ func (s *Searcher) rescoreMatches(matches []match) {
 	for index := range matches {
 		if row := &matches[index]; !row.isRescored {
 			row.distance, row.isRescored, distances = distances[0], true, distances[1:]
-			if row.distance <= bound {
+			if row.distance < bound || row.distance == bound && (!isFull || bytes.Compare(row.row.GetKey(), s.hits[query.TopK-1].GetKey()) < 0) {
 				s.hits = append(s.hits, replica.Hit{StoredRow: row.row, Distance: row.distance})
 			}
 		}
