@@ -112,3 +112,23 @@ func TestKillsDuringTrainingAndCodebookSwitches(t *testing.T) {
 	background.StopAndVerify()
 	require.Greater(t, d.MeasureRecall(100, checker.Filter{}), minRecall)
 }
+
+func TestShardMovesLeaveOneEntryForEachRow(t *testing.T) {
+	d := startIndexDriver(t, buildIndexConfig(3), client.Collection{})
+	d.InsertKeys(0, 2*trainingRowCount)
+	d.WaitUntilIndexReady()
+	background := d.StartLoad(indexLoadConfig)
+	for _, name := range []string{"query-0", "query-1"} {
+		for _, arguments := range [][]string{{"drain", name}, {"drain", name, "--cancel"}} {
+			output, err := d.cluster.RunCommand(arguments...)
+			require.NoError(t, err, output)
+			background.WaitForApproximateSearches(20)
+		}
+	}
+	background.StopAndVerify()
+	require.Greater(t, d.MeasureRecall(100, checker.Filter{}), minRecall)
+	harness.WaitUntil(t, "sweeps leave at most 2% of dead entries", func() bool {
+		liveShare := d.cluster.SumMetric("query", "veclog_query_live_rows") / d.sumListMetric("entries")
+		return liveShare >= 0.98 && liveShare <= 1
+	})
+}
