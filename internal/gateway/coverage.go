@@ -187,7 +187,9 @@ func (t *coverageTracker) acceptCoverage(call *replicaCall, coverage *querypb.Co
 		return nil, errNotFresh
 	}
 	for index, shardIndex := range shards {
-		if !call.hasShard(shardIndex) || t.isCovered(shardIndex) || positions[index] < t.minimumPositions[shardIndex] {
+		// A complete response lists the shards in the order of the call.
+		isSelected := index < len(call.shards) && call.shards[index] == shardIndex || call.hasShard(shardIndex)
+		if !isSelected || t.isCovered(shardIndex) || positions[index] < t.minimumPositions[shardIndex] {
 			for _, markedShard := range shards[:index] {
 				t.progress[markedShard].isCovered = false
 			}

@@ -122,7 +122,7 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 		callContext, call.cancel = context.WithCancel(ctx)
 		callCount := f.service.health.calls.getCounter(call.nodeName)
 		callCount.Add(1)
-		go f.runCall(callContext, call, callCount)
+		f.service.callGoroutines.Go(func() { f.runCall(callContext, call, callCount) })
 	}
 }
 

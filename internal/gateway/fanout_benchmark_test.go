@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/goroutinepool"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
@@ -39,6 +40,7 @@ func BenchmarkIndexSearchFanOut(b *testing.B) {
 				}
 			})
 			api := newTestService(cluster, defaultMaxInFlightBytes)
+			api.callGoroutines = goroutinepool.New(b.Context())
 			api.connect = func(string) (grpc.ClientConnInterface, error) { return emptyNode{}, nil }
 			request := &veclogv1.SearchRequest{Collection: "items", Positions: []string{token.FromPositions(schema.Id, slices.Repeat([]uint64{40000}, shardCount)).Encode()}}
 			b.ReportAllocs()

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 
+	"github.com/gunnarsen-visual/veclog/internal/goroutinepool"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/node"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/gatewaypb"
@@ -82,6 +83,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 			return searchStreams.WrapConnection(connection), err
 		},
 	}, runtime.Metrics, int64(maxInFlightBytes))
+	api.callGoroutines = goroutinepool.New(ctx)
 	api.strongReadDeadline = time.Now().Add(maxStaleness)
 	servers, err := newPublicServers(api, config.HTTPAllowedHosts, runtime.Security)
 	if err != nil {

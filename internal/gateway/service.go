@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/goroutinepool"
 	"github.com/gunnarsen-visual/veclog/internal/health/sensor"
 	"github.com/gunnarsen-visual/veclog/internal/limits"
 	"github.com/gunnarsen-visual/veclog/internal/logclient"
@@ -77,7 +78,9 @@ type service struct {
 	// Until strongReadDeadline all reads are strong: the positions that this gateway served before a restart are
 	// lost, and a fresh view may not include them yet.
 	strongReadDeadline time.Time
-	transferTimeouts   transfer.Timeouts
+	// callGoroutines may be nil.
+	callGoroutines   *goroutinepool.Pool
+	transferTimeouts transfer.Timeouts
 	// draining is closed when the gateway starts to shut down.
 	draining     chan struct{}
 	createPermit *semaphore.Weighted

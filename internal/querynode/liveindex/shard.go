@@ -29,6 +29,8 @@ type Shard struct {
 	mutex sync.Mutex
 	// members is replaced under mutex, never modified.
 	members atomic.Pointer[[]*member]
+	// firstMember is members[0] or nil. It spares a search two cache misses for each shard.
+	firstMember atomic.Pointer[member]
 	// resetCount tells a background build that the replica which it has read is gone.
 	resetCount atomic.Uint64
 	// liveRowCount is that of the latest view that a background task has seen.
@@ -60,12 +62,24 @@ func (s *Shard) Reset() {
 }
 
 func (s *Shard) findMember(g *generation) *member {
+	if m := s.firstMember.Load(); m != nil && m.generation == g {
+		return m
+	}
 	for _, m := range *s.members.Load() {
 		if m.generation == g {
 			return m
 		}
 	}
 	return nil
+}
+
+func (s *Shard) setMembersLocked(members []*member) {
+	s.members.Store(&members)
+	var first *member
+	if len(members) > 0 {
+		first = members[0]
+	}
+	s.firstMember.Store(first)
 }
 
 func (s *Shard) removeMembers(shouldRemove func(*member) bool) {
@@ -76,7 +90,7 @@ func (s *Shard) removeMembers(shouldRemove func(*member) bool) {
 
 func (s *Shard) removeMembersLocked(shouldRemove func(*member) bool) {
 	previous := *s.members.Load()
-	s.members.Store(new(slices.DeleteFunc(slices.Clone(previous), shouldRemove)))
+	s.setMembersLocked(slices.DeleteFunc(slices.Clone(previous), shouldRemove))
 	for _, m := range previous {
 		if shouldRemove(m) {
 			m.retire()
@@ -86,7 +100,7 @@ func (s *Shard) removeMembersLocked(shouldRemove func(*member) bool) {
 
 func (s *Shard) attachMemberLocked(m *member) {
 	m.firstCovered = m.lastCovered.Load()
-	s.members.Store(new(append(slices.Clip(*s.members.Load()), m)))
+	s.setMembersLocked(append(slices.Clip(*s.members.Load()), m))
 }
 
 // ApplyRecord adds the record's rows to the lists, and then calls apply. Searches ignore an entry until their view has its row.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/goroutinepool"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/responselimit"
 )
@@ -59,6 +60,7 @@ func ServeStream(stream querypb.Query_StreamSearchesServer, search SearchFunc, r
 }
 
 func (s *serverStream) receiveCalls(ctx context.Context, stream querypb.Query_StreamSearchesServer, calls *sync.WaitGroup) error {
+	goroutines := goroutinepool.New(ctx)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -79,7 +81,9 @@ func (s *serverStream) receiveCalls(ctx context.Context, stream querypb.Query_St
 			timeout := time.Duration(min(cmp.Or(call.TimeoutMs, maxTimeoutMs), maxTimeoutMs)) * time.Millisecond
 			callContext, cancel := context.WithTimeout(ctx, timeout)
 			s.cancelFuncs.Store(call.Id, cancel)
-			calls.Go(func() {
+			calls.Add(1)
+			goroutines.Go(func() {
+				defer calls.Done()
 				defer cancel()
 				defer s.cancelFuncs.Delete(call.Id)
 				s.results <- s.runCall(callContext, call)
