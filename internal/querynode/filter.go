@@ -49,7 +49,7 @@ func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, read
 
 // attachToListQuery is attachToQuery for a search of the inverted lists.
 func (f *rowFilter) attachToListQuery(ctx context.Context, query *liveindex.Query) {
-	query.Selector = f.compiled.GetSelector()
+	query.Summaries = f.compiled.GetSelector().NewSummaryFilter()
 	query.Accept = func(row replica.StoredRow) bool { return f.matchFields(ctx, row.GetKey(), row.GetAttributes()) }
 }
 
@@ -72,8 +72,8 @@ func (f *rowFilter) stopEvaluation() {
 	}
 }
 
-// needsInterpreter may be called on a nil filter.
-func (f *rowFilter) needsInterpreter() bool { return f != nil && f.compiled.IsExpensive() }
+// isExpensive may be called on a nil filter.
+func (f *rowFilter) isExpensive() bool { return f != nil && f.compiled.IsExpensive() }
 
 // getError may be called on a nil filter.
 func (f *rowFilter) getError() error {

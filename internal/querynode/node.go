@@ -23,6 +23,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/objectstore"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
@@ -145,6 +146,7 @@ type queryNode struct {
 	interpreterScanner *vector.Scanner
 	searches           *searchQueue
 	indexes            *liveindex.Node
+	searchThreads      processors.LowPriorityPool
 	responses          *responselimit.Limiter
 	// releaseSlots is a semaphore with an element for each scanInput that is being released.
 	releaseSlots chan struct{}
@@ -194,5 +196,6 @@ func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportR
 		})
 	})
 	tasks.Wait()
+	n.searchThreads.Close()
 	n.waitForReleases()
 }

@@ -118,7 +118,7 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 		case isPlaced && loader == nil:
 			if next.index == nil {
 				next.index = n.indexes.StartCollection(ctx, schema, next.space, snapshot.Indexes[schema.Id])
-				next.searcher = indexSearcher{index: next.index, exact: n.searches, getScanner: n.getScanner}
+				next.searcher = indexSearcher{index: next.index, exact: n.searches, getScanner: n.getScanner, threads: &n.searchThreads}
 			}
 			loader = newShardLoader(n.dependencies, next, shardIndex)
 		case isPlaced:

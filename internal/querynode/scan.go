@@ -104,7 +104,7 @@ func (n *queryNode) waitForReleases() {
 }
 
 func (n *queryNode) getScanner(filter *rowFilter) *vector.Scanner {
-	if filter.needsInterpreter() {
+	if filter.isExpensive() {
 		return n.interpreterScanner
 	}
 	return n.scanner

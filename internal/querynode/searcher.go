@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
@@ -25,6 +26,8 @@ type indexSearcher struct {
 	exact Searcher
 	// getScanner returns the scanner whose workers a search with the filter shares.
 	getScanner func(*rowFilter) *vector.Scanner
+	// threads lets the log's consumers, and other nodes on the machine, run before searches.
+	threads *processors.LowPriorityPool
 }
 
 var viewBufferPool = sync.Pool{New: func() any { return new([]*replica.View) }}
@@ -34,9 +37,15 @@ func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query 
 	if query.isExact || !s.index.IsServing() {
 		return s.exact.Search(ctx, shards, query)
 	}
+	listQuery := liveindex.Query{Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance}
+	if query.filter != nil {
+		query.filter.attachToListQuery(ctx, &listQuery)
+		s.index.WaitForSummaries(ctx, listQuery.Summaries)
+	}
 	var response *querypb.SearchResponse
 	var err error
-	if waitErr := s.getScanner(query.filter).RunOnWorker(ctx, func() { response, err = s.searchLists(ctx, shards, query) }); waitErr != nil {
+	searchLists := func() { response, err = s.searchLists(ctx, shards, query, &listQuery) }
+	if waitErr := s.getScanner(query.filter).RunOnWorker(ctx, func() { s.threads.Run(searchLists) }); waitErr != nil {
 		return nil, status.FromContextError(waitErr).Err()
 	}
 	if errors.Is(err, liveindex.ErrNeedsExactSearch) {
@@ -45,7 +54,7 @@ func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query 
 	return response, err
 }
 
-func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
+func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, query searchQuery, listQuery *liveindex.Query) (*querypb.SearchResponse, error) {
 	search, err := s.index.BeginSearch(query.targetRecall)
 	if err != nil {
 		return nil, err
@@ -63,11 +72,7 @@ func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, q
 		*views = append(*views, view)
 	})
 
-	listQuery := liveindex.Query{Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance}
-	if query.filter != nil {
-		query.filter.attachToListQuery(ctx, &listQuery)
-	}
-	result, err := search.FindHits(ctx, &listQuery)
+	result, err := search.FindHits(ctx, listQuery)
 	switch {
 	case ctx.Err() != nil:
 		return nil, status.FromContextError(ctx.Err()).Err()

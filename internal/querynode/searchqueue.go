@@ -44,8 +44,8 @@ type searchQueue struct {
 
 // queueKey keeps searches with an interpreted filter apart, because one can take until its deadline.
 type queueKey struct {
-	collectionID     uint64
-	needsInterpreter bool
+	collectionID uint64
+	isExpensive  bool
 }
 
 type collectionQueue struct {
@@ -94,7 +94,7 @@ func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query s
 func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query searchQuery) (batch *searchBatch, queryIndex int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	key := queueKey{shards[0].id.Collection, query.filter.needsInterpreter()}
+	key := queueKey{shards[0].id.Collection, query.filter.isExpensive()}
 	queue := q.collections[key]
 	if queue == nil {
 		queue = &collectionQueue{}

@@ -106,7 +106,7 @@ func (x *nodeIndex) holdSearch() {
 // the step changes nothing before then, and the simulation waits for it from then on.
 func (x *nodeIndex) startSweepStep() {
 	if x.sweep == nil {
-		x.sweep = x.lists.StartSweep(nil)
+		x.sweep = x.lists.StartSweep()
 	}
 	view, entryCount, isComplete := x.replica.AcquireView(), drawChoice(x.random, staticRowCount/4, 4*staticRowCount), make(chan bool, 1)
 	sweep, views := x.sweep, x.lists.buildViews(&view)

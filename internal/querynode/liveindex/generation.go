@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
@@ -28,8 +29,9 @@ type generation struct {
 	lists      *postings.Lists
 	// encoders holds *rowEncoder, and searchers *searcher.
 	encoders, searchers sync.Pool
-	// sweepRequested signals a change of the collection's summary keys.
-	sweepRequested wait.Signal
+	// summariesRequested signals that a search waits for summaryProgress.
+	summariesRequested wait.Signal
+	summaryProgress    atomic.Pointer[summaryProgress]
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -41,7 +43,9 @@ type generation struct {
 }
 
 func newGeneration(ctx context.Context, c *Collection, id uint64, codebook *ivf.Codebook) *generation {
-	g := &generation{collection: c, id: id, codebook: codebook, summaryKeys: c.summaries.listKeys(), sweepRequested: wait.NewSignal()}
+	keys, version := c.summaries.listKeys()
+	g := &generation{collection: c, id: id, codebook: codebook, summaryKeys: keys, summariesRequested: wait.NewSignal()}
+	g.summaryProgress.Store(&summaryProgress{version, make(chan struct{})})
 	g.lists = postings.New(codebook, g.summaryKeys)
 	g.encoders.New = func() any { return &rowEncoder{codebook.NewEncoder(), make([]byte, codebook.EntrySize())} }
 	g.searchers.New = func() any { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
@@ -95,19 +99,15 @@ func (g *generation) addMissingShards() {
 	}
 }
 
-// maintainLists sweeps when too many entries are dead, and when filters need other summaries.
+// maintainLists builds the summaries that filters need, and sweeps when too many entries are dead.
 func (g *generation) maintainLists() {
 	for g.ctx.Err() == nil {
-		if keys := g.collection.updateSummaryKeys(g); !slices.Equal(keys, g.summaryKeys) {
-			g.summaryKeys = keys
-			g.sweepLists(getUrgentWorkerCount())
-			continue
-		}
+		g.updateSummaries()
 		if g.hasTooManyDeadEntries() {
-			g.sweepLists(getRoutineWorkerCount())
+			g.sweepLists()
 		}
 		select {
-		case <-g.sweepRequested:
+		case <-g.summariesRequested:
 		case <-time.After(checkInterval):
 		case <-g.ctx.Done():
 		}
@@ -127,15 +127,13 @@ func (g *generation) hasTooManyDeadEntries() bool {
 	return float64(entryCount-neededCount) > limit*float64(entryCount)
 }
 
-func (g *generation) sweepLists(workerCount int) {
-	sweep := g.lists.StartSweep(g.summaryKeys)
-	runAll := func(count int, run func(int)) {
-		_ = runParallel(workerCount, count, func(index int) error { run(index); return nil })
-	}
+func (g *generation) sweepLists() {
+	sweep, workerCount := g.lists.StartSweep(), getRoutineWorkerCount()
 	for isComplete := false; !isComplete && g.ctx.Err() == nil; {
 		views := g.acquireViews()
-		isComplete = sweep.RunStep(views.slots, workerCount*sweepStepEntryCount, runAll)
+		isComplete = sweep.RunStep(views.slots, workerCount*sweepStepEntryCount, newForEach(workerCount))
 		views.release()
+		g.updateSummaries()
 	}
 	g.collection.metrics.sweeps.Inc()
 }

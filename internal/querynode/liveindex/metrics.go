@@ -33,7 +33,7 @@ func newMetrics(n *Node) *metrics {
 		rescoredRows:   newCounter("rescored_rows_total", "Rows whose exact distance searches computed."),
 		loadedRows:     newCounter("loaded_rows_total", "Entries read from index files."),
 		reassignedRows: newCounter("reassigned_rows_total", "Stored rows that were encoded because no index file had their entry."),
-		sweeps:         newCounter("sweeps_total", "Passes that removed dead entries or changed the summaries."),
+		sweeps:         newCounter("sweeps_total", "Passes that removed dead entries."),
 		calibrations:   newCounter("calibrations_total", "Measurements of the recall."),
 		evictions:      newCounter("evictions_total", "Times that the lists of a codebook were discarded for lack of memory."),
 	}

@@ -86,6 +86,12 @@ func runParallel(workerCount, count int, run func(index int) error) error {
 	return workers.Wait()
 }
 
+func newForEach(workerCount int) postings.ForEach {
+	return func(count int, run func(index int)) {
+		_ = runParallel(workerCount, count, func(index int) error { run(index); return nil })
+	}
+}
+
 func (n *Node) sumGenerations(getValue func(*generation) int64) (sum int64) {
 	for key := range n.generations.Range {
 		sum += getValue(key.(*generation))

@@ -97,17 +97,23 @@ func TestSummaryColumnGivesWayOnlyWhenIdle(t *testing.T) {
 	}
 	var set summarySet
 	start := time.Now()
-	require.True(t, set.recordUse(getKeys(0), start))
-	require.False(t, set.recordUse(getKeys(0), start))
-	require.Equal(t, getKeys(0), set.updateKeys(1, start))
+	updateKeys := func(maxCount int, age time.Duration) []attributeindex.SummaryKey {
+		set.updateKeys(maxCount, start.Add(age))
+		keys, version := set.listKeys()
+		require.Equal(t, set.version, version)
+		return keys
+	}
+	require.EqualValues(t, 1, set.recordUse(getKeys(0), start))
+	require.EqualValues(t, 1, set.recordUse(getKeys(0), start))
+	require.Equal(t, getKeys(0), updateKeys(1, 0))
 
-	set.recordUse(getKeys(1), start.Add(summaryIdleTime/2))
-	require.Equal(t, getKeys(0), set.updateKeys(1, start.Add(summaryIdleTime/2)))
-	require.Equal(t, getKeys(1), set.updateKeys(1, start.Add(summaryIdleTime+time.Second)))
-	require.Empty(t, set.updateKeys(0, start.Add(summaryIdleTime+time.Second)))
+	require.EqualValues(t, 2, set.recordUse(getKeys(1), start.Add(summaryIdleTime/2)))
+	require.Equal(t, getKeys(0), updateKeys(1, summaryIdleTime/2))
+	require.Equal(t, getKeys(1), updateKeys(1, summaryIdleTime+time.Second))
+	require.Empty(t, updateKeys(0, summaryIdleTime+time.Second))
 
 	for index := range 1000 {
 		set.recordUse(getKeys(index), start)
 	}
-	require.Len(t, set.useTimes, 2*maxSummaryKeyCount)
+	require.Len(t, set.uses, 2*maxSummaryKeyCount)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -28,9 +27,9 @@ type Query struct {
 	Vector      []float32
 	TopK        int
 	MaxDistance *float32
-	// Accept is nil, or the filter. Selector is nil, or selects at least the rows that Accept does.
-	Accept   func(replica.StoredRow) bool
-	Selector *attributeindex.Selector
+	// Accept is nil, or the filter. Summaries is nil, or excludes only rows that Accept rejects.
+	Accept    func(replica.StoredRow) bool
+	Summaries *attributeindex.SummaryFilter
 }
 
 // Search is one use of the lists. It must begin before its views are acquired.
@@ -75,15 +74,11 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 
 // FindHits returns a result that is valid until End, or ErrNeedsExactSearch.
 func (s *Search) FindHits(ctx context.Context, query *Query) (result postings.Result, err error) {
-	g, c := s.generation, s.generation.collection
+	c := s.generation.collection
 	if s.isCovered {
-		summaries := query.Selector.NewSummaryFilter()
-		if summaries != nil && c.summaries.recordUse(summaries.Keys(), time.Now()) {
-			g.sweepRequested.Notify()
-		}
 		result, err = s.searcher.Search(ctx, s.searcher.views, &postings.Query{
 			Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance, ProbeFactor: s.probeFactor,
-			Accept: query.Accept, Summaries: summaries,
+			Accept: query.Accept, Summaries: query.Summaries,
 			MaxFilteredRowCount: max(int(s.liveRowCount/filterCostRatio), minFilteredRowCount+filteredRowsPerHit*query.TopK),
 		})
 	}

@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 )
 
 const (
 	maxSummaryKeyCount = 16
-	// A column that no filter has used for summaryIdleTime gives way to another. Each change costs a sweep.
+	// A column that no filter has used for summaryIdleTime gives way to another.
 	summaryIdleTime = time.Minute
-	summarySize     = 8
 )
 
 // summarySet chooses the summary columns of a collection's lists from the filters that searches use.
@@ -22,38 +20,52 @@ type summarySet struct {
 	mutex sync.Mutex
 	// keys is replaced, never modified.
 	keys []attributeindex.SummaryKey
-	// useTimes holds keys and a bounded number of candidates for it.
-	useTimes map[attributeindex.SummaryKey]time.Time
+	// uses holds keys and a bounded number of candidates for it.
+	uses map[attributeindex.SummaryKey]summaryUse
+	// version counts the candidates so far, and keysVersion those that keys has considered.
+	version, keysVersion uint64
 }
 
-func (s *summarySet) listKeys() []attributeindex.SummaryKey {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.keys
+type summaryUse struct {
+	lastTime time.Time
+	// version is that of the set when the key became a candidate.
+	version uint64
 }
 
-// recordUse reports whether one of keys is a new candidate.
-func (s *summarySet) recordUse(keys []attributeindex.SummaryKey, now time.Time) (hasNewCandidate bool) {
+func (s *summarySet) listKeys() (keys []attributeindex.SummaryKey, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.useTimes == nil {
-		s.useTimes = map[attributeindex.SummaryKey]time.Time{}
+	return s.keys, s.keysVersion
+}
+
+// recordUse returns the version from which listKeys has considered all of keys.
+func (s *summarySet) recordUse(keys []attributeindex.SummaryKey, now time.Time) (version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.uses == nil {
+		s.uses = map[attributeindex.SummaryKey]summaryUse{}
 	}
 	for _, key := range keys {
-		if _, isKnown := s.useTimes[key]; isKnown || len(s.useTimes) < 2*maxSummaryKeyCount {
-			s.useTimes[key], hasNewCandidate = now, hasNewCandidate || !isKnown
+		use, isKnown := s.uses[key]
+		if !isKnown {
+			if len(s.uses) >= 2*maxSummaryKeyCount {
+				continue
+			}
+			s.version++
+			use.version = s.version
 		}
+		s.uses[key], version = summaryUse{now, use.version}, max(version, use.version)
 	}
-	return hasNewCandidate
+	return version
 }
 
-// updateKeys admits candidates, up to maxCount keys, and returns the keys.
-func (s *summarySet) updateKeys(maxCount int, now time.Time) []attributeindex.SummaryKey {
+// updateKeys admits candidates, up to maxCount keys.
+func (s *summarySet) updateKeys(maxCount int, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isIdle := func(key attributeindex.SummaryKey) bool { return now.Sub(s.useTimes[key]) > summaryIdleTime }
+	isIdle := func(key attributeindex.SummaryKey) bool { return now.Sub(s.uses[key].lastTime) > summaryIdleTime }
 	keys := slices.Clone(s.keys)
-	for candidate := range s.useTimes {
+	for candidate := range s.uses {
 		if slices.Contains(keys, candidate) || isIdle(candidate) {
 			continue
 		}
@@ -63,24 +75,8 @@ func (s *summarySet) updateKeys(maxCount int, now time.Time) []attributeindex.Su
 			keys[index] = candidate
 		}
 	}
-	s.keys = keys[:min(len(keys), maxCount)]
-	maps.DeleteFunc(s.useTimes, func(key attributeindex.SummaryKey, _ time.Time) bool {
+	s.keys, s.keysVersion = keys[:min(len(keys), maxCount)], s.version
+	maps.DeleteFunc(s.uses, func(key attributeindex.SummaryKey, _ summaryUse) bool {
 		return isIdle(key) && !slices.Contains(s.keys, key)
 	})
-	return s.keys
-}
-
-// updateSummaryKeys returns the keys that g should have columns for. Only the serving generation changes them.
-func (c *Collection) updateSummaryKeys(g *generation) []attributeindex.SummaryKey {
-	if c.serving.Load() != g {
-		return c.summaries.listKeys()
-	}
-	available := c.SummaryMemoryLimit - c.sumLists((*postings.Lists).GetSummaryByteCount)
-	columnSize := summarySize * max(1, g.lists.GetEntryCount())
-	// A further column needs room for twice its size, so that growth does not remove it again at once.
-	maxCount := int64(len(g.summaryKeys)) + available/(2*columnSize)
-	if available < 0 {
-		maxCount = int64(len(g.summaryKeys)) - 1
-	}
-	return c.summaries.updateKeys(int(min(max(maxCount, 0), maxSummaryKeyCount)), time.Now())
 }

@@ -79,7 +79,7 @@ func (s *listState) findSummaries(key attributeindex.SummaryKey) []uint64 {
 	return nil
 }
 
-// Lists is safe for concurrent use, except that calls of Sweep and Close must be serial.
+// Lists is safe for concurrent use, except that the steps of sweeps, changes of the summaries and Close must be serial.
 type Lists struct {
 	codebook   *ivf.Codebook
 	lists      []list

@@ -154,26 +154,41 @@ func runSerially(count int, run func(int)) {
 	}
 }
 
-// runSweepStep omits one view half of the time, as for a shard that is being rebuilt.
-func (m *model) runSweepStep() {
-	if m.sweep == nil {
-		var keys []attributeindex.SummaryKey
-		for _, expression := range modelFilters[2:6] {
-			for _, key := range compileFilter(m, expression).GetSelector().NewSummaryFilter().Keys() {
-				if m.random.IntN(2) == 0 && !slices.Contains(keys, key) {
-					keys = append(keys, key)
-				}
-			}
-		}
-		m.sweep = m.lists.StartSweep(keys)
-	}
-	views, slots := m.acquireViews()
-	defer replica.ReleaseAll(views)
-	if m.random.IntN(2) == 0 {
+// acquireBackgroundViews omits one view half of the time, as for a shard that is being rebuilt.
+func (m *model) acquireBackgroundViews() (views []replica.View, slots postings.Views) {
+	if views, slots = m.acquireViews(); m.random.IntN(2) == 0 {
 		slots[m.shards[0].slot] = postings.ShardView{}
 	}
+	return views, slots
+}
+
+func (m *model) runSweepStep() {
+	if m.sweep == nil {
+		m.sweep = m.lists.StartSweep()
+	}
+	views, slots := m.acquireBackgroundViews()
+	defer replica.ReleaseAll(views)
 	if m.sweep.RunStep(slots, 2000, runSerially) {
 		m.sweep = nil
+	}
+}
+
+// changeSummaries adds rows between the acquisition of its views and their use.
+func (m *model) changeSummaries() {
+	var keys []attributeindex.SummaryKey
+	for _, expression := range modelFilters[2:6] {
+		for _, key := range compileFilter(m, expression).GetSelector().NewSummaryFilter().Keys() {
+			if m.random.IntN(3) > 0 && !slices.Contains(keys, key) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	m.lists.SetSummaryKeys(keys, runSerially)
+	for _, key := range keys {
+		views, slots := m.acquireBackgroundViews()
+		m.writeRows(m.random.IntN(modelShardCount))
+		m.lists.FillSummaries(key, slots, runSerially)
+		replica.ReleaseAll(views)
 	}
 }
 
@@ -261,7 +276,7 @@ func TestSearchesMatchTheModel(t *testing.T) {
 			m, approximateCount := newModel(t, seed), 0
 			for step := range 120 {
 				shardIndex := m.random.IntN(modelShardCount)
-				switch s, choice := &m.shards[shardIndex], m.random.IntN(12); {
+				switch s, choice := &m.shards[shardIndex], m.random.IntN(13); {
 				case choice < 6:
 					m.writeRows(shardIndex)
 				case choice < 8:
@@ -271,6 +286,8 @@ func TestSearchesMatchTheModel(t *testing.T) {
 				case choice < 10:
 					s.replica.FreezeActiveChunk()
 					m.allocator.SpillChunks(s.replica, s.replica.RetainFrozenChunks(1<<20))
+				case choice < 11:
+					m.changeSummaries()
 				default:
 					m.runSweepStep()
 				}
@@ -292,7 +309,7 @@ func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
 		}
 		m.reloadShard(&m.shards[0])
 		views, slots := m.acquireViews()
-		for sweep := m.lists.StartSweep(nil); !sweep.RunStep(slots, 1000, runSerially); {
+		for sweep := m.lists.StartSweep(); !sweep.RunStep(slots, 1000, runSerially); {
 		}
 		require.Equal(t, views[0].LiveRowCount()+views[1].LiveRowCount()+views[2].LiveRowCount(), m.lists.GetEntryCount())
 		replica.ReleaseAll(views)
@@ -316,7 +333,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 		}
 		views, slots := m.acquireViews()
 		defer replica.ReleaseAll(views)
-		go m.lists.StartSweep(nil).RunStep(slots, 1<<30, runSerially)
+		go m.lists.StartSweep().RunStep(slots, 1<<30, runSerially)
 		synctest.Wait()
 		actual, _ := m.searchLists(m.lists, oldSlots, query)
 		require.Equal(t, expected, actual)
@@ -325,6 +342,29 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, views[0].LiveRowCount(), m.lists.GetEntryCount())
 	})
+}
+
+func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
+	m := newModel(t, 1)
+	for step := range 30 {
+		m.writeRows(step % modelShardCount)
+	}
+	query := postings.Query{Vector: m.drawVector(), TopK: 10, ProbeFactor: 2}
+	attachFilter(t, &query, "attributes.group > 1000.0")
+	views, slots := m.acquireViews()
+	defer replica.ReleaseAll(views)
+	countScannedRows := func() int {
+		result, err := m.lists.NewSearcher(m.space.ComputeDistances).Search(t.Context(), slots, &query)
+		require.NoError(t, err)
+		return result.ScannedRowCount
+	}
+	m.lists.SetSummaryKeys(query.Summaries.Keys(), runSerially)
+	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())
+	m.lists.FillSummaries(query.Summaries.Keys()[0], slots, runSerially)
+	require.Zero(t, countScannedRows())
+	require.Positive(t, m.lists.GetSummaryByteCount())
+	m.lists.SetSummaryKeys(nil, runSerially)
+	require.Zero(t, m.lists.GetSummaryByteCount())
 }
 
 func TestRecallHoldsForFiltersAndLargeTopK(t *testing.T) {

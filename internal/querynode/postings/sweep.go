@@ -3,7 +3,6 @@ package postings
 import (
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -40,22 +39,20 @@ func (v Views) findLiveRow(row reference) (_ replica.StoredRow, isLive bool) {
 	return v[row.getSlot()].View.FindLiveRow(row.getPosition())
 }
 
-// Sweep is one pass over all lists that removes dead entries and gives every list the same summary columns.
+// Sweep is one pass over all lists that removes dead entries and computes unknown summaries.
 // It proceeds in steps, so that no view is held for long.
 type Sweep struct {
 	lists        *Lists
-	summaryKeys  []attributeindex.SummaryKey
 	retiredSlots []Slot
 	isRetired    []bool
 	nextList     int
 }
 
-// StartSweep returns a pass that leaves columns for exactly summaryKeys, which must not change afterwards.
-// An unfinished earlier pass is abandoned.
-func (l *Lists) StartSweep(summaryKeys []attributeindex.SummaryKey) *Sweep {
+// StartSweep abandons an unfinished earlier pass.
+func (l *Lists) StartSweep() *Sweep {
 	l.slotMutex.Lock()
 	defer l.slotMutex.Unlock()
-	s := &Sweep{lists: l, summaryKeys: summaryKeys, retiredSlots: slices.Clone(l.retiredSlots), isRetired: make([]bool, l.slotCount)}
+	s := &Sweep{lists: l, retiredSlots: slices.Clone(l.retiredSlots), isRetired: make([]bool, l.slotCount)}
 	for _, slot := range s.retiredSlots {
 		s.isRetired[slot] = true
 	}
@@ -63,8 +60,8 @@ func (l *Lists) StartSweep(summaryKeys []attributeindex.SummaryKey) *Sweep {
 }
 
 // RunStep rewrites the next lists, with about entryCount entries together, and reports whether the pass is complete.
-// No view that a search acquires after views may be older. runAll calls its second argument once for each index below its first.
-func (s *Sweep) RunStep(views Views, entryCount int, runAll func(count int, run func(index int))) (isComplete bool) {
+// No view that a search acquires after views may be older.
+func (s *Sweep) RunStep(views Views, entryCount int, forEach ForEach) (isComplete bool) {
 	l, firstList := s.lists, s.nextList
 	for ; s.nextList < len(l.lists) && entryCount > 0; s.nextList++ {
 		entryCount -= int(l.lists[s.nextList].state.Load().rowCount.Load())
@@ -72,7 +69,7 @@ func (s *Sweep) RunStep(views Views, entryCount int, runAll func(count int, run 
 	// A search that began earlier may hold a view in which a row is still live.
 	l.readers.waitForReaders()
 	replacedPages := make([][]page, s.nextList-firstList)
-	runAll(len(replacedPages), func(index int) { replacedPages[index] = s.rewriteList(&l.lists[firstList+index], views) })
+	forEach(len(replacedPages), func(index int) { replacedPages[index] = s.rewriteList(&l.lists[firstList+index], views) })
 	l.readers.waitForReaders()
 	l.arena.freeAll(slices.Concat(replacedPages...))
 	if s.nextList < len(l.lists) {
@@ -96,12 +93,12 @@ func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
 	previous := target.state.Load()
 	rowCount := int(previous.rowCount.Load())
 	retained := s.findRetainedRows(previous, rowCount, views)
-	hasUnknownSummary := slices.ContainsFunc(previous.summaries, func(column []uint64) bool { return slices.Contains(column[:rowCount], 0) })
-	if len(retained) == rowCount && slices.Equal(previous.summaryKeys, s.summaryKeys) && !hasUnknownSummary {
+	hasUnknownSummary := slices.ContainsFunc(previous.summaries, func(column []uint64) bool { return slices.Contains(column[:rowCount], unknownSummary) })
+	if len(retained) == rowCount && !hasUnknownSummary {
 		return nil
 	}
 	rewrite := listRewrite{lists: s.lists, entry: make([]byte, s.lists.codebook.EntrySize())}
-	rewrite.next = &listState{summaryKeys: s.summaryKeys, summaries: make([][]uint64, len(s.summaryKeys))}
+	rewrite.next = &listState{summaryKeys: previous.summaryKeys, summaries: make([][]uint64, len(previous.summaryKeys))}
 	for index := range rewrite.next.summaries {
 		rewrite.next.summaries[index] = make([]uint64, 0, (len(retained)+pageRowCount-1)/pageRowCount*pageRowCount)
 	}
@@ -120,12 +117,6 @@ func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
 	s.lists.entryCount.Add(int64(len(retained) - rowCount))
 	s.lists.countSummaries(current, -1)
 	return current.pages
-}
-
-func (l *Lists) countSummaries(state *listState, sign int) {
-	for _, column := range state.summaries {
-		l.summaryCount.Add(int64(sign * cap(column)))
-	}
 }
 
 // findRetainedRows keeps a row that no view decides about, unless its slot is retired.
@@ -157,11 +148,8 @@ func (r *listRewrite) copyRow(source *listState, row retainedRow) {
 	var index int
 	r.next, index = r.lists.writeEntry(r.next, source.getReference(row.index), r.entry)
 	for column, key := range r.next.summaryKeys {
-		var summary uint64
-		if previous := source.findSummaries(key); previous != nil {
-			summary = previous[row.index]
-		}
-		if summary == 0 && row.isResolved && r.verifier.VerifyFields(row.stored) == nil {
+		summary := source.summaries[column][row.index]
+		if summary == unknownSummary && row.isResolved && r.verifier.VerifyFields(row.stored) == nil {
 			summary = key.Encode(row.stored.GetKey(), row.stored.GetAttributes())
 		}
 		r.next.summaries[column][index] = summary
