@@ -119,6 +119,31 @@ func TestRecoverWhileTheLostNodesAreDown(t *testing.T) {
 	model.requireContents(t, cluster.Client)
 }
 
+// A killed node keeps its lease for metastore.LeaseTTL. Logs that were founded on two such nodes would never have a
+// quorum, because the nodes' next disks must not create the founding replicas.
+func TestRecoverBeforeTheLeasesOfTheLostNodesExpire(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1})
+	model := versionModel{}
+	_, catalog := cluster.OpenMetadata()
+	model.insertRange(t, cluster.Client, 0, 100, 1)
+	collection.Flush()
+	cluster.KillNodes("log-1", "log-2")
+	_, err := runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the leases have expired", func() bool {
+		liveNodes := catalog.Snapshot().LiveNodes
+		return !liveNodes["log-1"] && !liveNodes["log-2"]
+	})
+
+	cluster.DeleteNodeData("log-1")
+	require.NoError(t, cluster.LaunchNode("log-1"))
+	session := cluster.NewClient(client.Config{})
+	model.insertRange(t, session, 50, 150, 2)
+	model.requireContents(t, session)
+}
+
 func runRecover(t *testing.T, cluster *harness.Cluster, flags ...string) (string, error) {
 	endpoints := strings.Join(cluster.GetMetaEndpoints(), ",")
 	return harness.RunCommand(t, append([]string{"recover", "test", "--meta-endpoints", endpoints, "--object-store", cluster.GetObjectStoreURL()}, flags...)...)

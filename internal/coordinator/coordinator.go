@@ -108,6 +108,9 @@ func (c *coordinator) updatePlacements(ctx context.Context, snapshot *metastore.
 	if !hasNewCollection && time.Since(c.term.lastWriteTime) < reconcileInterval {
 		return nil
 	}
+	if hasNewCollection {
+		c.suspectUnresponsiveLogNodes(ctx, snapshot, nodes[metapb.RoleLog])
+	}
 	state := placement.State{
 		LogNodes: nodes[metapb.RoleLog], QueryNodes: nodes[metapb.RoleQuery], FlushNodes: nodes[metapb.RoleFlush],
 		Collections: snapshot.Collections, Placements: snapshot.Placements, Indexes: snapshot.Indexes,
