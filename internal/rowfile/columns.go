@@ -26,7 +26,7 @@ type ReadOptions struct {
 	KeysFile string
 
 	// partitionValues holds the columns that the current file has in its path.
-	partitionValues map[string]any
+	partitionValues map[string]partitionValue
 }
 
 // identifierPattern matches the names of columns that may be meant as the key, such as Key, photo_id and photoId.

@@ -77,7 +77,7 @@ func (d dataset) readFile(file dataFile, options ReadOptions, handleRow func(Row
 	return visitFile(file, func(source inputFile) error {
 		return d.format.readRows(source, options, func(row Row) error {
 			for column, value := range options.partitionValues {
-				if err := options.setMissingColumn(&row.Row, column, value); err != nil {
+				if err := options.setMissingColumn(&row.Row, column, value.inferred); err != nil {
 					return fmt.Errorf("partition column %.64q: %w", column, err)
 				}
 			}

@@ -80,6 +80,23 @@ func TestPartitionColumnsComeFromThePath(t *testing.T) {
 	require.Equal(t, []client.Row{{Key: "01234", Vector: []float32{1}, Attributes: map[string]any{"key": "a"}}}, rows)
 }
 
+func TestPartitionIsANumberIfNoDigitIsLost(t *testing.T) {
+	for text, isNumber := range map[string]bool{
+		"1800000000000000001": true, "18446744073709551615": true, "-9223372036854775808": true, "2.0": true, "12345678.5": true,
+		"0.30000000000000004": true, "1e-7": true, "1.0E-7": true, "1.5E10": true, "1e+21": true,
+		"18446744073709551617": false, "0.12345678901234567891": false, "9007199254740993.0": false,
+		"007": false, "1.10": false, "1e5": false, "1e+999": false, "1e-999": false,
+	} {
+		rows, err := readPath(writeFiles(t, map[string]string{"p=" + text + "/a.jsonl": formatLine("a")}), ReadOptions{})
+		require.NoError(t, err)
+		var expected any = text
+		if isNumber {
+			expected = json.Number(text)
+		}
+		require.Equal(t, expected, rows[0].Attributes["p"])
+	}
+}
+
 func TestKeySelection(t *testing.T) {
 	keysFile := filepath.Join(writeFiles(t, map[string]string{"keys.txt": "listed\n"}), "keys.txt")
 	for _, test := range []struct {

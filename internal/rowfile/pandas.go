@@ -27,19 +27,37 @@ type pandasRange struct {
 	Start, Stop, Step int64
 }
 
-// parsePandasIndex returns the zero value for a table from another writer.
-func parsePandasIndex(metadata arrow.Metadata) (index pandasIndex, err error) {
-	text, exists := metadata.GetValue("pandas")
-	if !exists {
-		return index, nil
+// pandasMetadata describes the whole DataFrame, including the columns that partitioning has removed from a file.
+type pandasMetadata struct {
+	IndexColumns []json.RawMessage `json:"index_columns"`
+	Columns      []struct {
+		FieldName  any    `json:"field_name"`
+		PandasType string `json:"pandas_type"`
+		NumPyType  string `json:"numpy_type"`
 	}
-	var description struct {
-		IndexColumns []json.RawMessage `json:"index_columns"`
+}
+
+// parsePandasMetadata returns the zero value for a table from another writer.
+func parsePandasMetadata(metadata arrow.Metadata) (parsed pandasMetadata, err error) {
+	if text, exists := metadata.GetValue("pandas"); exists {
+		if err := json.Unmarshal(replaceNaN([]byte(text)), &parsed); err != nil {
+			return parsed, fmt.Errorf("invalid pandas metadata: %w", err)
+		}
 	}
-	if err := json.Unmarshal(replaceNaN([]byte(text)), &description); err != nil {
-		return index, fmt.Errorf("invalid pandas metadata: %w", err)
+	return parsed, nil
+}
+
+func (m pandasMetadata) listTextColumns() (names []string) {
+	for _, column := range m.Columns {
+		if column.PandasType == "unicode" || column.NumPyType == "str" || column.NumPyType == "string" {
+			names = append(names, fmt.Sprint(column.FieldName))
+		}
 	}
-	for _, level := range description.IndexColumns {
+	return names
+}
+
+func (m pandasMetadata) parseIndex() (index pandasIndex, err error) {
+	for _, level := range m.IndexColumns {
 		var column string
 		if json.Unmarshal(level, &column) == nil {
 			index.columns = append(index.columns, column)

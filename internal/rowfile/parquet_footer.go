@@ -144,12 +144,9 @@ func decodeFooter(encoded []byte) (footer parquetFooter, err error) {
 
 // applyConvertedTypes changes the types that the library reads the leaf columns as.
 func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) {
-	// Older writers mark a UUID only in the stored Arrow schema, where the library overlooks it.
 	for index, column := range manifest.Fields {
-		if manifest.OriginSchema != nil && column.Field.Type.ID() == arrow.FIXED_SIZE_BINARY {
-			if uuidType, isUUID := manifest.OriginSchema.Field(index).Type.(*extensions.UUIDType); isUUID {
-				column.Field.Type = uuidType
-			}
+		if manifest.OriginSchema != nil && column.IsLeaf() {
+			column.Field.Type = restoreOriginType(column.Field.Type, manifest.OriginSchema.Field(index).Type)
 		}
 	}
 	for leafIndex, leaf := range manifest.ColIndexToField {
@@ -161,6 +158,22 @@ func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) {
 			})
 		}
 	}
+}
+
+// restoreOriginType applies the types of the stored Arrow schema that the library overlooks: a UUID of an older writer,
+// and a dictionary of durations.
+func restoreOriginType(current, origin arrow.DataType) arrow.DataType {
+	switch origin := origin.(type) {
+	case *extensions.UUIDType:
+		if current.ID() == arrow.FIXED_SIZE_BINARY {
+			return origin
+		}
+	case *arrow.DictionaryType:
+		if current.ID() == arrow.INT64 && origin.ValueType.ID() == arrow.DURATION {
+			return origin.ValueType
+		}
+	}
+	return current
 }
 
 // The library exports the fields of its Thrift messages, but not their types. These functions infer them.

@@ -55,6 +55,8 @@ type rowDecoder struct {
 	indexes []int
 	// indexRange is nil unless it holds one more column.
 	indexRange *pandasRange
+	// textPartitions names the partition columns that the file records as strings.
+	textPartitions []string
 }
 
 func newRowDecoder(t table, options ReadOptions) (rowDecoder, error) {
@@ -72,7 +74,12 @@ func newRowDecoder(t table, options ReadOptions) (rowDecoder, error) {
 		}
 		d.names, d.indexes = append(d.names, field.Name), append(d.indexes, index)
 	}
-	index, err := parsePandasIndex(t.schema.Metadata())
+	pandas, err := parsePandasMetadata(t.schema.Metadata())
+	if err != nil {
+		return d, err
+	}
+	d.textPartitions = slices.DeleteFunc(pandas.listTextColumns(), func(name string) bool { return options.partitionValues[name].text == nil })
+	index, err := pandas.parseIndex()
 	if err != nil {
 		return d, err
 	}
@@ -100,6 +107,11 @@ func (d rowDecoder) decodeRow(batch arrow.RecordBatch, indexInBatch int, indexIn
 		}
 		if err != nil {
 			return row, fmt.Errorf("column %.64q: %w", name, err)
+		}
+	}
+	for _, name := range d.textPartitions {
+		if err := d.options.setMissingColumn(&row, name, d.options.partitionValues[name].text); err != nil {
+			return row, fmt.Errorf("partition column %.64q: %w", name, err)
 		}
 	}
 	if d.indexRange != nil {

@@ -284,6 +284,16 @@ def test_json_uuid_and_named_zone(cluster: Cluster, client: veclog.Client, colle
         assert client.get(collection, ["client", name], consistency="strong").attributes == [expected] * 2
 
 
+def test_pandas_partitions_and_categories_keep_their_types(
+    cluster: Cluster, client: veclog.Client, collection: str, tmp_path: Path
+) -> None:
+    partitions: dict[str, Any] = {"zip": "12345", "answer": "True", "owner": 1800000000000000001, "price": 12345678.5}
+    frame = pandas.DataFrame([{"key": "a", "vector": [1, 2], "length": timedelta(seconds=90), **partitions}])
+    frame.astype({"length": "category"}).to_parquet(tmp_path / "rows", partition_cols=list(partitions))
+    assert cluster.run_command("import", collection, tmp_path / "rows").stderr == ""
+    assert client.get(collection, ["a"], consistency="strong").attributes == [{"length": 90, **partitions}]
+
+
 @pytest.mark.parametrize("name", ["default.parquet", "default.feather"])
 def test_pandas_range_index(
     cluster: Cluster, client: veclog.Client, collection: str, tmp_path: Path, name: str
