@@ -138,6 +138,49 @@ func TestStalledTransferRefusesNoOtherCallAndEndsWithItsConnection(t *testing.T)
 	}
 }
 
+func TestUnreadResponsesFillThePoolAndThenCauseRetryableRefusals(t *testing.T) {
+	// The socket buffers cannot hold such a response, and several fit within the limit.
+	const limit, rowCount, rowSize = 64 << 20, 600, 16_000
+	for name, call := range stalledCalls {
+		if call.method != "Get" && call.method != "Search" {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			gateway := startGatewayWithTimeouts(t, limit, transfer.Timeouts{Idle: time.Hour, Total: time.Hour})
+			get := gateway.insertRowsWithAttribute(rowCount, strings.Repeat("x", rowSize))
+			var request, response proto.Message = get, &veclogv1.GetResponse{}
+			var httpBody any = map[string]any{"keys": get.Keys}
+			if call.method == "Search" {
+				request, response = &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(rowCount)}, &veclogv1.SearchResponse{}
+				httpBody = map[string]any{"vector": []int{0, 0}, "top_k": rowCount}
+			}
+			readRows := func() error {
+				return gateway.connection.Invoke(t.Context(), "/veclog.v1.Veclog/"+call.method, request, response)
+			}
+			ctx, disconnect := context.WithCancel(t.Context())
+			defer disconnect()
+			err := readRows()
+			for unreadCount := 1; err == nil; unreadCount++ {
+				require.LessOrEqual(t, unreadCount*rowCount*rowSize, limit+rowCount*rowSize, "one response may exceed the limit")
+				gateway.startRead(ctx, call.isGRPC, call.method, request) //nolint:bodyclose // The end of ctx closes the connection.
+				require.GreaterOrEqual(t, gateway.getUsedBytes(call.method), int64(unreadCount*rowCount*rowSize))
+				err = readRows()
+			}
+			require.True(t, requireErrorDetail(t, err, codes.ResourceExhausted).Retryable)
+			require.Len(t, status.Convert(err).Details(), 2, "a retryable refusal has ErrorDetail and RetryInfo")
+			refusal := gateway.sendHTTP(http.MethodPost, "/items/"+strings.ToLower(call.method), bytes.NewReader(encodeJSON(t, httpBody)))
+			require.Equal(t, http.StatusTooManyRequests, refusal.status)
+			require.NotEmpty(t, refusal.header.Get("Retry-After"))
+			require.Equal(t, true, refusal.fields["retryable"])
+			gateway.requireReadsAndDeletes()
+
+			disconnect()
+			gateway.waitUntilReleased(call.method)
+			require.NoError(t, readRows())
+		})
+	}
+}
+
 func TestRowsAboveTheirEstimateCannotOverfillThePool(t *testing.T) {
 	gateway := startGateway(t, smallLimit)
 	stalledCalls["unread gRPC search"].start(t.Context(), gateway)
@@ -146,7 +189,9 @@ func TestRowsAboveTheirEstimateCannotOverfillThePool(t *testing.T) {
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	gateway.requireReadsAndDeletes()
 
-	gateway.setFaults(fakeFaults{interceptCall: func(context.Context, string, any) error { return status.Error(codes.InvalidArgument, "the search has run") }})
+	gateway.setFaults(fakeFaults{interceptCall: func(context.Context, string, any) error {
+		return status.Error(codes.InvalidArgument, "the search has run")
+	}})
 	_, err = gateway.client.Search(t.Context(), request)
 	require.Equal(t, codes.ResourceExhausted, status.Code(err), err)
 }

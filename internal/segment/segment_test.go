@@ -238,7 +238,7 @@ func TestKeyScanSkipsVectors(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, 4000, rowCount)
-	require.Less(t, int(readBytes.Load()), len(data)/50)
+	require.Less(t, int(readBytes.Load()), rowCount*4*768/100, "1% of a vector for each row")
 }
 
 func TestWriterRejectsInvalidRows(t *testing.T) {
