@@ -33,3 +33,14 @@ happened to have negative estimates of their own distance; they are now chosen f
 
 A sweep blocks on older searches, which one thread cannot simulate. Its step runs on a goroutine that can change nothing until the
 held search ends, and the simulation waits for it at that point, so a seed still determines the run.
+
+## Runs
+
+| Run | Faults | Calls | Result |
+|---|---|---|---|
+| Audit with an index, 4 min, seed 7 | 297 | 166,334, of which 36,181 were approximate searches | No violation |
+| `bench chaos-index`, 3 min, 2 query nodes, before the fixes | 211 | 181,800 writes, 9,000 searches | No violation; recall 0.979, worst 10 s 0.957 |
+| The same for 4 min, 3 query nodes, cosine | 247 | 242,400 writes, 12,000 searches | No violation; recall 0.982, worst 10 s 0.958 |
+
+The first version of the memory test sent 64 MB through an 8 MiB node and then required a write without retries. On two cores the log refused
+it for query lag, although no lists had ever been built. The test now reads each batch back, fails on every other refusal, and also requires an eviction.

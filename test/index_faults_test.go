@@ -117,24 +117,35 @@ func TestSegmentReloadResumesAfterStorageErrors(t *testing.T) {
 }
 
 func TestListsThatDoNotFitRefuseNoWrite(t *testing.T) {
-	// At this dimension the lists of the rows take more than half of the limit.
-	const rowCount = 2 * trainingRowCount
-	d := startIndexDriver(t, buildIndexConfig(1, "--memory-limit=8MiB"), client.Collection{Dimension: 2048, ShardCount: 2})
-	for first := uint64(0); first < rowCount; first += 200 {
-		_, err := d.Session.Insert(t.Context(), load.ListKeys(first, first+200), client.WithFailureObserver(func(failure *client.Error) {
-			if strings.Contains(failure.Message, "--memory-limit") {
-				t.Errorf("a write was refused: %v", failure)
+	// At this dimension the lists fit at their training, and no longer at three times as many rows.
+	d := startIndexDriver(t, buildIndexConfig(1, "--memory-limit=12MiB"), client.Collection{Dimension: 2048, ShardCount: 2})
+	var rowCount uint64
+	insertBatch := func() {
+		// So small a node lags on a busy machine, with or without lists. The read proves that it has not stopped.
+		result, err := d.Session.Insert(t.Context(), load.ListKeys(rowCount, rowCount+200), client.WithFailureObserver(func(failure *client.Error) {
+			if len(failure.RefusedRows) > 0 && !strings.Contains(failure.Message, "max-query-lag") {
+				t.Errorf("a write was refused after %d rows: %v", rowCount, failure)
 			}
 		}))
 		require.NoError(t, err)
+		require.NoError(t, d.Session.Count(t.Context(), load.After(result)))
+		rowCount += 200
 	}
+	for rowCount < trainingRowCount {
+		insertBatch()
+	}
+	d.WaitUntilIndexReady()
 	harness.WaitUntil(t, "the index reports the shortage", func() bool {
+		if rowCount < 3.5*trainingRowCount {
+			insertBatch()
+		}
 		index, err := d.cluster.Client.DescribeIndex(t.Context(), d.Name)
 		return err == nil && strings.Contains(index.Error, "--memory-limit")
 	})
-	_, err := d.Session.Insert(t.Context(), load.ListKeys(rowCount, rowCount+10), client.WithoutRetries())
-	require.NoError(t, err)
-	require.Greater(t, d.MeasureRecall(20, checker.Filter{}), minRecall)
+	insertBatch()
+	require.Positive(t, d.sumListMetric("evictions_total"))
+	require.Zero(t, d.sumListMetric("bytes"))
+	require.Equal(t, 1.0, d.MeasureRecall(5, checker.Filter{}))
 }
 
 func TestSearchesPastCapacityDoNotBlockWrites(t *testing.T) {
