@@ -210,7 +210,16 @@ def test_insert_refuses_input_that_would_store_other_vectors(client: veclog.Clie
         client.insert(collection, {"a", "b"}, [[1, 2], [3, 4]])
     with pytest.raises(veclog.InvalidArgumentError, match=r"vectors\[0, 1\] is masked"):
         client.insert(collection, ["a"], np.ma.masked_equal([[1, -999]], -999))
+    with pytest.raises(veclog.InvalidArgumentError, match=r"vectors\[1, 0\] is masked"):
+        client.insert(collection, ["a", "b"], list(np.ma.masked_equal([[1, 2], [-999, 3]], -999)))
     assert client.count(collection, consistency="strong").row_count == 0
+
+
+def test_column_names_of_a_data_frame_are_not_taken_as_keys(client: veclog.Client, collection: str) -> None:
+    frame = pandas.DataFrame({"key": ["a"]})
+    for call in (client.delete, client.get, lambda name, keys: client.insert(name, keys, [[1, 2]])):
+        with pytest.raises(veclog.InvalidArgumentError, match=r"keys has shape \(1, 1\)"):
+            call(collection, frame)
 
 
 def test_any_memory_layout_is_stored_by_row(client: veclog.Client, collection: str) -> None:

@@ -24,6 +24,9 @@ def convert_strings(name: str, values: Iterable[str]) -> list[str]:
     """Return values as a list. A lone string is rejected, because it would be split into characters."""
     if isinstance(values, str | bytes):
         raise InvalidArgumentError(f"{name} is {reprlib.repr(values)}, expected a list of strings")
+    # Iterating over a pandas DataFrame yields its column names.
+    if getattr(values, "ndim", 1) != 1:
+        raise InvalidArgumentError(f"{name} has shape {np.shape(cast(ArrayLike, values))}, expected one column")
     strings = list(values)
     for index, value in enumerate(strings):
         if not isinstance(value, str) or not (value.isascii() or _is_encodable(value)):
@@ -36,10 +39,18 @@ def _is_encodable(text: str) -> bool:
     return text.encode(errors="ignore").decode() == text
 
 
+def _check_unmasked(name: str, values: object, *leading_indexes: int) -> None:
+    if isinstance(values, np.ma.MaskedArray) and np.any(values.mask):
+        indexes = [*leading_indexes, *np.argwhere(values.mask)[0].tolist()]
+        raise InvalidArgumentError(f"{name}{indexes} is masked, expected a number")
+
+
 def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.generic]:
     """Return values as an array of real numbers, without copying one that already is."""
-    if isinstance(values, np.ma.MaskedArray) and np.any(values.mask):
-        raise InvalidArgumentError(f"{name}{np.argwhere(values.mask)[0].tolist()} is masked, expected a number")
+    _check_unmasked(name, values)
+    if isinstance(values, list | tuple) and axis_count == 2:
+        for index, row in enumerate(values):
+            _check_unmasked(name, row, index)
     try:
         array = np.asarray(values)
         if array.dtype == object:
