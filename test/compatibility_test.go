@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,7 +59,10 @@ func applyArchivedWrite(model map[string]client.Row, writeIndex int) (keys []str
 func TestNewDataDirectoryArchiveOpens(t *testing.T) {
 	t.Parallel()
 	// Without retention the log is truncated at each checkpoint, so the archive holds log snapshots.
-	flags := map[string][]string{"log": append([]string{"--retention-time", "1ms"}, smallWALFlags["log"]...)}
+	flags := map[string][]string{
+		"log":   append([]string{"--retention-time", "1ms"}, smallWALFlags["log"]...),
+		"query": {fmt.Sprint("--index-training-rows=", archivedIndexedRowCount)},
+	}
 	cluster := harness.StartCluster(t, devcluster.Config{ExtraFlags: flags})
 	collection := cluster.CreateCollection(archivedSchema)
 	for writeIndex, write := range archivedWrites {
@@ -76,8 +80,9 @@ func TestNewDataDirectoryArchiveOpens(t *testing.T) {
 			harness.WaitUntil(t, "the log is truncated", func() bool { return cluster.SumMetric("log", metric) >= expected })
 		}
 	}
+	writeIndexedCollection(t, cluster)
 	archive := cluster.ArchiveDataDirectory()
-	verifyArchive(t, archive)
+	verifyIndexedCollection(t, verifyArchive(t, archive))
 	if *archiveOutput != "" {
 		require.NoError(t, os.WriteFile(*archiveOutput, archive, 0o666))
 	}
@@ -92,12 +97,14 @@ func TestStoredDataDirectoriesOpen(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			archive, err := os.ReadFile(path)
 			require.NoError(t, err)
-			verifyArchive(t, archive)
+			if cluster := verifyArchive(t, archive); !strings.HasPrefix(filepath.Base(path), "format-1") {
+				verifyIndexedCollection(t, cluster)
+			}
 		})
 	}
 }
 
-func verifyArchive(t *testing.T, archive []byte) {
+func verifyArchive(t *testing.T, archive []byte) *harness.Cluster {
 	cluster := harness.StartCluster(t, devcluster.Config{DataDirectory: harness.ExtractArchive(t, archive)})
 	schema, err := cluster.Client.DescribeCollection(t.Context(), archivedSchema.Name)
 	require.NoError(t, err)
@@ -121,6 +128,7 @@ func verifyArchive(t *testing.T, archive []byte) {
 	cluster.DeleteNodeData("query")
 	cluster.StartNodes()
 	requireArchivedRows(t, cluster.Client, model)
+	return cluster
 }
 
 // resendArchivedRequests repeats the writes that have a request_id, which must not undo the later writes. The
