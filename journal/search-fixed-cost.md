@@ -1,0 +1,48 @@
+# The fixed cost of an index search
+
+## Problem
+
+A search of the lists takes about a millisecond, so the work for 256 shards and for each call matters. Figures are CPU time for each search, from profiles of
+`bench production --preload-rows 200000 --rows-per-s 0` at 1,000 or 2,000 searches/s. The machine was shared, and totals varied twofold between runs, so each gain is read from
+the functions that the change touches. Ranges cover two to four runs on two query nodes.
+
+## Changes
+
+| Change | Functions | Before, µs | After, µs |
+|---|---|---|---|
+| Shards publish their views, and one epoch replaces 256 mutexes and reference counts | Acquiring and releasing views | 118-146 | 44-72 |
+| The member of a shard is two loads nearer | The same | 44-72 | 15-38 |
+| Goroutines are reused | Stack growth on query nodes | 10-21 | 0-8 |
+| | Stack growth on the gateway | 11-20 | 4-6 |
+| Coverage is checked in order, not by binary search | `acceptCoverage` | 7-14 | 1-2 |
+| No timer unless a shard must be awaited | `selectShards` | 16-22 | 6-21 |
+
+The views cost cache misses, not instructions, and each atomic write kept the next shard's misses from overlapping. A search also no longer waits for an applier that
+holds a shard's mutex. Publishing takes 1.5% of a query node's CPU at 40,000 rows/s and 64 dimensions. While a search of the lists runs, it delays the release of every
+view that its collection replaces, so exact scans, which can take seconds, still take references.
+
+| Whole process, two runs at 1,000 searches/s, with idle work | Before, µs | After, µs |
+|---|---|---|
+| 2 query nodes, outside the search of the lists | 434, 442 | 298, 394 |
+| 8 query nodes, the same, for each of the 4 calls | 354, 371 | 296, 332 |
+| Gateway, 2 query nodes | 450, 454 | 376, 452 |
+| Gateway, 8 query nodes | 750, 820 | 768, 830 |
+
+**A further call has hardly become cheaper.** At these rates each message wakes a sleeping process. On a query node, wake-ups and the scheduler take 120-140 µs a call
+and the write 27 µs; on the gateway a further call takes about 0.13 ms, of which a fifth is its write.
+
+## Tried or measured, and dropped
+
+| Idea | Result |
+|---|---|
+| No `runtime.Gosched` before a stream sends a batch | Within the noise, and exact searches need its batches |
+| Planning calls with a map, preallocated shard lists and shared replica orders | `BenchmarkIndexSearchFanOut`: 31-45 µs before, 36-42 µs after |
+| Decoding and encoding tokens without their entry slices | Not built: the gateway spends 11 µs on its token, and the Go client 13 µs on merging it |
+| One damage counter for a collection instead of a check of each view | Not built: 4-17 µs, for a subtler proof that no damaged row is served |
+| Sending from the search's own goroutine | Not tried. It would remove one of a query node's four handoffs for each call |
+
+## Sharing the choice of lists
+
+Every called node repeats `GetProbes`: 83-111 µs a call with 2,681 lists, which is 15% of the query nodes' CPU at 4 pairs and 200,000 rows. It is not worth sharing.
+The share falls as nodes fill: with the estimated 3.4 ms a node and 0.4 ms for the choice at 2 billion rows, it is about a tenth, and with one pair there is nothing to share.
+Each node also widens its search by its own candidates, so the gateway would have to choose far more lists than are used. It would need every codebook in memory, and a protocol for their switches.
