@@ -23,7 +23,7 @@ Three alternating runs of `bench production --rows-per-s 0 --searches-per-s 1000
 | Query node CPU, µs | 1,510-1,980 | 930-1,110 |
 | Recall | 0.976-0.980 | 0.958-0.972 |
 
-The split scanned more than twice as much, because each node widened its search for its own half. That also explains its recall.
+The split scanned more than twice as much and had a higher recall, probably because each node widened its search for its own half.
 
 A node that fails at once would look idle, so a failed call counts as unanswered for another second. Hedging needed no change: it already treats a lone call as
 comparable, and probes a node after 20 ms. In `bench chaos-index --query-nodes 5` with six kills and two pauses of query nodes, the slowest search took 263 ms.

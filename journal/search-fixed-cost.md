@@ -4,7 +4,7 @@
 
 A search of the lists takes about a millisecond, so the work for 256 shards and for each call matters. Figures are CPU time for each search, from profiles of
 `bench production --preload-rows 200000 --rows-per-s 0` at 1,000 or 2,000 searches/s. The machine was shared, and totals varied twofold between runs, so each gain is read from
-the functions that the change touches. Ranges cover two to four runs on two query nodes.
+the functions that the change touches. Ranges cover two to seven runs on two query nodes.
 
 ## Changes
 

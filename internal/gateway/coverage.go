@@ -30,7 +30,7 @@ type replicaCall struct {
 	isOverdue bool
 	// isTentative is described in querypb.Selection. Such a call does not count as an attempt.
 	isTentative bool
-	cancel    context.CancelFunc
+	cancel      context.CancelFunc
 }
 
 func (c *replicaCall) hasShard(shardIndex uint32) bool {

@@ -88,7 +88,11 @@ func (s *servedShard) publishViewLocked() {
 func loadViews(shards []*servedShard, visit func(*servedShard, *replica.View)) *querypb.Coverage {
 	coverage := newCoverage(len(shards))
 	for _, served := range shards {
-		if view := served.publishedView.Load(); view != nil && served.isReadable() {
+		// The check comes first, because discarding a damaged replica clears isDamaged.
+		if !served.isReadable() {
+			continue
+		}
+		if view := served.publishedView.Load(); view != nil {
 			addCoverage(coverage, served, view.Applied())
 			visit(served, view)
 		}
