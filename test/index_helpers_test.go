@@ -119,7 +119,9 @@ func (c *syntheticCollection) compareWithExact(query client.Query, queryCount ui
 // waitForNewCodebook waits until every query node serves a calibrated codebook other than previous, which may be nil.
 func (d *indexDriver) waitForNewCodebook(previous *metapb.Codebook) *metapb.Codebook {
 	d.t.Helper()
-	d.waitForIndex(func(index *metapb.Index) bool { return index.GetCodebook() != nil && index.Codebook.Id != previous.GetId() })
+	d.waitForIndex(func(index *metapb.Index) bool {
+		return index.GetCodebook() != nil && index.Codebook.Id != previous.GetId()
+	})
 	d.WaitUntilIndexReady()
 	return d.getIndex().Codebook
 }
