@@ -30,7 +30,7 @@ func startSampleCluster(t *testing.T) (output string, addresses *strings.Replace
 		_ = command.Wait()
 		require.Zero(t, command.ProcessState.ExitCode())
 	})
-	for lines := bufio.NewScanner(pipe); !strings.HasSuffix(output, "/shards\n"); output += lines.Text() + "\n" {
+	for lines := bufio.NewScanner(pipe); !strings.HasSuffix(output, "index describe shades\n"); output += lines.Text() + "\n" {
 		require.True(t, lines.Scan(), "veclog dev ended after printing:\n%s", output)
 	}
 	content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
@@ -71,6 +71,7 @@ func TestDocumentedExamples(t *testing.T) {
 	t.Parallel()
 	sampleOutput, addresses := startSampleCluster(t)
 	require.Regexp(t, `ATTRIBUTES\ntomato +27 `, sampleOutput)
+	require.Regexp(t, `has trained itself(.|\n)*ATTRIBUTES\n#fa6645 +5 `, sampleOutput)
 
 	for name, example := range map[string]struct{ script, expectedOutput string }{
 		"sample": {selectClientCommands(sampleOutput), `"key": ?"teal"`},

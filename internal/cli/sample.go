@@ -13,6 +13,8 @@ import (
 // The sample stores RGB colors, so that a reader can judge the search results and type a query.
 var sampleCollection = client.Collection{Name: "colors", Dimension: 3, Metric: client.L2, ShardCount: 8}
 
+const webSafeLevelCount = 6
+
 const sampleCommands = `
 Try these in another terminal:
 
@@ -23,7 +25,7 @@ Try these in another terminal:
 
 `
 
-// runSample loads the sample collection, shows an insert found by a search, and prints commands to try.
+// runSample loads the sample collection, shows an insert found by a search, prints commands to try, and then shows an index.
 func runSample(ctx context.Context, writer io.Writer, grpcAddress, httpAddress string) error {
 	c, err := client.New(client.Config{Addresses: []string{grpcAddress}})
 	if err != nil {
@@ -33,7 +35,7 @@ func runSample(ctx context.Context, writer io.Writer, grpcAddress, httpAddress s
 	if _, err := c.CreateCollection(ctx, sampleCollection); err != nil {
 		return fmt.Errorf("create the sample collection: %w", err)
 	}
-	rows := generateWebSafeColors()
+	rows := generateColors(webSafeLevelCount, map[string]any{"palette": "web-safe"})
 	if _, err := c.Insert(ctx, sampleCollection.Name, rows); err != nil {
 		return fmt.Errorf("load the sample collection: %w", err)
 	}
@@ -59,20 +61,22 @@ func runSample(ctx context.Context, writer io.Writer, grpcAddress, httpAddress s
 		return err
 	}
 	fmt.Fprintf(&text, sampleCommands, "http://"+httpAddress+"/v1/collections/"+sampleCollection.Name)
-	_, err = io.WriteString(writer, text.String())
-	return err
+	if _, err = io.WriteString(writer, text.String()); err != nil {
+		return err
+	}
+	return runIndexSample(ctx, writer, c)
 }
 
-// generateWebSafeColors returns the 216 colors with six levels in each channel.
-func generateWebSafeColors() []client.Row {
-	const levelCount, levelStep = 6, 51
+// generateColors returns the colors with levelCount evenly spaced levels in each channel.
+func generateColors(levelCount int, attributes map[string]any) []client.Row {
+	getLevel := func(index int) int { return index % levelCount * 255 / (levelCount - 1) }
 	rows := make([]client.Row, levelCount*levelCount*levelCount)
 	for index := range rows {
-		red, green, blue := index/levelCount/levelCount*levelStep, index/levelCount%levelCount*levelStep, index%levelCount*levelStep
+		red, green, blue := getLevel(index/levelCount/levelCount), getLevel(index/levelCount), getLevel(index)
 		rows[index] = client.Row{
 			Key:        fmt.Sprintf("#%02x%02x%02x", red, green, blue),
 			Vector:     []float32{float32(red), float32(green), float32(blue)},
-			Attributes: map[string]any{"palette": "web-safe"},
+			Attributes: attributes,
 		}
 	}
 	return rows
