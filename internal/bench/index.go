@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/checker"
 )
 
 const (
@@ -42,4 +46,25 @@ func (t *target) waitUntilIndexReady(ctx context.Context) error {
 			return fmt.Errorf("wait until the index is ready: %w", err)
 		}
 	}
+}
+
+// useFilters sends a few searches with the workload's filters, concurrently so that every query node gets one. A node
+// indexes an attribute at its first use, which in a running service is long past.
+func (t *target) useFilters(ctx context.Context, config Config) error {
+	const searchCount = 64
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	var searches errgroup.Group
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	for range searchCount {
+		query := client.Query{
+			Vector: t.session.NewHeldOutQuery(random, 1).Vector,
+			Filter: checker.NewFilter(random, config.FilterSelectivities[0], config.HasCorrelatedFilters).FormatExpression(),
+		}
+		searches.Go(func() error {
+			_, err := t.client.Search(ctx, t.collection, query)
+			return err
+		})
+	}
+	return searches.Wait()
 }

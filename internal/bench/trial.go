@@ -65,6 +65,11 @@ func (t *target) measureTrial(ctx context.Context, config Config) (*Report, erro
 			return nil, err
 		}
 	}
+	if config.HasIndex && config.FilteredSearchFraction > 0 {
+		if err := t.useFilters(ctx, config); err != nil {
+			return nil, fmt.Errorf("first filtered searches: %w", err)
+		}
+	}
 	indexWait := time.Since(indexWaitStart)
 	t.session.SetDrift(synthetic.New(config.Seed, config.Dimension).SelectTopic(synthetic.UnseenTopic), config.DriftFraction)
 	ballast, err := prepareHeap(config)
