@@ -70,7 +70,7 @@ func newRoleCommand[Config any, Pointer roleConfig[Config]](
 				go processors.FollowLoad(command.Context(), count)
 			}
 			if role == metapb.RoleQuery {
-				processors.AddSpareProcessor()
+				processors.AddSpareProcessors()
 			}
 			return ignoreInterruption(command.Context(), runRole(command.Context(), runtime, config))
 		},

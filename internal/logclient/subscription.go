@@ -55,6 +55,8 @@ type SubscriptionConfig struct {
 	DeliveryInterval time.Duration
 	// ConfirmsApplies lets the log nodes measure the time from a commit to the return of Consume.
 	ConfirmsApplies bool
+	// MaxDeliveryConcurrency, if above 1, lets that many consumers of one log node's shards run at once.
+	MaxDeliveryConcurrency int
 }
 
 // ConfigureSubscriptions must precede the first Subscribe.

@@ -96,19 +96,13 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 		}
 		table.mutex.Lock()
 		s.health.recordResponse(time.Now(), response)
+		maxWorkerCount := table.config.MaxDeliveryConcurrency
 		table.mutex.Unlock()
 		if response.IsCongested {
 			s.peer.client.retryNeeded.Notify()
 		}
 		subscriptions = table.findAttached(subscriptions[:0], response.SubscriptionIds...)
-		for index, subscription := range subscriptions {
-			if subscription == nil {
-				continue
-			}
-			if err := subscription.deliverRecord(response.SubscriptionIds[index], response.FirstPositions[index], response.Records[index]); err != nil {
-				subscription.fail(err)
-			}
-		}
+		deliverRecords(response, subscriptions, maxWorkerCount)
 		clear(subscriptions)
 		if response.CommitTimeNs != 0 {
 			s.confirmApply(response.CommitTimeNs)

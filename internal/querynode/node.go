@@ -51,7 +51,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	logClient := logclient.New(runtime)
-	logClient.ConfigureSubscriptions(logclient.SubscriptionConfig{ConfirmsApplies: true})
+	logClient.ConfigureSubscriptions(logclient.SubscriptionConfig{ConfirmsApplies: true, MaxDeliveryConcurrency: max(2, processors.GetComputeWorkerCount()/4)})
 	defer logClient.Close()
 
 	cache := diskcache.New(filepath.Join(runtime.DataDirectory, "cache"), objects, runtime.Faults, memory.segmentLimit)

@@ -11,10 +11,10 @@ var coreCount = runtime.GOMAXPROCS(0)
 // GetComputeWorkerCount returns how many goroutines may compute without a pause. It leaves one core in eight free, and at most two.
 func GetComputeWorkerCount() int { return coreCount - min(2, coreCount/8) }
 
-// AddSpareProcessor raises GOMAXPROCS above GetComputeWorkerCount on a machine that is too small to leave a core
-// free. It does nothing if the GOMAXPROCS variable is set.
-func AddSpareProcessor() {
-	if !isSetByUser() && GetComputeWorkerCount() == coreCount {
-		runtime.GOMAXPROCS(coreCount + 1)
+// AddSpareProcessors raises GOMAXPROCS above the core count, so that other goroutines find a processor while
+// GetComputeWorkerCount goroutines compute. It does nothing if the GOMAXPROCS variable is set.
+func AddSpareProcessors() {
+	if !isSetByUser() {
+		runtime.GOMAXPROCS(coreCount + max(1, coreCount/4))
 	}
 }
