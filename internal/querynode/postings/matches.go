@@ -159,11 +159,11 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 		f.touchedSum += live[index].row.PrefetchFields()
 	}
 	for _, row := range live {
-		if err := f.verifier.VerifyFields(row.row); err != nil {
-			return output, err
-		}
+		// Damage could hide a rejected row. An accepted one is verified if it becomes a hit.
 		if f.query.Accept(row.row) {
 			output = append(output, row)
+		} else if err := f.verifier.VerifyFields(row.row); err != nil {
+			return output, err
 		}
 	}
 	return output, ctx.Err()

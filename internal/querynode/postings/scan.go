@@ -7,13 +7,14 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/cast"
 	"github.com/gunnarsen-visual/veclog/internal/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/vector"
 )
 
 const (
 	blockMask     = 1<<ivf.BlockRowCount - 1
 	listGroupSize = 16
-	// prefetchSize is the bytes of entries that are loaded together, and then scanned from the first-level cache.
-	prefetchSize = 16 << 10
+	// runGroupSize runs are loaded together, and then scanned from the cache.
+	runGroupSize = 16
 )
 
 // loadedList is a snapshot of a list. columns[i] is nil, or has the summaries of the filter's key i.
@@ -160,17 +161,17 @@ func (s *listScanner) estimateRuns(probes []ivf.Probe) {
 	start, blockSize := len(s.estimates), s.lists.codebook.BlockSize()
 	s.estimates = slices.Grow(s.estimates, len(s.blocks)*ivf.BlockRowCount-start)[:len(s.blocks)*ivf.BlockRowCount]
 	output := s.estimates[start:]
-	touchedCount := 0
-	for index, run := range s.runs {
-		if index == touchedCount {
-			for size := 0; size < prefetchSize && touchedCount < len(s.runs); touchedCount++ {
-				s.touchedSum += ivf.TouchLines(s.runs[touchedCount].data)
-				size += len(s.runs[touchedCount].data)
-			}
+	for group := range slices.Chunk(s.runs, runGroupSize) {
+		var groupData [runGroupSize][]byte
+		for index := range group {
+			groupData[index] = group[index].data
 		}
-		count := len(run.data) / blockSize * ivf.BlockRowCount
-		s.query.EstimateBlocks(probes[run.rank], run.data, output[:count])
-		output = output[count:]
+		s.touchedSum += vector.TouchSlices(groupData[:len(group)])
+		for _, run := range group {
+			count := len(run.data) / blockSize * ivf.BlockRowCount
+			s.query.EstimateBlocks(probes[run.rank], run.data, output[:count])
+			output = output[count:]
+		}
 	}
 	for index := start / ivf.BlockRowCount; index < len(s.blocks); index++ {
 		for rows := ^s.blocks[index].selectableRows; rows != 0; rows &= rows - 1 {
