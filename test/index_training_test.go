@@ -27,13 +27,13 @@ func TestIndexTrainsAndRetrainsOnGrowthAndDrift(t *testing.T) {
 	first := c.waitForNewCodebook(nil)
 	require.False(t, c.runSearch(client.Query{Key: "1"}).Exact)
 
-	c.writeRows(trainingRowCount, 4*trainingRowCount, c.generator.FillRow)
+	c.writeRows(trainingRowCount, 2*trainingRowCount, c.generator.FillRow)
 	grown := c.waitForNewCodebook(first)
 	require.Greater(t, grown.ListCount, first.ListCount)
 	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, c.generator.FillQuery), minRecall)
 
 	topic := c.generator.SelectTopic(synthetic.UnseenTopic)
-	c.writeRows(0, 3*trainingRowCount, topic.FillRow)
+	c.writeRows(0, 3*trainingRowCount/2, topic.FillRow)
 	c.waitForNewCodebook(grown)
 	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, topic.FillQuery), minRecall)
 }

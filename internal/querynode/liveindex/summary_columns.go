@@ -12,7 +12,7 @@ import (
 const (
 	summarySize = 8
 	// summaryBatchRowCount bounds the temporary memory of a column's build.
-	summaryBatchRowCount = 4 << 20
+	summaryBatchRowCount = 16 << 20
 	// summaryWaitTimeout is when a search stops waiting for its columns, and evaluates its filter row by row.
 	summaryWaitTimeout = 5 * time.Second
 )

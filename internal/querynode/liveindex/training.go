@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A codebook is replaced once the collection has grown retrainingGrowth times, which doubles the best list count,
+	// A codebook is replaced once the collection has grown retrainingGrowth times, when a search scans a sixth more than it need,
 	// or once drift has made the lists, and so a search, retrainingImbalance times as large as they were.
-	retrainingGrowth    = 4
+	retrainingGrowth    = 2
 	retrainingImbalance = 1.3
 	metadataTimeout     = 5 * time.Second
 )
