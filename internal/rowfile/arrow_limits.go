@@ -2,7 +2,6 @@ package rowfile
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/apache/arrow-go/v18/arrow/ipc"
@@ -59,8 +58,8 @@ func verifySchemaLengths(content []byte) {
 	const lengthSize = 4
 	message, schemaSlot := bytes.TrimPrefix(content, []byte(continuationMarker))[lengthSize:], flatbuffers.VOffsetT(messageHeaderSlot)
 	if bytes.HasPrefix(content, ipc.Magic) {
-		footerEnd := len(content) - len(ipc.Magic) - lengthSize
-		message, schemaSlot = content[footerEnd-int(binary.LittleEndian.Uint32(content[footerEnd:])):footerEnd], footerSchemaSlot
+		footerStart, footerEnd := getArrowFooterRange(content)
+		message, schemaSlot = content[footerStart:footerEnd], footerSchemaSlot
 	}
 	table := flatbuffers.Table{Bytes: message, Pos: flatbuffers.GetUOffsetT(message)}
 	table.Pos = table.Indirect(table.Pos + flatbuffers.UOffsetT(table.Offset(schemaSlot)))

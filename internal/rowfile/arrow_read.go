@@ -61,6 +61,9 @@ func visitArrowTable(source inputFile, visit func(table) error) error {
 		return visitArrowStream(content, options, visit)
 	}
 	verifySchemaLengths(content)
+	if err := rejectConcatenation(source, string(ipc.Magic), countUndescribedArrowBytes(content)); err != nil {
+		return fmt.Errorf("invalid Arrow file: %w", err)
+	}
 	reader, err := ipc.NewMappedFileReader(content, options...)
 	if err != nil {
 		return fmt.Errorf("invalid Arrow file: %w", err)

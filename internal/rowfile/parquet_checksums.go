@@ -32,11 +32,16 @@ func newThriftProtocol(transport thrift.TTransport) thrift.TProtocol {
 	return thrift.NewTCompactProtocolConf(transport, &thrift.TConfiguration{})
 }
 
-func (v checksumVerifier) verifyChunk(chunk *metadata.ColumnChunkMetaData) error {
-	start := chunk.DataPageOffset()
-	if chunk.HasDictionaryPage() && chunk.DictionaryPageOffset() > 0 {
-		start = min(start, chunk.DictionaryPageOffset())
+// getChunkStart returns the offset of a column chunk's first page. dictionaryPageOffset is 0 if it has no dictionary.
+func getChunkStart(dataPageOffset, dictionaryPageOffset int64) int64 {
+	if dictionaryPageOffset > 0 {
+		return min(dataPageOffset, dictionaryPageOffset)
 	}
+	return dataPageOffset
+}
+
+func (v checksumVerifier) verifyChunk(chunk *metadata.ColumnChunkMetaData) error {
+	start := getChunkStart(chunk.DataPageOffset(), chunk.DictionaryPageOffset())
 	section := io.NewSectionReader(v.source, start, v.source.size-start)
 	for offset := int64(0); offset < chunk.TotalCompressedSize() && chunk.NumValues() > 0; {
 		if _, err := section.Seek(offset, io.SeekStart); err != nil {

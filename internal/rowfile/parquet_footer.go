@@ -73,6 +73,10 @@ func readParquetFooter(source inputFile) (footer parquetFooter, err error) {
 	if err == nil {
 		footer, err = decodeFooter(encoded)
 	}
+	if err == nil {
+		footerStart := source.size - int64(len(encoded)+footerLengthSize+len(parquetMagic))
+		err = rejectConcatenation(source, parquetMagic, footerStart-getParquetDataEnd(footer.FileMetaData))
+	}
 	if err != nil {
 		return footer, fmt.Errorf("invalid Parquet file: %w", err)
 	}
