@@ -123,7 +123,8 @@ func TestListsThatDoNotFitRefuseNoWrite(t *testing.T) {
 	insertBatch := func() {
 		// So small a node lags on a busy machine, with or without lists. The read proves that it has not stopped.
 		result, err := d.Session.Insert(t.Context(), load.ListKeys(rowCount, rowCount+200), client.WithFailureObserver(func(failure *client.Error) {
-			if len(failure.RefusedRows) > 0 && !strings.Contains(failure.Message, "max-query-lag") {
+			isLag := strings.Contains(failure.Message, "max-query-lag")
+			if strings.Contains(failure.Message, "--memory-limit") || len(failure.RefusedRows) > 0 && !isLag {
 				t.Errorf("a write was refused after %d rows: %v", rowCount, failure)
 			}
 		}))
@@ -146,6 +147,8 @@ func TestListsThatDoNotFitRefuseNoWrite(t *testing.T) {
 	require.Positive(t, d.sumListMetric("evictions_total"))
 	require.Zero(t, d.sumListMetric("bytes"))
 	require.Equal(t, 1.0, d.MeasureRecall(5, checker.Filter{}))
+	// A failure's message can name one shard's lag and omit the other shard's reason, so the log's counter is checked too.
+	require.Zero(t, d.cluster.SumLabeledMetric("log", "veclog_log_refused_rows_total", "reason", "index_memory"))
 }
 
 func TestSearchesPastCapacityDoNotBlockWrites(t *testing.T) {
