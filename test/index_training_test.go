@@ -94,18 +94,18 @@ func TestKillsDuringTrainingAndCodebookSwitches(t *testing.T) {
 	codebook := d.waitForNewCodebook(nil)
 	background := d.StartLoad(indexLoadConfig)
 	for round, point := range []string{indexer.FaultBeforePublish, indexer.FaultBeforePromotion} {
-		victim, trainer := "query-"+strconv.Itoa(round), d.ListShards()[0].FlushNode
+		queryNode, trainer := "query-"+strconv.Itoa(round), d.ListShards()[0].FlushNode
 		d.cluster.AddFaults(trainer, faults.Rule{Point: point, Action: faults.Crash})
 		d.requestTraining(2 * trainingRowCount)
 		d.cluster.WaitForCrash(trainer)
-		d.cluster.RestartNodes(victim)
+		d.cluster.RestartNodes(queryNode)
 
 		// The node crashes while it builds the new lists beside the old ones.
-		d.cluster.AddFaults(victim, faults.Rule{Point: "objectstore.get", Subject: ".index", Action: faults.Crash})
+		d.cluster.AddFaults(queryNode, faults.Rule{Point: "objectstore.get", Subject: ".index", Action: faults.Crash})
 		d.cluster.StartNodes(trainer)
-		d.cluster.WaitForCrash(victim)
+		d.cluster.WaitForCrash(queryNode)
 		background.WaitForApproximateSearches(20)
-		d.cluster.StartNodes(victim)
+		d.cluster.StartNodes(queryNode)
 		codebook = d.waitForNewCodebook(codebook)
 		background.WaitForProgress()
 	}

@@ -87,7 +87,7 @@ func (w *fileWriter) run(ctx context.Context) {
 		for _, seal := range seals {
 			w.startSealJob(ctx, seal)
 		}
-		w.forgetRetiredSegments(current)
+		w.removeRetiredSegments(current)
 		w.sweepIfDue(ctx, current)
 		timer.Reset(time.Until(w.startMissingFiles(ctx, current, w.sweeps.dueTime)))
 	}
@@ -105,7 +105,7 @@ func isRetired(current manifest.Manifest, id manifest.SegmentID) bool {
 	return id.Start < current.Checkpoint && !current.Contains(id)
 }
 
-func (w *fileWriter) forgetRetiredSegments(current manifest.Manifest) {
+func (w *fileWriter) removeRetiredSegments(current manifest.Manifest) {
 	for id, cancel := range w.jobs {
 		if isRetired(current, id) {
 			cancel()
