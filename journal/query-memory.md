@@ -47,6 +47,22 @@ One run on a shared, loaded machine, with one node of each role to fit the disk:
 
 No violation was reported, but a time limit on the run cut off the final read-back of every key.
 
+## Replay on a 64 MiB node
+
+`TestBoundedStallIsSearchableWithinMemoryLimit` failed once at load average 150, with 85 MB resident. The first suspects, published views and
+the new chunk format, were wrong: chunks stayed within their 20 MiB. The peak is on the heap, while a restarted node replays the log: three
+log streams can hold a window of 8 MiB each, against a soft heap limit of 44 MiB. That limit and the chunks' add up to the whole
+memory limit, which leaves nothing for the allocator's free list. The test samples too rarely to see most peaks.
+
+| Build, on two shared cores, sampled every 20 ms | Peak anonymous memory of each run, MiB |
+|---|---|
+| a00c133 | 63, 67 |
+| With the index | 67 |
+| A stream window of 1/32 of the memory limit | 62, 60, 61, 60 |
+| That, and a heap limit lower by an eighth of the memory limit | 53, 53, 54 |
+
+The 85 MB itself was not reproduced.
+
 ## Search overload
 
 One 12 s run with all nodes on 4 CPUs of a shared, loaded machine: 1 million rows, 10,000 rows/s, and 9,000 searches/s

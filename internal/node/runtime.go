@@ -96,7 +96,7 @@ func Open(config Config) (*Runtime, error) {
 			return nil, err
 		}
 	}
-	r.Connections = rpc.NewPool(r.dialOptions...)
+	r.Connections = rpc.NewPool(append([]grpc.DialOption{rpc.WithMemoryLimit(int64(r.MemoryLimit))}, r.dialOptions...)...)
 	r.addCleanup(r.Connections.Close)
 	return r, nil
 }

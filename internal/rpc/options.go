@@ -18,6 +18,8 @@ const MaxMessageSize = 192 << 20
 
 const (
 	streamWindowSize     = 8 << 20
+	minStreamWindowSize  = 1 << 20
+	streamWindowDivisor  = 32
 	connectionWindowSize = 32 << 20
 	socketBufferSize     = 256 << 10
 	keepaliveInterval    = 10 * time.Second
@@ -43,6 +45,12 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 	}
+}
+
+// WithMemoryLimit reduces the stream window of DialOptions on a node with under 256 MiB. A query or flush node
+// that replays the log holds a full window for each log node (journal/query-memory.md).
+func WithMemoryLimit(memoryLimit int64) grpc.DialOption {
+	return grpc.WithStaticStreamWindowSize(int32(min(max(memoryLimit/streamWindowDivisor, minStreamWindowSize), streamWindowSize)))
 }
 
 // DialOptions returns the options of a connection to another node.
