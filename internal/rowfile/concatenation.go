@@ -35,7 +35,7 @@ func rejectConcatenation(source io.ReaderAt, magic string, undescribedByteCount 
 	buffer := make([]byte, min(max(undescribedByteCount, 0), boundaryBlockSize)+int64(footerLengthSize+len(boundary)))
 	for offset := int64(0); offset < undescribedByteCount; offset += boundaryBlockSize {
 		size, err := source.ReadAt(buffer, offset)
-		if err != nil && err != io.EOF { //nolint:errorlint // io.ReaderAt returns io.EOF itself.
+		if err != nil && err != io.EOF {
 			return err
 		}
 		for start := footerLengthSize; start < size; start++ {
