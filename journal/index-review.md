@@ -45,3 +45,4 @@ held search ends, and the simulation waits for it at that point, so a seed still
 The first version of the memory test sent 64 MB through an 8 MiB node and then required a write without retries. On two cores the log refused
 it for query lag, although no lists had ever been built. The test now reads each batch back, fails on every other refusal, and also requires an eviction.
 A second review added the log's counter of `index_memory` refusals, because a failure's message need not name every shard's reason.
+Once retraining began at twofold growth, the test failed every time: a second set of lists reported its shortage before the first was evicted. It now waits for the eviction too.

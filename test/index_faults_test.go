@@ -136,15 +136,15 @@ func TestListsThatDoNotFitRefuseNoWrite(t *testing.T) {
 		insertBatch()
 	}
 	d.WaitUntilIndexReady()
-	harness.WaitUntil(t, "the index reports the shortage", func() bool {
+	// A retraining that lacks room for a second set of lists reports a shortage too, before any eviction.
+	harness.WaitUntil(t, "the lists are evicted and the index reports the shortage", func() bool {
 		if rowCount < 3.5*trainingRowCount {
 			insertBatch()
 		}
 		index, err := d.cluster.Client.DescribeIndex(t.Context(), d.Name)
-		return err == nil && strings.Contains(index.Error, "--memory-limit")
+		return err == nil && strings.Contains(index.Error, "--memory-limit") && d.sumListMetric("evictions_total") > 0
 	})
 	insertBatch()
-	require.Positive(t, d.sumListMetric("evictions_total"))
 	require.Zero(t, d.sumListMetric("bytes"))
 	require.Equal(t, 1.0, d.MeasureRecall(5, checker.Filter{}))
 	// A failure's message can name one shard's lag and omit the other shard's reason, so the log's counter is checked too.
