@@ -12,7 +12,7 @@ The host's speed varied twofold, so times compare only within one table. Recall 
 
 At recall 0.955, a search reads 15,100 entries (1.6 MB), about 0.35 MB of the codebook and 61 vectors (0.19 MB). One core loads scattered pages at 16 GB/s, which is 130 µs.
 The scan kernel adds 33 µs, because Go has no prefetch instruction with which to overlap it. Such a search took 270 µs in the best batch, 386 in the median and 430 in the worst.
-`BenchmarkSearch` has not been repeated on a quiet machine, so **the target is not shown to be met**.
+A later [comparison with tuned peers](index-peers.md) shows that 300 µs was too lenient, and that **the target is missed**.
 
 | Share of the time, at factor 5 | |
 |---|---|
