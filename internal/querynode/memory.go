@@ -61,7 +61,8 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b.spillNeeded, b.collectionIndexBytes = wait.NewSignal(), map[uint64]int64{}
 	b.summaryLimit, b.responseLimit = memoryLimit/16, memoryLimit/16
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
-	b.heapLimit = memoryLimit - b.growingLimit
+	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.
+	b.heapLimit = memoryLimit - b.growingLimit - min(memoryLimit/8, maxFreeListBytes)
 	return b
 }
 
