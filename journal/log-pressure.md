@@ -17,6 +17,10 @@ keeps its interval. The retention margin is now also capped by the disk: 1 GiB o
 
 The same load then wrote 2,500 MiB without a lasting refusal, and each WAL held 513 MiB at the end.
 
+The first version took the total from the node's counters, and the groups' sizes later, from the workers. The check and the maintenance have the same period, so
+a group's maintenance often ran in between. A trace showed a total of 1.62 times the limit beside a single group of 0.04: the busy group was already flushed, and
+the neighbor was sealed instead. The selection now sums the sizes that it collected, and the counters only decide whether to collect them.
+
 ## Marks
 
 A mark of 16 bytes per shard was added every 500 ms until truncation: up to 13 GB a day with 4,096 shards. Dropping the timed marks would lose the lag estimate

@@ -22,7 +22,7 @@ const (
 // pinnedGroup lists the shards that pin a group's log, with their heads.
 type pinnedGroup struct {
 	group     *group
-	fraction  float64
+	size      admission.LogSize
 	shards    []uint32
 	positions []uint64
 }
@@ -47,28 +47,42 @@ func (n *logNode) getPinnedLimit() admission.LogSize {
 // relieveLogPressure seals the groups that pin the most, until the others pin half of the limit.
 func (n *logNode) relieveLogPressure() {
 	limit := n.getPinnedLimit()
-	fraction := admission.LogSize{Bytes: n.usage.pinnedBytes.Load(), EntryCount: n.usage.pinnedEntryCount.Load()}.GetFraction(limit)
-	if fraction < 1 {
+	// The node's total only avoids the visit to every group. Maintenance can lower it before the workers answer.
+	total := admission.LogSize{Bytes: n.usage.pinnedBytes.Load(), EntryCount: n.usage.pinnedEntryCount.Load()}
+	if total.GetFraction(limit) < 1 {
 		return
 	}
 	groups, err := collectFromGroups(n.ctx, n, func(g *group) (pinnedGroup, bool) {
-		pinned := pinnedGroup{group: g, fraction: g.pinned.GetFraction(limit)}
+		pinned := pinnedGroup{group: g, size: g.pinned}
 		for _, s := range g.shards {
 			if s.checkpoint < s.head && !g.collection.frozen.Load() {
 				pinned.shards, pinned.positions = append(pinned.shards, s.id.Index), append(pinned.positions, s.head)
 			}
 		}
-		return pinned, pinned.fraction > 0
+		return pinned, g.pinned != admission.LogSize{}
 	})
-	if err != nil {
-		return
+	if err == nil {
+		n.requestSeals(selectGroupsToSeal(groups, limit))
 	}
-	slices.SortFunc(groups, func(a, b pinnedGroup) int { return cmp.Compare(b.fraction, a.fraction) })
-	count := 0
-	for ; count < len(groups) && fraction > 0.5; count++ {
-		fraction -= groups[count].fraction
+}
+
+// selectGroupsToSeal returns no group if groups together pin less than limit. Otherwise it returns those that
+// pin the most, until the rest pin at most half of limit. It reorders groups.
+func selectGroupsToSeal(groups []pinnedGroup, limit admission.LogSize) []pinnedGroup {
+	slices.SortFunc(groups, func(a, b pinnedGroup) int { return cmp.Compare(a.size.GetFraction(limit), b.size.GetFraction(limit)) })
+	var total admission.LogSize
+	unsealedCount := 0
+	for _, pinned := range groups {
+		total.Bytes += pinned.size.Bytes
+		total.EntryCount += pinned.size.EntryCount
+		if total.GetFraction(limit) <= 0.5 {
+			unsealedCount++
+		}
 	}
-	n.requestSeals(groups[:count])
+	if total.GetFraction(limit) < 1 {
+		return nil
+	}
+	return groups[unsealedCount:]
 }
 
 // requestSeals ignores failures, because the next check repeats the requests.
