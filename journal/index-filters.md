@@ -1,0 +1,41 @@
+# Filters in the inverted lists
+
+## Problem
+
+A third of the production searches have a filter with new constants. At 1%, a search must reject about 13,000 candidates to find its matches.
+Reading one row's attributes through its position takes about ten cache misses.
+
+## Options
+
+Times are of `BenchmarkSearch` at 1M x 768, on a shared machine unless stated.
+
+| Option | Outcome |
+|---|---|
+| Evaluate candidates in the order of their estimates | 4.4 ms at 10% and 12 ms at 1%, against 1 ms without a filter. Kept for filters that have no summary |
+| A bitmap for each search from the attribute index | Not built: 5,000 stripes of several cache misses each, at 10 million rows, are 3-10 ms for every search |
+| A dictionary code for each entry | Not built. It depends on a sample, and decays when values rise with time |
+| **A stateless 8-byte summary for each entry and filtered attribute** | 2.3 ms at both 10% and 1%. Chosen |
+
+On a quiet 8-core node, after loading 16 lists together and testing ranges with AVX2 (not measured apart):
+
+| Passing | All | 50% | 10% | 1% | 0.01% |
+|---|---|---|---|---|---|
+| Independent of the vectors, ms | 0.71 | 1.28 | 1.05 | 0.98 | 6.3 |
+| Correlated | | 1.32 | 1.80 | 5.0 | |
+
+The target is five times the unfiltered cost. It is **missed** where a search must visit most lists. Those cost 8 bytes a row of summaries, 8 MB or 0.8 ms
+at this machine's 10 GB/s, and 0.4 µs a list to order, or 2.4 ms. Skipping the order for lists without a match would need another definition of a list's rank, and was not tried.
+
+## Building a column: the first version collapsed
+
+A sweep first computed the summaries, and searches ran without them meanwhile, because results do not depend on them. That passed every test and a run at 400,000 rows.
+At 10 million rows, 3,000 searches/s fell to 538-1,149 in three runs and never recovered. A profile at 3 million rows showed why:
+
+- Half of the CPU evaluated filters on scattered rows, most of it in the checksums of their blocks.
+- The sweep read rows in list order, and each step waited twice for the slowest running search. After 13 s it had built four fifths of the column.
+
+Now a column is built from a hash table that is filled in stored order, and searches that need it wait. The first searches waited 0.4 s at 2 million rows.
+At 10 million, filtered searches waited 2-3 s on a saturated machine, while the build still took three passes over the lists; it now takes one.
+A restarted node builds its columns again at their first use. Storing their keys in the metadata would avoid that, and is not done.
+
+An accepted row's block is no longer verified during the search, only if it becomes a hit. That had been 30% of the time spent on matches.
