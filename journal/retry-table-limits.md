@@ -45,3 +45,8 @@ groups and replicas do not write together. Truncations fell from 248 in 407 s to
 
 The episodes coincided with slow searches, which suggests that the machine was starved. Neither run shows the target on a quiet machine. Side by side for 100 s, requests with and without IDs
 had no refusal; the IDs doubled the median acknowledgement (22 against 11 ms), and raised the gateway from 0.71 to 1.25 cores.
+
+## Three log nodes
+
+The same command at 974eb35, on 10 vCPUs beside other benchmarks, one run: 39,999 rows/s for 10 minutes, with nothing refused or failed. The acknowledgement p99
+was 72 ms and the maximum 1.2 s, against a p99 of 10-13 ms in short runs of `peak` without request IDs. I did not profile that; snapshots of the tables are the suspect.

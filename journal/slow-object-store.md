@@ -58,3 +58,8 @@ polling (31 / 30 and 29 / 32) and a write amplification within 1%. `SelectMerge`
   on two cores took 1.4 s and now take 21 to 28 ms. On 32 cores the old cost was hidden: a whole takeover of 128 shards took 0.25 to 0.38 s before and 0.19 to 0.49 s after.
 - **Region.** minio-go discovers a region only with the permission `s3:GetBucketLocation`, or from an error with one of three codes, and status 301 is not among them. `AWS_REGION` may also be the machine's
   region and not the bucket's. The client therefore follows whichever region a refusal names. This is tested only against a local server.
+
+## The full rate
+
+`veclog bench slow-storage` at 974eb35, on 10 vCPUs with its files in memory, one run: 39,999 rows/s for 15 minutes with nothing refused, at most 27 segments a shard,
+and 0.98 GETs per seal. Findable p99 was 177 ms, most of it the exact scan of up to 32 million rows.
