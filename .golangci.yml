@@ -5,7 +5,7 @@ linters:
   enable: [bodyclose, copyloopvar, errorlint, misspell, nolintlint, unconvert, usestdlibvars]
   settings:
     errcheck:
-      exclude-functions: [github.com/gunnarsen-visual/veclog/internal/wait.Sleep] # Its only error is that of its context.
+      exclude-functions: [github.com/gunnarsen-visual/veclog/internal/base/wait.Sleep] # Its only error is that of its context.
   exclusions:
     presets: [std-error-handling]
 issues:

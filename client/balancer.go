@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
 // monitorInterval is how long an attempt is in progress, at least, before its gateway is probed.

@@ -15,9 +15,9 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"github.com/gunnarsen-visual/veclog/internal/clock"
-	"github.com/gunnarsen-visual/veclog/internal/limits"
-	"github.com/gunnarsen-visual/veclog/internal/producer"
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 )
 
 // flowControlWindowSize lets large requests and responses proceed without waiting for window updates.

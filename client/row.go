@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // Row is a vector with its primary key and attributes.

@@ -11,7 +11,14 @@ import (
 
 const modulePrefix = "github.com/gunnarsen-visual/veclog/"
 
-var roleComponents = []string{"gateway", "lognode", "querynode", "flushnode", "coordinator"}
+var roleComponents = []string{"gateway", "lognode", "querynode", "flushnode", "metanode"}
+
+// toolImports are the packages of a role that a tool may import: the launcher bootstraps the meta nodes, and
+// the benchmark names the WAL's fault points.
+var toolImports = map[string][]string{
+	"admin": {"metanode/membership"},
+	"bench": {"metanode/membership", "lognode/wal"},
+}
 
 // getComponent returns the name of the top-level package under internal/ that path belongs to, or "".
 func getComponent(path string) string {
@@ -38,6 +45,9 @@ func TestOnlyTheCommandLineImportsRoles(t *testing.T) {
 	t.Parallel()
 	for importer, paths := range listDependencies(t) {
 		for _, path := range paths {
+			if slices.Contains(toolImports[getComponent(importer)], strings.TrimPrefix(path, modulePrefix+"internal/")) {
+				continue
+			}
 			if role := getComponent(path); slices.Contains(roleComponents, role) {
 				require.Contains(t, []string{role, "cli"}, getComponent(importer), "%s depends on %s", importer, path)
 			}
@@ -47,7 +57,7 @@ func TestOnlyTheCommandLineImportsRoles(t *testing.T) {
 
 func TestCheckerSharesNoCodeWithTheServer(t *testing.T) {
 	t.Parallel()
-	paths := listDependencies(t)[modulePrefix+"internal/checker"]
+	paths := listDependencies(t)[modulePrefix+"internal/bench/checker"]
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		require.NotContains(t, path, modulePrefix)

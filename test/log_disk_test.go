@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/logstore"
-	"github.com/gunnarsen-visual/veclog/internal/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/wal"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
-	"github.com/gunnarsen-visual/veclog/internal/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
-	"github.com/gunnarsen-visual/veclog/internal/recovery"
-	"github.com/gunnarsen-visual/veclog/internal/rpc"
-	"github.com/gunnarsen-visual/veclog/internal/shard"
-	"github.com/gunnarsen-visual/veclog/internal/wal/waltest"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/waltest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -189,11 +189,11 @@ func TestRecoverKeepsTheWritesOfNodesThatReturnMeanwhile(t *testing.T) {
 	model.requireContents(t, cluster.Client)
 }
 
-func connectRecovery(t *testing.T, cluster *harness.Cluster) recovery.Cluster {
+func connectRecovery(t *testing.T, cluster *harness.Cluster) quorumrecovery.Cluster {
 	store, catalog := cluster.OpenMetadata()
 	objects, err := objectstore.Open(cluster.GetObjectStoreURL(), nil)
 	require.NoError(t, err)
-	subject := recovery.Cluster{Meta: store, Catalog: catalog, Objects: objects, Connections: rpc.NewPool()}
+	subject := quorumrecovery.Cluster{Meta: store, Catalog: catalog, Objects: objects, Connections: rpc.NewPool()}
 	t.Cleanup(func() { subject.Connections.Close() })
 	return subject
 }

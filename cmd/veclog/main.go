@@ -6,7 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cli"
 	// The import lowers the CPU time of the Go runtime's monitor thread.
-	_ "github.com/gunnarsen-visual/veclog/internal/node/timerslack"
+	_ "github.com/gunnarsen-visual/veclog/internal/cluster/node/timerslack"
 )
 
 func main() {

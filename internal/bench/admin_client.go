@@ -10,8 +10,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/gunnarsen-visual/veclog/internal/scrape"
-	"github.com/gunnarsen-visual/veclog/internal/security"
+	"github.com/gunnarsen-visual/veclog/internal/bench/scrape"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 )
 
 // adminClient reads the admin addresses of nodes with a client's credentials.

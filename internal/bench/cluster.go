@@ -18,10 +18,10 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
 
-	"github.com/gunnarsen-visual/veclog/internal/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/disk"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/security"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 // minFreeDiskBytes is the free space below which a run on a temporary cluster ends.

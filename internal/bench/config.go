@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/gunnarsen-visual/veclog/internal/checker"
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 )
 
 // Config holds every parameter of a workload. The flag of each field describes it.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/disk"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 func TestCrashDuringDiskErrorIsNotTolerated(t *testing.T) {

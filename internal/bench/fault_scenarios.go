@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gunnarsen-visual/veclog/internal/checker/load"
-	"github.com/gunnarsen-visual/veclog/internal/devcluster"
-	"github.com/gunnarsen-visual/veclog/internal/faults"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // runFailover injects each kind of fault into each role, one at a time and at equal intervals.

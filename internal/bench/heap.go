@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/gunnarsen-visual/veclog/internal/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 )
 
 // These approximate what the generator and the checker allocate and keep.

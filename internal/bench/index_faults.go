@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/indexfile"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // damageIndexKind applies only to a collection with an index.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/checker"
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 )
 
 // recallWindow is the length of the windows of Recall.MinWindow.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
 // maxDispatcherRate is the share of a schedule, in requests per second, that one goroutine keeps up with.

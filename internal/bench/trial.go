@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
-	"github.com/gunnarsen-visual/veclog/internal/node/processors"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 const (

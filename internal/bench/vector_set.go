@@ -15,8 +15,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/gunnarsen-visual/veclog/internal/checker"
-	"github.com/gunnarsen-visual/veclog/internal/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gunnarsen-visual/veclog/internal/metamember"
-	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/membership"
 )
 
 func newBootstrapCommand() *cobra.Command {
@@ -24,7 +24,7 @@ func newBootstrapCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			clusterID, err := metamember.Bootstrap(ctx, config)
+			clusterID, err := membership.Bootstrap(ctx, config)
 			if err != nil {
 				return err
 			}

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/bulk"
-	"github.com/gunnarsen-visual/veclog/internal/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/admin/bulk"
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 )
 
 func newImportCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 )
 
 const vectorFlagUsage = "comma-separated `components`, with or without brackets"

@@ -9,15 +9,15 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/gunnarsen-visual/veclog/internal/coordinator"
-	"github.com/gunnarsen-visual/veclog/internal/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway"
 	"github.com/gunnarsen-visual/veclog/internal/lognode"
-	"github.com/gunnarsen-visual/veclog/internal/node"
-	"github.com/gunnarsen-visual/veclog/internal/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/coordinator"
 	"github.com/gunnarsen-visual/veclog/internal/querynode"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
 // minProcessorCounts holds the roles whose GOMAXPROCS follows their load. The others gain nothing, and a query node

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gunnarsen-visual/veclog/internal/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
-	"github.com/gunnarsen-visual/veclog/internal/recovery"
-	"github.com/gunnarsen-visual/veclog/internal/rpc"
-	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/admin/quorumrecovery"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 type recoverOptions struct {
@@ -47,7 +47,7 @@ func newRecoverCommand() *cobra.Command {
 }
 
 func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string) (err error) {
-	cluster := recovery.Cluster{Connections: rpc.NewPool(o.meta.DialOptions...)}
+	cluster := quorumrecovery.Cluster{Connections: rpc.NewPool(o.meta.DialOptions...)}
 	defer cluster.Connections.Close()
 	if cluster.Objects, err = objectstore.Open(o.objectStoreURL, nil); err != nil {
 		return err
@@ -76,7 +76,7 @@ func (o *recoverOptions) run(ctx context.Context, output io.Writer, name string)
 	return printRecoveryPlan(output, plan)
 }
 
-func printRecoveryPlan(output io.Writer, plan *recovery.Plan) error {
+func printRecoveryPlan(output io.Writer, plan *quorumrecovery.Plan) error {
 	if plan.Interrupted {
 		fmt.Fprintln(output, "An interrupted recovery has frozen the collection.")
 	}

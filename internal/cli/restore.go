@@ -11,8 +11,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
-	"github.com/gunnarsen-visual/veclog/internal/restore"
+	"github.com/gunnarsen-visual/veclog/internal/admin/restore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 func newRestoreCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/limits"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
 var indexedSampleCollection = client.Collection{Name: "shades", Dimension: 3, Metric: client.L2, ShardCount: 8}

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
 )
 
 const (

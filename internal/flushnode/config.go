@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
-	"github.com/gunnarsen-visual/veclog/internal/node"
 )
 
 const maxSealSize node.ByteSize = 1 << 30

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
 // removeDroppedCollections deletes the objects of dropped collections, until ctx ends. Every flush node

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
 // ownShardOperation also fails whenever a shard moves, so it is not reported as a problem.

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
 )
 
 // backfillStallTimeout lets the shards of a failed flush node move before a codebook is promoted without their files.

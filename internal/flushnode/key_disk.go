@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/gunnarsen-visual/veclog/internal/compaction"
-	"github.com/gunnarsen-visual/veclog/internal/disk"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 const maxKeyFileCount = 1 << 16

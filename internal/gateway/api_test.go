@@ -18,11 +18,11 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/limits"
-	"github.com/gunnarsen-visual/veclog/internal/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/token"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
 )
 
 func TestHTTPResponsesHaveEveryField(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/security"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 )
 
 // requiredPermissions is keyed by gRPC method and by HTTP route. With API keys enabled, any other call is denied.

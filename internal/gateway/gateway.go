@@ -15,13 +15,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 
-	"github.com/gunnarsen-visual/veclog/internal/goroutinepool"
-	"github.com/gunnarsen-visual/veclog/internal/logclient"
-	"github.com/gunnarsen-visual/veclog/internal/node"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/gatewaypb"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/searchstream"
-	"github.com/gunnarsen-visual/veclog/internal/security"
+	"github.com/gunnarsen-visual/veclog/internal/base/goroutinepool"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/searchstream"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 )
 
 const (

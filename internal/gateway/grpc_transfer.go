@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/transfer"
 )
 
 // wrapUnaryHandler gives each call its reservation, and transfers its request and response under it.

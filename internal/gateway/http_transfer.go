@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/transfer"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 )
 
 // httpWriteSize is the progress that renews the write deadline.

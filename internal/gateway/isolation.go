@@ -6,9 +6,9 @@ import (
 
 	"google.golang.org/grpc/health"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // Together these detect an isolation within 500 ms.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // partialHits is the response of one query node to a search.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/health"
-	"github.com/gunnarsen-visual/veclog/internal/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/placement"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 )
 
 // inspectionTimeout is how long status and explain wait for a node before they report it as failed.

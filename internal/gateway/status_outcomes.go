@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/health"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 )
 
 // recordFailedOutcome ignores a failure that the request itself caused.

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
-	"github.com/gunnarsen-visual/veclog/internal/logclient"
 )
 
 // streamDrainTimeout is how long a draining stream still accepts the writes that its client had sent.

@@ -15,14 +15,14 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/logclient"
-	"github.com/gunnarsen-visual/veclog/internal/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/record"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/codec"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
-	"github.com/gunnarsen-visual/veclog/internal/shard"
-	"github.com/gunnarsen-visual/veclog/internal/token"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 var withoutUTF8Check = grpc.ForceCodecV2(codec.Codec{})

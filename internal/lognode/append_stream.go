@@ -9,10 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/limits"
-	"github.com/gunnarsen-visual/veclog/internal/record"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // maxUnansweredWrites ends the stream of a client that sends writes without reading their results.

@@ -3,7 +3,7 @@ package lognode
 import (
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
 // Apply latency is measured on one clock. A subscription response carries the time at which one of its records

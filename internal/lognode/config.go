@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
-	"github.com/gunnarsen-visual/veclog/internal/node"
-	"github.com/gunnarsen-visual/veclog/internal/wal"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
 // storedEntryMemoryBytes is the size of a stored Raft entry's index slot, with unused slice capacity.

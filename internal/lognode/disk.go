@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
 const walDirectoryName = "wal"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 )
 
 // rollBackDisk leaves n stopped, with a disk that lacks a write that it acknowledged. The meta nodes do not

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // docs/formats/log-entry.md specifies the layout.

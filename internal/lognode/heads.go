@@ -3,7 +3,7 @@ package lognode
 import (
 	"context"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
 // headRead is one group's part of a ReadHeads call. It is Raft's ReadIndex protocol, run outside the

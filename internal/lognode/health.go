@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/health"
-	"github.com/gunnarsen-visual/veclog/internal/health/sensor"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health/sensor"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
-	"github.com/gunnarsen-visual/veclog/internal/node"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/nodepb"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
-	"github.com/gunnarsen-visual/veclog/internal/wal"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 const (

@@ -3,9 +3,9 @@ package lognode
 import (
 	"sync"
 
-	"github.com/gunnarsen-visual/veclog/internal/logstore"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
 // leadership is an immutable description of a serving leader's term and configuration.

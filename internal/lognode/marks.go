@@ -6,8 +6,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gunnarsen-visual/veclog/internal/logstore"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
 // memberStatus is what a leader knows about one replica of its group.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/flushpb"
 )
 
 // A group's log is pinned from the oldest unsealed row of any of its shards, so a cold shard with a long seal

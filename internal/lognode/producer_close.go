@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // A producer's close is a claim of its ID in the group's first shard. That one entry replaces the producer's entries

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/gunnarsen-visual/veclog/internal/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
 // raftLogger logs Raft's errors as errors and everything else at debug level, because one node failure

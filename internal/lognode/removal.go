@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/logstore"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
 const removalCheckInterval = time.Second

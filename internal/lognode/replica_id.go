@@ -3,7 +3,7 @@ package lognode
 import (
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // A founder's replica ID is its rank among the group's initial nodes, from 1. Any other replica ID holds

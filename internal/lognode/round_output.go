@@ -3,8 +3,8 @@ package lognode
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gunnarsen-visual/veclog/internal/logstore"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
 // roundOutput collects the effects of one round into one storage append, one send per peer and one wake-up per stream.

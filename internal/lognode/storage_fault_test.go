@@ -9,15 +9,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/faults"
-	"github.com/gunnarsen-visual/veclog/internal/logclient"
-	"github.com/gunnarsen-visual/veclog/internal/node"
-	"github.com/gunnarsen-visual/veclog/internal/record"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/logpb"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/wal"
-	"github.com/gunnarsen-visual/veclog/internal/wal/crashfs"
-	"github.com/gunnarsen-visual/veclog/internal/wal/waltest"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/waltest"
 )
 
 // startClusterOnFileSystems starts one node for each file system.

@@ -9,7 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/logclient"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 )
 
 const (

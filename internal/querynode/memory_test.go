@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/faults"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // backlogRowCount rows take four times the spill threshold of newSmallMemoryFixture.

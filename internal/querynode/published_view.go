@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/querypb"
 )
 
 // A shard publishes its view after every change, so a search neither waits for the shard's mutex nor writes to

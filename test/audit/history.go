@@ -1,5 +1,5 @@
 // Package audit records what clients send and receive, and checks the record against veclog's documented
-// guarantees. It is written from the documentation and shares no logic with the server or internal/checker.
+// guarantees. It is written from the documentation and shares no logic with the server or internal/bench/checker.
 package audit
 
 import (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 const (

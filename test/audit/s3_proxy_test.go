@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/objectstore/s3test"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
 )
 
 const s3FaultProbability = 0.15

@@ -14,9 +14,9 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gunnarsen-visual/veclog/internal/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/manifest/manifestpb"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest/manifestpb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // bucketTransport reads a shard from the object store as docs/formats/bucket.md describes, with the

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 )
 
 // OpenMetadata returns a client of the cluster's meta nodes and its catalog.

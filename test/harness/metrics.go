@@ -8,7 +8,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/scrape"
+	"github.com/gunnarsen-visual/veclog/internal/bench/scrape"
 )
 
 // HTTPClient ignores proxy settings and keeps no connection to a node that may be killed.

@@ -7,10 +7,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/segment"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
 func checkCondition(condition bool, format string, arguments ...any) {

@@ -3,8 +3,8 @@ package simulation
 import (
 	"bytes"
 
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
 
 // fenceShard has the contract of metastore.Store.FenceShard.

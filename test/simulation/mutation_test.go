@@ -41,7 +41,7 @@ var mutations = []mutation{
 	{"sweep removes newer rows", listDirectory + "sweep.go", "isLive || !views.includes(row)", "isLive"},
 	{"slot reused with its entries", listDirectory + "sweep.go", "s.isRetired[slot] = true", "s.isRetired[slot] = false"},
 	{"filtered search not widened", listDirectory + "search.go", "if neededCount <= probeCount {", "if neededCount <= probeCount || len(matches) < requiredCount {"},
-	{"tombstone dropped early", "compaction/job.go", "!j.Exhaustive && j.First > 0", "false"},
+	{"tombstone dropped early", "storage/compaction/job.go", "!j.Exhaustive && j.First > 0", "false"},
 	{"flush reported before the commit", ownerDirectory + "sealing.go", "{ return m.manifest.Checkpoint }", "{ return m.sealing.buffer.start }"},
 	{"seal at the checkpoint collected", ownerDirectory + "garbage.go", "id.Start < b.manifest.Checkpoint", "id.Start <= b.manifest.Checkpoint"},
 	{"output of a later epoch collected", ownerDirectory + "garbage.go", "id.Epoch < b.manifest.Epoch", "true"},

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"io"
 
-	"github.com/gunnarsen-visual/veclog/internal/compaction"
-	"github.com/gunnarsen-visual/veclog/internal/compaction/compactiontest"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction/compactiontest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // remoteStore is the object store as one process sees it over the network. Every method suspends the

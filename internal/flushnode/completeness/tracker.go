@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 )
 
 // Tracker derives, from a collection's checkpoints and samples of its confirmed heads, the time before which every

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/indexfile"
-	"github.com/gunnarsen-visual/veclog/internal/node/processors"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 )
 
 // buildKey identifies a stage of an index's life. A change that was decided in one stage is refused in any other.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/gunnarsen-visual/veclog/internal/indexfile"
-	"github.com/gunnarsen-visual/veclog/internal/ivf"
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // activeCodebook is a codebook that the collection's index refers to. It is loaded when the first file needs it.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/indexfile"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/segment"
-	"github.com/gunnarsen-visual/veclog/internal/wait"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 )
 
 // listingTimeout bounds a sweep, so that a hung request stops a shard's index files only for that long.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/gunnarsen-visual/veclog/internal/indexfile"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
 
 // sourceCursor looks up ascending positions in the index files of several segments, with one file open at a time.

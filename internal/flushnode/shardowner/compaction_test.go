@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/compaction"
-	"github.com/gunnarsen-visual/veclog/internal/compaction/compactiontest"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction/compactiontest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 func newCompactingFixture(t testing.TB, targetSegmentCount int) *fixture {

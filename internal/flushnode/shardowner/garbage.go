@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/bucket"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
 // GarbageConfig holds the parameters of garbage collection.

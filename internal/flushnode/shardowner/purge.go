@@ -3,7 +3,7 @@ package shardowner
 import (
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 )
 
 // recordDelete notes that the seal which ends at end, and is about to be committed, holds a delete.

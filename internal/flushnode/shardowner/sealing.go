@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // sealingState tracks the rows past the checkpoint. They move from buffer to an upload, then to

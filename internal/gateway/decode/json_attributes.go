@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/gunnarsen-visual/veclog/internal/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
 // ExactIntegersFieldName is the field that completes the Struct field of its message. JSON has bare integers instead.

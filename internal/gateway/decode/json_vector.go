@@ -1,8 +1,8 @@
 package decode
 
 import (
-	"github.com/gunnarsen-visual/veclog/internal/jsonvector"
-	"github.com/gunnarsen-visual/veclog/internal/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/jsonvector"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 )
 
 // readVector reads an array of numbers. Vectors are most of the bytes of a request, so it first tries to

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // A claim has no rows. Its stored position is above every applied position until it commits, and at or below

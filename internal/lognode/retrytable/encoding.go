@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // EncodedEntrySize is the size of one write in the encoding of docs/formats/log-snapshot.md.

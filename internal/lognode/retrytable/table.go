@@ -6,8 +6,8 @@ package retrytable
 import (
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/limits"
-	"github.com/gunnarsen-visual/veclog/internal/record"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
 
 // EntryMemoryBytes is an upper estimate of the mean heap size of one entry that Table.Len counts.

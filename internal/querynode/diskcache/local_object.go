@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/gunnarsen-visual/veclog/internal/disk"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/segment"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 var errObjectNotLocal = errors.New("the object is not a file on the cache's file system")

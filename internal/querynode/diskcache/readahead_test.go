@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/disk"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 func TestDisablingReadaheadCountsAgainstTheMappingLimit(t *testing.T) {

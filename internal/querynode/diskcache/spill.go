@@ -6,8 +6,8 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/gunnarsen-visual/veclog/internal/disk"
-	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 // reservedDiskBytes is the free space that spill files leave for the downloads that make them obsolete.

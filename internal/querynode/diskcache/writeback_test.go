@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/disk"
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 func trackNewFile(t *testing.T, files *dirtyFiles, kind fileKind, unmap func()) (release func()) {

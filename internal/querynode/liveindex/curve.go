@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"math"
 
-	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 // ErrNeedsExactSearch means that the lists cannot answer a search, or not as cheaply as a scan.

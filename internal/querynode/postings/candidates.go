@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // selectionStepSize is the number of estimates between two chances to lower the threshold.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/gunnarsen-visual/veclog/internal/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // ErrFilterTooSelective means that a search has evaluated its filter on Query.MaxFilteredRowCount rows.

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 const (

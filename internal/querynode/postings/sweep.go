@@ -3,8 +3,8 @@ package postings
 import (
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // ShardView is the view against which the entries of one slot are resolved.

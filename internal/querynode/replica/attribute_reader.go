@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 // AttributeReader reads attributes for the filters of one scan, whose workers may call it concurrently. It verifies

@@ -6,9 +6,9 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // rowFields is implemented by sealed batches and growing chunks. Its rows are the writes that have a vector,

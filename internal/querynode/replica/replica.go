@@ -11,9 +11,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/record"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // Allocator provides the buffers of growing chunks.

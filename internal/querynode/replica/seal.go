@@ -3,10 +3,10 @@ package replica
 import (
 	"io"
 
-	"github.com/gunnarsen-visual/veclog/internal/feature"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/segment"
-	"github.com/gunnarsen-visual/veclog/internal/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 )
 
 // CanWriteSeal reports whether the view's growing rows are those of entry.

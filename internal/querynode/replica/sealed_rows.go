@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/gunnarsen-visual/veclog/internal/segment"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 )
 
 // sealedRows is the rowFields of a batch. It omits the batch rows without a vector.

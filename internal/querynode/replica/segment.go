@@ -3,10 +3,10 @@ package replica
 import (
 	"io"
 
-	"github.com/gunnarsen-visual/veclog/internal/attributeindex"
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/segment"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // Segment is a loaded sealed segment.

@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // FreezeActiveChunk makes the next row start a new chunk, so that all present rows can be spilled.

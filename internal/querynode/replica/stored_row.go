@@ -3,7 +3,7 @@ package replica
 import (
 	"iter"
 
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // StoredRow locates one insert of a view. It is valid until the view is released, and the view must not move.

@@ -3,8 +3,8 @@ package replica
 import (
 	"sync/atomic"
 
-	"github.com/gunnarsen-visual/veclog/internal/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/vector"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // View is an immutable snapshot of a shard that equals its log replayed through Applied.

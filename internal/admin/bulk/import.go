@@ -1,0 +1,239 @@
+// Package bulk copies rows between files and a collection.
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+const (
+	maxBatchSize         = 4 << 20
+	maxPendingBatchCount = 4
+	minRetryDelay        = 100 * time.Millisecond
+)
+
+var metricsByName = map[client.Metric]vector.Metric{client.L2: vector.L2, client.Cosine: vector.Cosine, client.Dot: vector.Dot}
+
+// Progress is the state of an import or export.
+type Progress struct {
+	RowCount int64
+	// Fraction grows from 0 to about 1.
+	Fraction float64
+}
+
+// ImportTarget is implemented by *client.Client.
+type ImportTarget interface {
+	Count(ctx context.Context, collection string, options ...client.ReadOption) (client.CountResult, error)
+	Get(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
+	Insert(ctx context.Context, collection string, rows []client.Row, options ...client.WriteOption) (client.WriteResult, error)
+}
+
+// ImportOptions configures ImportFile. All callbacks are required.
+type ImportOptions struct {
+	rowfile.ReadOptions
+	// SkipRowCount rows at the start of the file are not written.
+	SkipRowCount int64
+	// ReplacesRows lets a file without keys replace the stored rows whose keys equal its row indexes.
+	ReplacesRows bool
+	// ReportIndexKeys is called before the first write if the file has no keys.
+	ReportIndexKeys func()
+	ReportProgress  func(Progress)
+	// ReportRetry receives the retryable error of an attempt. It is called concurrently.
+	ReportRetry func(error)
+}
+
+// batch is the rows of one insert.
+type batch struct {
+	rows          []client.Row
+	keys          map[string]bool
+	size          int
+	firstLocation rowfile.Location
+	lastRow       rowfile.Row
+	// done is closed after err is set.
+	done chan struct{}
+	err  error
+}
+
+// importer keeps several batches in flight and completes them in file order.
+type importer struct {
+	target     ImportTarget
+	path       string
+	collection client.Collection
+	space      vector.Space
+	options    ImportOptions
+
+	// filling is nil or has at least one row.
+	filling *batch
+	// No two pending batches share a key, so the last occurrence in the file wins.
+	pending         []*batch
+	readRowCount    int64
+	writtenRowCount int64
+	lastWritten     rowfile.Location
+	// writeErr is the error of the first batch that failed. No batch is sent after it.
+	writeErr error
+}
+
+// ImportFile inserts the rows of a file and returns their number. It stops at the first invalid row,
+// after writing every row before it. An error states which rows were written.
+func ImportFile(ctx context.Context, target ImportTarget, collection client.Collection, path string, options ImportOptions) (rowCount int64, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	i := importer{
+		target: target, path: path, collection: collection, options: options,
+		space: vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric]},
+	}
+	readErr := rowfile.ReadFile(path, options.ReadOptions, func(row rowfile.Row) error { return i.addRow(ctx, row) })
+	if i.filling != nil {
+		i.sendBatch(ctx)
+	}
+	for len(i.pending) > 0 && i.writeErr == nil {
+		i.completeOldestBatch()
+	}
+	cancel()
+	for _, abandoned := range i.pending {
+		<-abandoned.done
+	}
+	switch {
+	case i.writeErr != nil:
+		err = fmt.Errorf("%s: %w\n%s Later rows may have been written too.%s", path, i.writeErr, i.describeWrittenRows(), i.describeResumption())
+	case readErr != nil:
+		err = fmt.Errorf("%s: %w\n%s%s", path, readErr, i.describeWrittenRows(), i.describeResumption())
+	case i.readRowCount < options.SkipRowCount:
+		err = fmt.Errorf("--skip-rows is %d, but %s has only %d rows", options.SkipRowCount, path, i.readRowCount)
+	}
+	return i.writtenRowCount, err
+}
+
+func (i *importer) describeWrittenRows() string {
+	if i.writtenRowCount == 0 {
+		return "Rows written: 0."
+	}
+	return fmt.Sprintf("Rows written: %d, through %s.", i.writtenRowCount, i.lastWritten)
+}
+
+func (i *importer) describeResumption() string {
+	if i.writtenRowCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" Import the file again, or continue with --skip-rows %d.", i.options.SkipRowCount+i.writtenRowCount)
+}
+
+func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
+	if i.readRowCount++; i.readRowCount <= i.options.SkipRowCount {
+		return ctx.Err()
+	}
+	if row.HasIndexKey && i.readRowCount == i.options.SkipRowCount+1 {
+		if !i.options.ReplacesRows {
+			checker := indexKeyChecker{target: i.target, collection: i.collection, path: i.path, options: i.options}
+			if err := checker.checkKeys(ctx); err != nil {
+				return err
+			}
+		}
+		i.options.ReportIndexKeys()
+	}
+	size, err := validateRow(row.Row, i.space)
+	if err != nil {
+		return fmt.Errorf("%s: %w", row.Location, err)
+	}
+	if i.filling == nil {
+		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, done: make(chan struct{})}
+	}
+	b := i.filling
+	b.rows, b.keys[row.Key], b.size, b.lastRow = append(b.rows, row.Row), true, b.size+size, row
+	if b.size >= maxBatchSize || len(b.rows) == client.MaxRowCount {
+		i.sendBatch(ctx)
+	}
+	return i.writeErr
+}
+
+// validateRow applies the gateway's checks. The gateway would refuse the row's whole batch, after later
+// batches have been sent.
+func validateRow(row client.Row, space vector.Space) (size int, err error) {
+	if err := shard.ValidateKey(row.Key); err != nil {
+		return 0, fmt.Errorf("key: %w", err)
+	}
+	if err := space.Validate(row.Vector); err != nil {
+		return 0, fmt.Errorf("vector: %w (key %.64q)", err, row.Key)
+	}
+	encoded, err := attributes.EncodeMap(row.Attributes)
+	if err != nil {
+		return 0, fmt.Errorf("%w (key %.64q); --ignore-columns skips a column", err, row.Key)
+	}
+	return len(row.Key) + 4*len(row.Vector) + len(encoded), nil
+}
+
+func (i *importer) sendBatch(ctx context.Context) {
+	b := i.filling
+	i.filling = nil
+	for i.writeErr == nil && (len(i.pending) == maxPendingBatchCount || i.hasPendingKey(b.rows)) {
+		i.completeOldestBatch()
+	}
+	if i.writeErr == nil {
+		i.pending = append(i.pending, b)
+		go func() {
+			b.err = i.insertRows(ctx, b.rows)
+			close(b.done)
+		}()
+	}
+}
+
+func (i *importer) hasPendingKey(rows []client.Row) bool {
+	for _, pending := range i.pending {
+		for _, row := range rows {
+			if pending.keys[row.Key] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (i *importer) completeOldestBatch() {
+	b := i.pending[0]
+	i.pending = slices.Delete(i.pending, 0, 1)
+	if <-b.done; b.err != nil {
+		i.writeErr = fmt.Errorf("write %s to %s: %w", b.firstLocation, b.lastRow.Location, b.err)
+		return
+	}
+	i.writtenRowCount, i.lastWritten = i.writtenRowCount+int64(len(b.rows)), b.lastRow.Location
+	i.options.ReportProgress(Progress{i.writtenRowCount, b.lastRow.Progress})
+}
+
+// insertRows outlasts an overload of any length by resending refused rows as a new write. It does not resend
+// rows with an unknown outcome, whose first write could still commit after a later row with the same key.
+func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
+	observer := client.WithFailureObserver(func(failure *client.Error) {
+		if failure.Retryable {
+			i.options.ReportRetry(failure)
+		}
+	})
+	for {
+		_, err := i.target.Insert(ctx, i.collection.Name, rows, observer, client.WithExpectedID(i.collection.ID))
+		failure, isClientError := errors.AsType[*client.Error](err)
+		if !isClientError || !errors.Is(err, client.ErrOverloaded) || len(failure.UnknownRows) > 0 {
+			return err
+		}
+		refusedRows := make([]client.Row, len(failure.RefusedRows))
+		for index, rowIndex := range failure.RefusedRows {
+			refusedRows[index] = rows[rowIndex]
+		}
+		rows = refusedRows
+		if err := waitForRetry(ctx, failure); err != nil {
+			return err
+		}
+	}
+}
+
+func waitForRetry(ctx context.Context, failure *client.Error) error {
+	return wait.Sleep(ctx, max(failure.RetryDelay, minRetryDelay))
+}

@@ -1,0 +1,115 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+// maxLookupSize keeps the response to a lookup below the message limit even if every row has the largest attributes.
+const maxLookupSize = client.MaxMessageSize / 2
+
+// indexKeyChecker protects stored rows from a file without keys. Every such file has the keys 0, 1, 2 and so on.
+type indexKeyChecker struct {
+	target     ImportTarget
+	collection client.Collection
+	path       string
+	options    ImportOptions
+	// position makes lookups see every write that was acknowledged before the check.
+	position string
+}
+
+// checkKeys fails if the import would change a stored row. An equal row is from an earlier attempt of the same import.
+func (c indexKeyChecker) checkKeys(ctx context.Context) error {
+	stored, err := c.target.Count(ctx, c.collection.Name, client.WithStrongConsistency())
+	if err != nil || stored.RowCount == 0 {
+		return err
+	}
+	c.position = stored.Position
+	rowCount, err := rowfile.CountRows(c.path)
+	if err != nil {
+		return err
+	}
+	// Looking up the keys alone saves decoding the file twice in the usual case.
+	if isAnyStored, err := c.hasStoredKey(ctx, rowCount); err != nil || !isAnyStored {
+		return err
+	}
+	return c.compareRows(ctx)
+}
+
+func (c indexKeyChecker) getLookupRowCount() int {
+	return min(client.MaxRowCount, maxLookupSize/(4*c.collection.Dimension+attributes.MaxSize))
+}
+
+func (c indexKeyChecker) hasStoredKey(ctx context.Context, rowCount int64) (bool, error) {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxPendingBatchCount)
+	var isFound atomic.Bool
+	for rowIndex := c.options.SkipRowCount; rowIndex < rowCount && !isFound.Load() && ctx.Err() == nil; {
+		var keys []string
+		for ; rowIndex < rowCount && len(keys) < c.getLookupRowCount(); rowIndex++ {
+			keys = append(keys, rowfile.FormatIndexKey(c.options.KeyPrefix, rowIndex))
+		}
+		lookups.Go(func() error {
+			stored, err := c.target.Get(ctx, c.collection.Name, keys, client.WithPositions(c.position))
+			if len(stored.Rows) > 0 {
+				isFound.Store(true)
+			}
+			return err
+		})
+	}
+	err := lookups.Wait()
+	return isFound.Load(), err
+}
+
+func (c indexKeyChecker) compareRows(ctx context.Context) error {
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(maxPendingBatchCount)
+	rowsByKey, readRowCount := map[string]client.Row{}, int64(0)
+	startLookup := func() {
+		batch := rowsByKey
+		rowsByKey = map[string]client.Row{}
+		lookups.Go(func() error { return c.compareBatch(ctx, batch) })
+	}
+	readErr := rowfile.ReadFile(c.path, c.options.ReadOptions, func(row rowfile.Row) error {
+		if len(rowsByKey) == c.getLookupRowCount() {
+			startLookup()
+		}
+		if readRowCount++; readRowCount > c.options.SkipRowCount {
+			rowsByKey[row.Key] = row.Row
+		}
+		return ctx.Err()
+	})
+	if len(rowsByKey) > 0 {
+		startLookup()
+	}
+	return cmp.Or(lookups.Wait(), readErr)
+}
+
+func (c indexKeyChecker) compareBatch(ctx context.Context, rowsByKey map[string]client.Row) error {
+	stored, err := c.target.Get(ctx, c.collection.Name, slices.Sorted(maps.Keys(rowsByKey)), client.WithPositions(c.position))
+	for _, row := range stored.Rows {
+		if !areRowsEqual(row, rowsByKey[row.Key]) {
+			return fmt.Errorf("the file has no keys, and collection %q already has another row under the row index %q; "+
+				"pass --keys-file or another --key-prefix, or --replace to replace the stored rows", c.collection.Name, row.Key)
+		}
+	}
+	return err
+}
+
+func areRowsEqual(a, b client.Row) bool {
+	encodedA, errA := attributes.EncodeMap(a.Attributes)
+	encodedB, errB := attributes.EncodeMap(b.Attributes)
+	return errors.Join(errA, errB) == nil && bytes.Equal(encodedA, encodedB) && slices.Equal(a.Vector, b.Vector)
+}

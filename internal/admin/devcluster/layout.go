@@ -1,0 +1,106 @@
+package devcluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
+)
+
+const (
+	layoutFileName      = "layout.json"
+	layoutFormatVersion = 1
+)
+
+// layout is what a data directory keeps between runs.
+type layout struct {
+	FormatVersion int  `json:"format_version"`
+	Bootstrapped  bool `json:"bootstrapped"`
+	// ObjectStore is empty for the default, so that the directory can be moved.
+	ObjectStore string `json:"object_store,omitempty"`
+	// DataDirectory is where the cluster last ran. It is empty if ObjectStore is.
+	DataDirectory string       `json:"data_directory,omitempty"`
+	Nodes         []nodeLayout `json:"nodes"`
+	// AddressGeneration counts the changes of ports.
+	AddressGeneration int `json:"address_generation,omitempty"`
+	// IsChangingPorts is set until every meta node's data has the ports of Nodes.
+	IsChangingPorts bool `json:"is_changing_ports,omitempty"`
+}
+
+type nodeLayout struct {
+	Role         string `json:"role"`
+	Index        int    `json:"index"`
+	InternalPort int    `json:"internal_port"`
+	AdminPort    int    `json:"admin_port"`
+	// RolePorts are a meta node's etcd client and peer ports, or a gateway's HTTP and gRPC ports.
+	RolePorts []int `json:"role_ports,omitempty"`
+}
+
+func (n nodeLayout) getName() string {
+	return fmt.Sprintf("%s-%d", n.Role, n.Index)
+}
+
+func (l *layout) listNodes(role string) []nodeLayout {
+	return slices.DeleteFunc(slices.Clone(l.Nodes), func(node nodeLayout) bool { return node.Role != role })
+}
+
+func (l *layout) listPorts() []int {
+	var ports []int
+	for _, node := range l.Nodes {
+		ports = append(append(ports, node.InternalPort, node.AdminPort), node.RolePorts...)
+	}
+	return ports
+}
+
+// claimObjectStore fails if dataDirectory is a copy whose original uses the same object store. The two clusters have one
+// ID, so the store would accept both, and each would delete segments that the other needs.
+func (l *layout) claimObjectStore(dataDirectory string) error {
+	if l.ObjectStore == "" {
+		return nil
+	}
+	current, err := os.Stat(dataDirectory)
+	if err != nil {
+		return err
+	}
+	if previous, err := os.Stat(l.DataDirectory); err == nil && !os.SameFile(previous, current) {
+		if original, err := readLayout(l.DataDirectory); err == nil && original.ObjectStore == l.ObjectStore {
+			return fmt.Errorf("the cluster in %s uses the same object store; copy the store and pass --object-store", l.DataDirectory)
+		}
+	}
+	l.DataDirectory, err = filepath.Abs(dataDirectory)
+	return err
+}
+
+// readLayout returns an empty layout for a new directory.
+func readLayout(dataDirectory string) (*layout, error) {
+	path := filepath.Join(dataDirectory, layoutFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &layout{FormatVersion: layoutFormatVersion}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	stored := &layout{}
+	if err := json.Unmarshal(content, stored); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if stored.FormatVersion != layoutFormatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, expected %d", path, stored.FormatVersion, layoutFormatVersion)
+	}
+	return stored, nil
+}
+
+// writeJSONFile replaces path atomically.
+func writeJSONFile(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceFile(path, append(content, '\n'))
+}

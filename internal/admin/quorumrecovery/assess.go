@@ -1,0 +1,100 @@
+package quorumrecovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+)
+
+// replica is a replica on a log node that answered.
+type replica struct {
+	*peerpb.ReplicaDescription
+	node string
+}
+
+// ShardPlan describes what a recovery keeps of one shard.
+type ShardPlan struct {
+	Index uint32
+	// HasQuorum means that a majority of the shard's log replicas survives, so no acknowledged write is lost.
+	HasQuorum  bool
+	Checkpoint uint64
+	// LastPosition is the last position that is kept. Without a quorum, later writes may have been acknowledged.
+	LastPosition uint64
+	// SourceNode holds the positions in (Checkpoint, LastPosition]. It is empty if there are none.
+	SourceNode string
+	// SourceQuarantine names the quarantined WAL of SourceNode that holds them, or is empty for its running replica.
+	SourceQuarantine string
+}
+
+func (p *Plan) updateShards(checkpoints []uint64) {
+	for index, checkpoint := range checkpoints {
+		p.updateShard(uint32(index), checkpoint)
+	}
+}
+
+// updateShard plans one shard for its current checkpoint. Calls for different shards may be concurrent.
+func (p *Plan) updateShard(index uint32, checkpoint uint64) ShardPlan {
+	group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), int(index/p.Collection.LogGroupCount)
+	plan := planShard(p.survivors[group], slot, checkpoint)
+	if !plan.HasQuorum {
+		plan.extendFromQuarantines(p.survivors[group], p.quarantined[group], slot)
+	}
+	plan.Index = index
+	p.Shards[index] = plan
+	return plan
+}
+
+// extendFromQuarantines takes a quarantined log that reaches further. Its uncommitted records count only if no log has
+// a later term and they continue the checkpoint, as in planShard.
+func (p *ShardPlan) extendFromQuarantines(survivors, quarantined []replica, slot int) {
+	for _, candidate := range quarantined {
+		position := candidate.AppliedPositions[slot]
+		if position >= p.Checkpoint && candidate.LastTerm == slices.MaxFunc(slices.Concat(survivors, quarantined), compareLogs).LastTerm {
+			position = candidate.LastPositions[slot]
+		}
+		if position > p.LastPosition {
+			p.LastPosition, p.SourceNode, p.SourceQuarantine = position, candidate.node, candidate.Quarantine
+		}
+	}
+}
+
+// compareLogs orders replicas as a Raft election does.
+func compareLogs(a, b replica) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
+}
+
+// planShard takes the log that would win a Raft election among the survivors. slot is the shard's rank in its group.
+func planShard(survivors []replica, slot int, checkpoint uint64) ShardPlan {
+	plan := ShardPlan{Checkpoint: checkpoint, LastPosition: checkpoint}
+	if len(survivors) == 0 {
+		return plan
+	}
+	best := slices.MaxFunc(survivors, compareLogs)
+	plan.HasQuorum = isMajority(survivors, best.Membership)
+	for _, membership := range best.UnappliedMemberships {
+		plan.HasQuorum = plan.HasQuorum && isMajority(survivors, membership)
+	}
+	// A minority's unapplied entries may have been replaced by a later leader. They then do not continue a
+	// checkpoint that is past the applied position, and could put an old write after a newer one.
+	continuesCheckpoint := plan.HasQuorum || best.AppliedPositions[slot] >= checkpoint
+	if continuesCheckpoint && best.LastPositions[slot] > checkpoint {
+		plan.LastPosition, plan.SourceNode = best.LastPositions[slot], best.node
+	}
+	return plan
+}
+
+func isMajority(survivors []replica, membership *peerpb.Membership) bool {
+	voterCount, survivorCount := 0, 0
+	for _, member := range membership.GetMembers() {
+		if member.Learner {
+			continue
+		}
+		voterCount++
+		if slices.ContainsFunc(survivors, func(r replica) bool { return r.ReplicaId == member.ReplicaId }) {
+			survivorCount++
+		}
+	}
+	return survivorCount > voterCount/2
+}

@@ -1,0 +1,49 @@
+package quorumrecovery
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+)
+
+func buildMembership(voterIDs ...uint64) *peerpb.Membership {
+	membership := &peerpb.Membership{}
+	for _, id := range voterIDs {
+		membership.Members = append(membership.Members, &peerpb.Member{ReplicaId: id})
+	}
+	return membership
+}
+
+// buildReplica returns a replica of a group with voters 1 to 3 whose entries hold one row each.
+func buildReplica(id, lastTerm, appliedPosition, lastPosition uint64) replica {
+	return replica{node: fmt.Sprintf("log-%d", id), ReplicaDescription: &peerpb.ReplicaDescription{
+		ReplicaId: id, Membership: buildMembership(1, 2, 3), LastTerm: lastTerm,
+		AppliedIndex: appliedPosition, AppliedPositions: []uint64{appliedPosition},
+		LastIndex: lastPosition, LastPositions: []uint64{lastPosition},
+	}}
+}
+
+func TestPlanShard(t *testing.T) {
+	const checkpoint = 10
+	growing := buildReplica(1, 2, 12, 15)
+	growing.UnappliedMemberships = []*peerpb.Membership{buildMembership(1, 2, 3, 4)}
+	for name, test := range map[string]struct {
+		survivors []replica
+		expected  ShardPlan
+	}{
+		"no survivor":                    {nil, ShardPlan{LastPosition: checkpoint}},
+		"minority":                       {[]replica{buildReplica(1, 2, 12, 15)}, ShardPlan{LastPosition: 15, SourceNode: "log-1"}},
+		"minority behind the checkpoint": {[]replica{buildReplica(1, 2, 9, 15)}, ShardPlan{LastPosition: checkpoint}},
+		"non-member is no voter":         {[]replica{buildReplica(1, 2, 12, 15), buildReplica(9, 2, 11, 11)}, ShardPlan{LastPosition: 15, SourceNode: "log-1"}},
+		"unapplied membership counts":    {[]replica{growing, buildReplica(2, 2, 11, 11)}, ShardPlan{LastPosition: 15, SourceNode: "log-1"}},
+		"later term beats longer log": {
+			[]replica{buildReplica(1, 2, 9, 20), buildReplica(2, 3, 9, 14)}, ShardPlan{HasQuorum: true, LastPosition: 14, SourceNode: "log-2"},
+		},
+	} {
+		test.expected.Checkpoint = checkpoint
+		require.Equal(t, test.expected, planShard(test.survivors, 0, checkpoint), name)
+	}
+}

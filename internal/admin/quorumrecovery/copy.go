@@ -1,0 +1,134 @@
+package quorumrecovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+)
+
+const concurrentShardCount = 16
+
+// copyShards writes the data that plan keeps under the collection ID targetID, and returns its manifests.
+func (c Cluster) copyShards(ctx context.Context, plan *Plan, targetID uint64) (map[uint32]manifest.Manifest, error) {
+	manifests := map[uint32]manifest.Manifest{}
+	var mutex sync.Mutex
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(concurrentShardCount)
+	for index := range plan.Collection.ShardCount {
+		copies.Go(func() error {
+			copied, err := c.copyShard(ctx, plan, index, targetID)
+			if err != nil {
+				return fmt.Errorf("copy shard %d: %w", index, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			manifests[index] = copied
+			return nil
+		})
+	}
+	return manifests, copies.Wait()
+}
+
+func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, targetID uint64) (manifest.Manifest, error) {
+	source := bucket.Shard{Store: c.Objects, ID: shard.ID{Collection: plan.Collection.Id, Index: index}, Dimension: int(plan.Collection.Dimension)}
+	target := source
+	target.ID.Collection, target.FeatureVersion = targetID, c.Catalog.Snapshot().FeatureVersion
+	// The flush owner may have sealed or compacted since the plan, and deletes retired segments after a while.
+	// Frozen logs are not truncated, so this checkpoint is at or past their truncation points.
+	current, err := c.Meta.GetManifest(ctx, source.ID)
+	if err != nil {
+		return manifest.Manifest{}, err
+	}
+	shardPlan := plan.updateShard(index, current.Checkpoint)
+	copied := manifest.Manifest{Checkpoint: current.Checkpoint, Statistics: current.Statistics}
+	for _, entry := range current.Segments {
+		if entry, err = target.CopySegment(ctx, source, entry); err != nil {
+			return manifest.Manifest{}, err
+		}
+		copied.Segments = append(copied.Segments, entry)
+	}
+	if shardPlan.SourceNode == "" {
+		return copied, nil
+	}
+	seal, err := target.CreateSegment(ctx, manifest.SegmentID{Start: shardPlan.Checkpoint, End: shardPlan.LastPosition}, func(writer *segment.Writer) error {
+		return c.copyLog(ctx, plan.Collection.Id, shardPlan, writer)
+	})
+	if err != nil {
+		return manifest.Manifest{}, err
+	}
+	// The log may hold deletes, whose rows must be purged on schedule.
+	copied.Statistics.OldestDeleteUnixMillis = cmp.Or(copied.Statistics.OldestDeleteUnixMillis, time.Now().UnixMilli())
+	return copied.AppendSeal(seal), nil
+}
+
+// copyLog appends the shard's rows in (Checkpoint, LastPosition] to writer.
+func (c Cluster) copyLog(ctx context.Context, collectionID uint64, shardPlan ShardPlan, writer *segment.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client, err := c.connectLogNode(shardPlan.SourceNode)
+	if err != nil {
+		return err
+	}
+	call, err := client.ReadFrozenLog(ctx, &peerpb.ReadFrozenLogRequest{
+		CollectionId: collectionID, Shard: shardPlan.Index, AfterPosition: shardPlan.Checkpoint, Quarantine: shardPlan.SourceQuarantine,
+	})
+	if err != nil {
+		return err
+	}
+	for position := shardPlan.Checkpoint + 1; position <= shardPlan.LastPosition; {
+		response, err := call.Recv()
+		if err != nil {
+			return fmt.Errorf("read position %d from node %s: %w", position, shardPlan.SourceNode, err)
+		}
+		if response.FirstPosition != position {
+			return fmt.Errorf("node %s returned position %d, expected %d", shardPlan.SourceNode, response.FirstPosition, position)
+		}
+		decoded, err := record.Decode(response.Record)
+		if err != nil {
+			return err
+		}
+		for _, row := range decoded.Rows() {
+			if err := writer.Append(position, row); err != nil {
+				return err
+			}
+			position++
+		}
+	}
+	return nil
+}
+
+// describeInBucket lets a restore read the copy. That cannot be left to the flush nodes, which delete the
+// replaced collection's objects whether or not the replacement's shards have an owner.
+func (c Cluster) describeInBucket(ctx context.Context, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
+	for index, copied := range manifests {
+		if copied.Checkpoint == 0 {
+			continue
+		}
+		// ReplaceCollection commits this version in this epoch.
+		copied.Version, copied.Epoch = 1, 1
+		objects := bucket.Shard{Store: c.Objects, ID: shard.ID{Collection: replacement.Id, Index: index}}
+		if err := objects.WriteManifestCopy(ctx, copied); err != nil {
+			return err
+		}
+	}
+	return bucket.WriteSchema(ctx, c.Objects, replacement, c.Catalog.Snapshot().Revision+1)
+}
+
+// deleteCopy runs even if ctx has ended.
+func (c Cluster) deleteCopy(ctx context.Context, collectionID uint64) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	return bucket.DeleteCollection(ctx, c.Objects, collectionID)
+}

@@ -1,0 +1,149 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// minEmptyShardProbability is the probability below which shards without objects count as missing, in a source without records.
+const minEmptyShardProbability = 1e-12
+
+func (c *sourceCollection) getShard(store objectstore.Store, index int) bucket.Shard {
+	return bucket.Shard{Store: store, ID: shard.ID{Collection: c.schema.ID, Index: uint32(index)}, Dimension: int(c.schema.Dimension)}
+}
+
+// getFingerprint returns a text that differs between collections, and between two states of one collection.
+func (c *sourceCollection) getFingerprint() string {
+	digest := xxhash.New()
+	for _, segments := range c.segments {
+		for _, entry := range segments {
+			fmt.Fprintln(digest, entry.Checksum)
+		}
+	}
+	return fmt.Sprintf("%s/%016x", shard.FormatCollectionID(c.schema.ID), digest.Sum64())
+}
+
+func (s *sourceInspector) verifyCollections(ctx context.Context) error {
+	for _, collection := range s.collections {
+		shardCount := int(collection.schema.ShardCount)
+		collection.segments = make([][]manifest.Segment, shardCount)
+		shardGaps := make([][]string, shardCount)
+		err := runConcurrently(ctx, shardCount, s.config.Concurrency, func(ctx context.Context, index int) (err error) {
+			shardGaps[index], err = collection.verifyShard(ctx, s.config.Source, index)
+			return err
+		})
+		if err == nil && !s.requiresRecords && len(slices.Concat(shardGaps...)) == 0 {
+			err = s.checkEmptyShards(ctx, collection)
+		}
+		if err != nil {
+			return fmt.Errorf("read collection %q: %w", collection.schema.Name, err)
+		}
+		for index, gaps := range shardGaps {
+			for _, gap := range gaps {
+				s.addGap("collection %q, shard %d: %s", collection.schema.Name, index, gap)
+			}
+		}
+		if s.requiresRecords && collection.record.CompleteUnixMillis == 0 {
+			s.addWarning("Restore cannot prove a time as of which collection %q is complete: no record of a flush or of a round of seals is stored.",
+				collection.schema.Name)
+		}
+	}
+	return nil
+}
+
+// verifyShard reads a shard's segments in full, stores the intact ones in c.segments, and compares their end with the record.
+func (c *sourceCollection) verifyShard(ctx context.Context, store objectstore.Store, index int) (gaps []string, err error) {
+	objects := c.getShard(store, index)
+	segments, err := objects.RecoverSegments(ctx)
+	if isDamage(err) {
+		gaps = append(gaps, err.Error())
+	} else if err != nil {
+		return nil, err
+	}
+	var end uint64
+	for _, entry := range segments {
+		end = entry.End
+		reader, err := objects.OpenSegment(ctx, entry)
+		if err == nil {
+			err = reader.VisitBatches(func(*segment.Batch) error { return nil })
+		}
+		switch {
+		case err == nil:
+			c.segments[index] = append(c.segments[index], entry)
+		case isDamage(err):
+			gaps = append(gaps, fmt.Sprintf("%s is missing or corrupt: %v", entry.GetObjectKey(objects.ID), err))
+		default:
+			return nil, err
+		}
+	}
+	if c.record.Checkpoints != nil && end < c.record.Checkpoints[index] {
+		gaps = append(gaps, fmt.Sprintf("positions %d to %d are missing from %s", end+1, c.record.Checkpoints[index], manifest.GetShardPrefix(objects.ID)))
+	}
+	return gaps, nil
+}
+
+// checkEmptyShards looks for evidence, in a source without records, that shards without objects have lost them.
+func (s *sourceInspector) checkEmptyShards(ctx context.Context, collection *sourceCollection) error {
+	schema := collection.schema
+	prefixes, err := s.config.Source.List(ctx, manifest.GetCollectionPrefix(schema.ID))
+	if err != nil {
+		return err
+	}
+	var emptyShards []int
+	for index, segments := range collection.segments {
+		switch prefix := manifest.GetShardPrefix(collection.getShard(nil, index).ID); {
+		case len(segments) > 0:
+		case slices.Contains(prefixes, prefix):
+			// A shard's directory is created with its first segment.
+			s.addGap("collection %q, shard %d: %s exists but holds no segment", schema.Name, index, prefix)
+		default:
+			emptyShards = append(emptyShards, index)
+		}
+	}
+	if len(emptyShards) == 0 {
+		return nil
+	}
+	var keyCount atomic.Int64
+	if err := runConcurrently(ctx, len(collection.segments), s.config.Concurrency, func(ctx context.Context, index int) error {
+		selection, err := selectLiveRows(ctx, collection.getShard(s.config.Source, index), collection.segments[index])
+		if err == nil {
+			keyCount.Add(selection.RowCount())
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	subject := fmt.Sprintf("%d of %d shards have no objects in %s, starting with shards %v",
+		len(emptyShards), schema.ShardCount, manifest.GetCollectionPrefix(schema.ID), emptyShards[:min(len(emptyShards), maxReportedCount)])
+	if boundEmptyShardProbability(len(collection.segments), len(emptyShards), keyCount.Load()) < minEmptyShardProbability {
+		s.addGap("collection %q: %s; the others hold %d keys, too many for the key hash to have missed them", schema.Name, subject, keyCount.Load())
+	} else {
+		s.addWarning("Collection %q: %s. Restore cannot prove that they never had rows.", schema.Name, subject)
+	}
+	return nil
+}
+
+// boundEmptyShardProbability returns an upper bound on the probability that keyCount uniformly hashed keys
+// leave emptyCount of shardCount shards empty: C(shardCount, emptyCount) * (1 - emptyCount/shardCount)^keyCount.
+func boundEmptyShardProbability(shardCount, emptyCount int, keyCount int64) float64 {
+	if keyCount == 0 {
+		return 1
+	}
+	logFactorial := func(n int) float64 {
+		result, _ := math.Lgamma(float64(n + 1))
+		return result
+	}
+	logChoiceCount := logFactorial(shardCount) - logFactorial(emptyCount) - logFactorial(shardCount-emptyCount)
+	return math.Exp(logChoiceCount + float64(keyCount)*math.Log1p(-float64(emptyCount)/float64(shardCount)))
+}

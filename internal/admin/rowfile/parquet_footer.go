@@ -1,0 +1,194 @@
+package rowfile
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/extensions"
+	"github.com/apache/arrow-go/v18/parquet"
+	"github.com/apache/arrow-go/v18/parquet/metadata"
+	"github.com/apache/arrow-go/v18/parquet/pqarrow"
+	"github.com/apache/arrow-go/v18/parquet/schema"
+	"github.com/apache/thrift/lib/go/thrift"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+const (
+	parquetMagic          = "PAR1"
+	encryptedParquetMagic = "PARE"
+)
+
+// convertedType makes the library return a column in a storage type that it can read, and decodes its values.
+type convertedType struct {
+	*extensions.OpaqueType
+	decode func(storage arrow.Array, index int) (any, error)
+}
+
+func newConvertedType(name string, storage arrow.DataType, decode func(arrow.Array, int) (any, error)) *convertedType {
+	return &convertedType{extensions.NewOpaqueType(storage, name, "parquet"), decode}
+}
+
+// ExtensionEquals implements arrow.ExtensionType.
+func (t *convertedType) ExtensionEquals(other arrow.ExtensionType) bool { return other == t }
+
+var (
+	jsonType = newConvertedType("JSON", arrow.BinaryTypes.Binary, func(storage arrow.Array, index int) (any, error) {
+		return parseValue(storage.(*array.Binary).ValueString(index))
+	})
+	// The library converts INT96 to nanoseconds, which end in the year 2262.
+	int96Type = newConvertedType("INT96", &arrow.FixedSizeBinaryType{ByteWidth: parquet.Int96SizeBytes}, func(storage arrow.Array, index int) (any, error) {
+		value := parquet.Int96(storage.(*array.FixedSizeBinary).Value(index))
+		// PyArrow writes a negative time of day before 1970, which ToTime would take as unsigned.
+		timeOfDay := time.Duration(binary.LittleEndian.Uint64(value[:]))
+		value.SetNanoSeconds(0)
+		return attributes.FormatTime(value.ToTime().Add(timeOfDay))
+	})
+	intervalType = newConvertedType("INTERVAL", &arrow.FixedSizeBinaryType{ByteWidth: 12}, func(storage arrow.Array, index int) (any, error) {
+		var interval struct {
+			Months, Days int32
+			Milliseconds uint32
+		}
+		if _, err := binary.Decode(storage.(*array.FixedSizeBinary).Value(index), binary.LittleEndian, &interval); err != nil {
+			return nil, err
+		}
+		return convertInterval(interval.Months, interval.Days, time.Duration(interval.Milliseconds)*time.Millisecond)
+	})
+)
+
+// parquetFooter is a file's metadata, with the column types that the library misreads or refuses replaced by their storage.
+type parquetFooter struct {
+	*metadata.FileMetaData
+	convertedTypesByLeaf map[int]*convertedType
+}
+
+func readParquetFooter(source inputFile) (footer parquetFooter, err error) {
+	encoded, err := readEncodedFooter(source)
+	if err == nil {
+		footer, err = decodeFooter(encoded)
+	}
+	if err == nil {
+		footerStart := source.size - int64(len(encoded)+footerLengthSize+len(parquetMagic))
+		err = rejectConcatenation(source, parquetMagic, footerStart-getParquetDataEnd(footer.FileMetaData))
+	}
+	if err != nil {
+		return footer, fmt.Errorf("invalid Parquet file: %w", err)
+	}
+	footer.SetSourceFileSize(source.size)
+	return footer, nil
+}
+
+func readEncodedFooter(source inputFile) ([]byte, error) {
+	var trailer [8]byte
+	if source.size < int64(len(trailer)) {
+		return nil, fmt.Errorf("it has only %d bytes", source.size)
+	}
+	end := source.size - int64(len(trailer))
+	if _, err := source.ReadAt(trailer[:], end); err != nil {
+		return nil, err
+	}
+	size, magic := int64(binary.LittleEndian.Uint32(trailer[:])), string(trailer[4:])
+	if magic == encryptedParquetMagic {
+		return nil, errors.New("it is encrypted; write a decrypted copy")
+	}
+	if magic != parquetMagic || size > end {
+		return nil, errors.New("it does not end with a footer, so it is truncated or in another format")
+	}
+	encoded := make([]byte, size)
+	_, err := source.ReadAt(encoded, end-size)
+	return encoded, err
+}
+
+// decodeFooter changes the Thrift message before the library builds a schema from it.
+func decodeFooter(encoded []byte) (footer parquetFooter, err error) {
+	var edited metadata.FileMetaData
+	message := allocateValue(&edited.FileMetaData)
+	if err := message.Read(context.Background(), newThriftProtocol(&thrift.TMemoryBuffer{Buffer: bytes.NewBuffer(encoded)})); err != nil {
+		return footer, err
+	}
+	footer.convertedTypesByLeaf = map[int]*convertedType{}
+	leafIndex := 0
+	for _, element := range message.Schema {
+		// The format tells readers to ignore an annotation from a later version.
+		if element.IsSetLogicalType() && element.LogicalType.CountSetFieldsLogicalType() == 0 {
+			element.LogicalType = nil
+		}
+		if element.GetNumChildren() > 0 || !element.IsSetType() {
+			continue
+		}
+		isJSON := hasValue(element.ConvertedType, schema.ConvertedTypes.JSON) || element.IsSetLogicalType() && element.LogicalType.IsSetJSON()
+		switch {
+		case isJSON || hasValue(element.ConvertedType, schema.ConvertedTypes.Enum) || element.IsSetLogicalType() && element.LogicalType.IsSetENUM():
+			element.LogicalType = nil
+			setValue(&element.ConvertedType, schema.ConvertedTypes.UTF8)
+			if isJSON {
+				footer.convertedTypesByLeaf[leafIndex] = jsonType
+			}
+		case hasValue(element.Type, parquet.Types.Int96):
+			setValue(&element.Type, parquet.Types.FixedLenByteArray)
+			setValue(&element.TypeLength, parquet.Int96SizeBytes)
+			footer.convertedTypesByLeaf[leafIndex] = int96Type
+		case hasValue(element.ConvertedType, schema.ConvertedTypes.Interval):
+			footer.convertedTypesByLeaf[leafIndex] = intervalType
+		}
+		leafIndex++
+	}
+	if encoded, err = edited.Serialize(context.Background()); err != nil {
+		return footer, err
+	}
+	footer.FileMetaData, err = metadata.NewFileMetaData(encoded, nil)
+	return footer, err
+}
+
+// applyConvertedTypes changes the types that the library reads the leaf columns as.
+func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) {
+	for index, column := range manifest.Fields {
+		if manifest.OriginSchema != nil && column.IsLeaf() {
+			column.Field.Type = restoreOriginType(column.Field.Type, manifest.OriginSchema.Field(index).Type)
+		}
+	}
+	for leafIndex, leaf := range manifest.ColIndexToField {
+		if converted, exists := f.convertedTypesByLeaf[leafIndex]; exists {
+			leaf.Field.Type = converted
+		} else if duration, isDuration := leaf.Field.Type.(*arrow.DurationType); isDuration {
+			leaf.Field.Type = newConvertedType("duration", arrow.PrimitiveTypes.Int64, func(storage arrow.Array, index int) (any, error) {
+				return convertToSeconds(storage.(*array.Int64).Value(index), duration.Unit), nil
+			})
+		}
+	}
+}
+
+// restoreOriginType applies the types of the stored Arrow schema that the library overlooks: a UUID of an older writer,
+// and a dictionary of durations.
+func restoreOriginType(current, origin arrow.DataType) arrow.DataType {
+	switch origin := origin.(type) {
+	case *extensions.UUIDType:
+		if current.ID() == arrow.FIXED_SIZE_BINARY {
+			return origin
+		}
+	case *arrow.DictionaryType:
+		if current.ID() == arrow.INT64 && origin.ValueType.ID() == arrow.DURATION {
+			return origin.ValueType
+		}
+	}
+	return current
+}
+
+// The library exports the fields of its Thrift messages, but not their types. These functions infer them.
+
+type enumeration interface{ ~int | ~int32 | ~int64 }
+
+func allocateValue[T any](field **T) *T {
+	*field = new(T)
+	return *field
+}
+
+func setValue[T, V enumeration](field **T, value V) { *allocateValue(field) = T(value) }
+
+func hasValue[T, V enumeration](field *T, value V) bool { return field != nil && *field == T(value) }

@@ -1,0 +1,124 @@
+package rowfile
+
+import (
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+// nullPartitionValue is how Hive, Spark and PyArrow write null in a directory name.
+const nullPartitionValue = "__HIVE_DEFAULT_PARTITION__"
+
+// partitionNumberPattern matches numbers as Spark and PyArrow write them. It excludes 007, 1.10 and the hexadecimal 1e5.
+var partitionNumberPattern = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.(0|\d*[1-9])(E-?\d{1,3})?)?(e[-+]\d{1,3})?$`)
+
+// partitionValue is the text of one partition column, and the value that it has if the file does not record its type.
+type partitionValue struct {
+	// text is a string, or nil for null.
+	text, inferred any
+}
+
+// partitionReader finds the columns that a partitioned dataset stores only in directory names, as NAME=VALUE.
+type partitionReader struct {
+	// root is the nearest directory at or above the imported path whose name is not a partition.
+	root       string
+	converters map[partitionLevel]func(text string) any
+}
+
+type partitionLevel struct {
+	depth int
+	name  string
+}
+
+func newPartitionReader(directory string) (partitionReader, error) {
+	root, err := filepath.Abs(directory)
+	for err == nil {
+		if _, _, isPartition := parsePartition(filepath.Base(root)); !isPartition {
+			break
+		}
+		root = filepath.Dir(root)
+	}
+	return partitionReader{root, map[partitionLevel]func(string) any{}}, err
+}
+
+func parsePartition(directoryName string) (name, text string, isPartition bool) {
+	name, text, isPartition = strings.Cut(directoryName, "=")
+	return unescapePartitionText(name), unescapePartitionText(text), isPartition && name != ""
+}
+
+func unescapePartitionText(text string) string {
+	if unescaped, err := url.PathUnescape(text); err == nil {
+		return unescaped
+	}
+	return text
+}
+
+// readValues returns the value of each partition column of the file at path.
+func (r partitionReader) readValues(path string) (map[string]partitionValue, error) {
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	values := map[string]partitionValue{}
+	for depth, directoryName := range strings.Split(strings.Trim(strings.TrimPrefix(directory, r.root), "/"), "/") {
+		if name, text, isPartition := parsePartition(directoryName); isPartition && text == nullPartitionValue {
+			values[name] = partitionValue{}
+		} else if isPartition {
+			level := partitionLevel{depth, name}
+			if r.converters[level] == nil {
+				r.converters[level] = r.inferConverter(level, text)
+			}
+			values[name] = partitionValue{text, r.converters[level](text)}
+		}
+	}
+	return values, nil
+}
+
+// isPartitionNumber reports whether a 64-bit integer or a double preserves the digits of text.
+func isPartitionNumber(text string) bool {
+	if !partitionNumberPattern.MatchString(text) {
+		return false
+	}
+	number, err := attributes.ParseNumber(text)
+	if err != nil {
+		return false
+	}
+	written, _ := new(big.Rat).SetString(text)
+	stored, _ := new(big.Rat).SetString(fmt.Sprint(number))
+	return written.Cmp(stored) == 0
+}
+
+// inferConverter takes the type from all directories of the level, so that a file has the same values alone as in its dataset.
+func (r partitionReader) inferConverter(level partitionLevel, knownText string) func(string) any {
+	isNumber, isBoolean := true, true
+	observeText := func(text string) {
+		isNumber = isNumber && isPartitionNumber(text)
+		isBoolean = isBoolean && (strings.EqualFold(text, "true") || strings.EqualFold(text, "false"))
+	}
+	observeText(knownText)
+	// Glob fails only on an invalid pattern.
+	paths, _ := fs.Glob(os.DirFS(r.root), strings.Repeat("*/", level.depth)+"*=*")
+	for _, path := range paths {
+		if name, text, _ := parsePartition(filepath.Base(path)); name == level.name && text != nullPartitionValue {
+			observeText(text)
+		}
+	}
+	return func(text string) any {
+		switch {
+		case isNumber:
+			return json.Number(text)
+		case isBoolean:
+			return strings.EqualFold(text, "true")
+		default:
+			return text
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package rowfile
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+const secondsPerDay = 24 * 60 * 60
+
+// decodeTime returns a timestamp, date or time of day as text, and a duration as seconds. A timestamp counts from the epoch in UTC
+// whatever its zone, so no zone file is needed.
+func decodeTime(column arrow.Array, index int) (any, error) {
+	switch typed := column.(type) {
+	case *array.Timestamp:
+		return attributes.FormatTime(typed.Value(index).ToTime(typed.DataType().(*arrow.TimestampType).Unit))
+	case *array.Date32:
+		return formatDate(time.Unix(int64(typed.Value(index))*secondsPerDay, 0))
+	case *array.Date64:
+		return formatDate(time.UnixMilli(int64(typed.Value(index))))
+	case *array.Time32:
+		return formatTimeOfDay(int64(typed.Value(index)), typed.DataType().(*arrow.Time32Type).Unit, typed.ValueStr(index))
+	case *array.Time64:
+		return formatTimeOfDay(int64(typed.Value(index)), typed.DataType().(*arrow.Time64Type).Unit, typed.ValueStr(index))
+	case *array.Duration:
+		return convertToSeconds(int64(typed.Value(index)), typed.DataType().(*arrow.DurationType).Unit), nil
+	case *array.DayTimeInterval:
+		interval := typed.Value(index)
+		return convertInterval(0, interval.Days, time.Duration(interval.Milliseconds)*time.Millisecond)
+	default:
+		interval := column.(*array.MonthDayNanoInterval).Value(index)
+		return convertInterval(interval.Months, interval.Days, time.Duration(interval.Nanoseconds))
+	}
+}
+
+func formatDate(midnight time.Time) (any, error) {
+	text, err := attributes.FormatTime(midnight)
+	if err != nil {
+		return nil, err
+	}
+	return text[:len(time.DateOnly)], nil
+}
+
+// formatTimeOfDay returns text unless it has wrapped around. fastparquet writes a duration as a time of day.
+func formatTimeOfDay(count int64, unit arrow.TimeUnit, text string) (any, error) {
+	if seconds := convertToSeconds(count, unit); seconds < 0 || seconds >= secondsPerDay {
+		return nil, fmt.Errorf("the time of day is %g s, expected less than 24 hours; convert the column, or skip it with --ignore-columns", seconds)
+	}
+	return text, nil
+}
+
+// convertToSeconds divides once, so that 1,100 ms is the double nearest to 1.1.
+func convertToSeconds(count int64, unit arrow.TimeUnit) float64 {
+	return float64(count) / float64(time.Second/unit.Multiplier())
+}
+
+func convertInterval(monthCount, dayCount int32, remainder time.Duration) (any, error) {
+	if monthCount != 0 {
+		return nil, fmt.Errorf("the interval has %d months, which have no length in seconds; convert the column, or skip it with --ignore-columns", monthCount)
+	}
+	return convertToSeconds(int64(remainder), arrow.Nanosecond) + float64(dayCount)*secondsPerDay, nil
+}

@@ -1,0 +1,192 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
+)
+
+// Config describes a background load. Zero fields take the defaults in parentheses.
+type Config struct {
+	Seed uint64
+	// KeyCount is the size of the key set that is overwritten (1,000).
+	KeyCount int
+	// FirstKey is the lowest index of that key set (0).
+	FirstKey uint64
+	// WriterCount (4) and ReaderCount (4) are numbers of closed-loop workers. A negative value means none.
+	WriterCount, ReaderCount int
+	// MaxBatchSize is the largest number of rows of a write (20). A write may repeat a key.
+	MaxBatchSize int
+	// DeleteFraction is the fraction of writes that are deletes (0).
+	DeleteFraction float64
+	// TopK is the top_k of every search (10). Above KeyCount, each search checks every key.
+	TopK int
+	// Interval is the delay between two requests of one worker (10 ms).
+	Interval time.Duration
+	// WriteOptions apply to every write.
+	WriteOptions []client.WriteOption
+}
+
+// Statistics counts the requests of a background load.
+type Statistics struct {
+	AcknowledgedRowCount, RefusedRowCount, UnknownRowCount int
+	ReadCount, FailedReadCount, FailedWriteCount           int
+	// ApproximateSearchCount counts the readers' searches that used an index.
+	ApproximateSearchCount int
+	// LastError is the most recent request error.
+	LastError error
+}
+
+var filterSelectivities = []float64{0.5, 0.1, 0.01, 0.0001}
+
+// Background is a running closed-loop load for fault tests. It mixes inserts, deletes, searches, gets and counts at
+// every consistency level. If the session's rows have attributes, half of the searches have filters. If it has
+// created an index, some searches are by key, for a held-out query, or exact.
+type Background struct {
+	session *Session
+	config  Config
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mutex      sync.Mutex
+	statistics Statistics
+}
+
+// Start runs a background load until ctx ends or Stop is called.
+func (s *Session) Start(ctx context.Context, config Config) *Background {
+	config.KeyCount = cmp.Or(config.KeyCount, 1000)
+	config.MaxBatchSize = cmp.Or(config.MaxBatchSize, 20)
+	config.TopK = cmp.Or(config.TopK, 10)
+	config.Interval = cmp.Or(config.Interval, 10*time.Millisecond)
+	ctx, cancel := context.WithCancel(ctx)
+	b := &Background{session: s, config: config, cancel: cancel}
+	for index := range cmp.Or(config.WriterCount, 4) {
+		b.workers.Go(func() { b.runWorker(ctx, uint64(2*index), b.sendWrite) })
+	}
+	for index := range cmp.Or(config.ReaderCount, 4) {
+		b.workers.Go(func() { b.runWorker(ctx, uint64(2*index+1), b.sendRead) })
+	}
+	return b
+}
+
+// Stop cancels the pending requests, which are not counted, and waits for the workers.
+func (b *Background) Stop() Statistics {
+	b.cancel()
+	b.workers.Wait()
+	return b.GetStatistics()
+}
+
+// GetStatistics returns the counts so far.
+func (b *Background) GetStatistics() Statistics {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.statistics
+}
+
+func (b *Background) runWorker(ctx context.Context, stream uint64, sendRequest func(context.Context, *rand.Rand)) {
+	random := rand.New(rand.NewPCG(b.config.Seed, stream))
+	for {
+		sendRequest(ctx, random)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(b.config.Interval):
+		}
+	}
+}
+
+// sendWrite sends one write and, one time in four, reads it back with its token.
+func (b *Background) sendWrite(ctx context.Context, random *rand.Rand) {
+	keys := make([]uint64, 1+random.IntN(b.config.MaxBatchSize))
+	for index := range keys {
+		keys[index] = b.config.FirstKey + uint64(random.IntN(b.config.KeyCount))
+	}
+	send := b.session.Insert
+	if random.Float64() < b.config.DeleteFraction {
+		send = b.session.Delete
+	}
+	result, err := send(ctx, keys, b.config.WriteOptions...)
+	b.updateStatistics(ctx, err, func(statistics *Statistics) {
+		statistics.AcknowledgedRowCount += result.AcknowledgedRowCount
+		statistics.RefusedRowCount += result.RefusedRowCount
+		statistics.UnknownRowCount += result.UnknownRowCount
+		if err != nil {
+			statistics.FailedWriteCount++
+		}
+	})
+	if err != nil || b.config.ReaderCount < 0 {
+		return
+	}
+	switch random.IntN(8) {
+	case 0:
+		b.recordRead(ctx, b.session.Get(ctx, keys[:1], After(result)))
+	case 1:
+		query := checker.Query{Vector: make([]float32, b.session.dimension), TargetKey: keys[0], TopK: b.config.TopK}
+		result.Write.FillVector(query.Vector, 0)
+		b.recordRead(ctx, b.session.Search(ctx, query, After(result), nil))
+	}
+}
+
+func (b *Background) sendRead(ctx context.Context, random *rand.Rand) {
+	const keysPerGet = 100
+	consistency := []Consistency{Bounded, SessionPositions, Strong}[random.IntN(3)]
+	switch random.IntN(4) {
+	case 0:
+		b.recordRead(ctx, b.session.Count(ctx, consistency))
+	case 1:
+		first := b.config.FirstKey + uint64(random.IntN(b.config.KeyCount))
+		b.recordRead(ctx, b.session.Get(ctx, ListKeys(first, first+keysPerGet), consistency))
+	default:
+		b.recordRead(ctx, b.session.Search(ctx, b.newQuery(random), consistency, func(result checker.Result) {
+			if b.session.MayHaveIndex() && !result.IsExact {
+				b.updateStatistics(ctx, nil, func(statistics *Statistics) { statistics.ApproximateSearchCount++ })
+			}
+		}))
+	}
+}
+
+func (b *Background) newQuery(random *rand.Rand) checker.Query {
+	query := b.session.NewQuery(random, b.config.TopK)
+	if b.session.MayHaveIndex() {
+		switch random.IntN(8) {
+		case 0:
+			query.Exact = true
+		case 1, 2:
+			query.Vector = nil
+		case 3, 4:
+			query = b.session.NewHeldOutQuery(random, b.config.TopK)
+		}
+	}
+	if b.session.HasAttributes() && random.IntN(2) == 0 {
+		query.Filter = checker.NewFilter(random, filterSelectivities[random.IntN(len(filterSelectivities))], random.IntN(2) == 0)
+	}
+	query.ChecksAllKeys = true
+	return query
+}
+
+func (b *Background) recordRead(ctx context.Context, err error) {
+	b.updateStatistics(ctx, err, func(statistics *Statistics) {
+		if err != nil {
+			statistics.FailedReadCount++
+		} else {
+			statistics.ReadCount++
+		}
+	})
+}
+
+func (b *Background) updateStatistics(ctx context.Context, err error, update func(*Statistics)) {
+	if ctx.Err() != nil {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	update(&b.statistics)
+	if err != nil {
+		b.statistics.LastError = err
+	}
+}

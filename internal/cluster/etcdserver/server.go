@@ -1,0 +1,224 @@
+// Package etcdserver runs one embedded etcd member with veclog's settings.
+package etcdserver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+)
+
+// DirectoryName is the name of Config.Directory within a meta node's data directory.
+const DirectoryName = "etcd"
+
+const (
+	// Watchers relist after a compaction, so history only has to cover their normal delay.
+	historyRetention = "1m"
+	backendQuota     = 8 << 30
+
+	heartbeatIntervalMs = 100
+	electionTimeoutMs   = 1000
+	transferTimeout     = 300 * time.Millisecond
+)
+
+// Config describes a member. Addresses are host:port.
+type Config struct {
+	Name      string
+	Directory string
+	// ClientAddress and PeerAddress are advertised for the two listen addresses.
+	ClientListenAddress, ClientAddress string
+	PeerListenAddress, PeerAddress     string
+	// NewCluster makes an empty Directory the only member of a new cluster with a random etcd cluster ID.
+	NewCluster bool
+	// OtherMembers maps name to peer URL. An empty Directory needs it to join an existing cluster.
+	OtherMembers map[string]string
+	// RegisterServices, if set, adds gRPC services to the client listener.
+	RegisterServices func(*grpc.Server)
+	// LogOutput, if set, receives etcd's warnings and errors.
+	LogOutput io.Writer
+	// Security applies TLS to both addresses. The caller checks that it permits PeerListenAddress.
+	Security security.Policy
+}
+
+// Member is a running etcd member.
+type Member struct {
+	Server *etcdserver.EtcdServer
+	// ClientAddress is the address of the client listener.
+	ClientAddress string
+	// AuthoritiesChanged is closed when the member must be restarted to trust the current certificate authorities.
+	// etcd reads them once, and has no hook for the TLS settings of its peer connections.
+	AuthoritiesChanged <-chan struct{}
+
+	etcd         *embed.Etcd
+	clientServer *grpc.Server
+	// acceptsClients opens the key-value and watch services.
+	acceptsClients atomic.Bool
+}
+
+// Start starts a member without waiting for a quorum. It refuses reads and writes until AcceptClients.
+//
+// The client listener is ours, not embed's, which answers nothing until there is a quorum and waits
+// seconds for open watches at shutdown.
+func Start(config Config) (*Member, error) {
+	listener, err := config.Security.ListenInternal(config.ClientListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("etcd client address: %w", err)
+	}
+	authoritiesChanged := config.Security.WatchAuthorities()
+	etcd, err := embed.StartEtcd(config.buildEmbedConfig())
+	if err != nil {
+		listener.Close()
+		return nil, fmt.Errorf("start etcd in %s: %w", config.Directory, err)
+	}
+	if err := config.checkStoredScheme(etcd.Server); err != nil {
+		listener.Close()
+		etcd.Server.HardStop()
+		etcd.Close()
+		return nil, err
+	}
+	member := &Member{Server: etcd.Server, ClientAddress: listener.Addr().String(), AuthoritiesChanged: authoritiesChanged, etcd: etcd}
+	member.clientServer = v3rpc.Server(etcd.Server, nil, nil, append(config.GetServerOptions(), grpc.InTapHandle(member.admitCall))...)
+	if config.RegisterServices != nil {
+		config.RegisterServices(member.clientServer)
+	}
+	go func() { _ = member.clientServer.Serve(listener) }()
+	return member, nil
+}
+
+// AcceptClients makes the member serve reads and writes.
+func (m *Member) AcceptClients() {
+	m.acceptsClients.Store(true)
+}
+
+func (m *Member) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	service := path.Dir(call.FullMethodName)
+	if !m.acceptsClients.Load() && (service == "/etcdserverpb.KV" || service == "/etcdserverpb.Watch") {
+		return nil, status.Error(codes.Unavailable, "the meta node has not verified its data yet")
+	}
+	return ctx, nil
+}
+
+// GetRank returns the number of members with a lower ID.
+func (m *Member) GetRank() (rank int) {
+	for _, member := range m.Server.Cluster().Members() {
+		if member.ID < m.Server.MemberID() {
+			rank++
+		}
+	}
+	return rank
+}
+
+// Close transfers etcd leadership, if the member has it, and stops the member.
+func (m *Member) Close() {
+	// The transfer would wait 7 s for a transferee that is shutting down too.
+	transferred := make(chan struct{})
+	go func() {
+		defer close(transferred)
+		_ = m.Server.TryTransferLeadershipOnShutdown() // A failure costs an election.
+	}()
+	select {
+	case <-transferred:
+	case <-time.After(transferTimeout):
+	}
+	m.clientServer.Stop()
+	m.Server.HardStop()
+	m.etcd.Close()
+}
+
+// GetServerOptions returns the options of any gRPC server on the client address.
+func (c Config) GetServerOptions() []grpc.ServerOption {
+	// A static window turns off gRPC's bandwidth estimation, which follows each lone request with a ping.
+	const windowSize = 4 << 20
+	return []grpc.ServerOption{
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
+	}
+}
+
+// WaitUntilReady returns once the member has reached a quorum.
+func (m *Member) WaitUntilReady(ctx context.Context) error {
+	select {
+	case <-m.Server.ReadyNotify():
+		return nil
+	case <-m.Server.StopNotify():
+		return errors.New("etcd stopped before it was ready")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// GetPeerURL returns the URL by which other members know this one.
+func (c Config) GetPeerURL() string {
+	return c.buildURLs(c.PeerAddress)[0].String()
+}
+
+func (c Config) buildURLs(address string) []url.URL {
+	if c.Security.IsEnabled() {
+		return []url.URL{{Scheme: "https", Host: address}}
+	}
+	return []url.URL{{Scheme: "http", Host: address}}
+}
+
+func (c Config) buildEmbedConfig() *embed.Config {
+	config := embed.NewConfig()
+	config.Name = c.Name
+	config.Dir = c.Directory
+	config.ListenClientUrls = nil
+	config.AdvertiseClientUrls = c.buildURLs(c.ClientAddress)
+	config.ListenPeerUrls = c.buildURLs(c.PeerListenAddress)
+	config.AdvertisePeerUrls = c.buildURLs(c.PeerAddress)
+	c.configurePeerTLS(config)
+
+	members := []string{c.Name + "=" + c.GetPeerURL()}
+	for name, peerURL := range c.OtherMembers {
+		members = append(members, name+"="+peerURL)
+	}
+	config.InitialCluster = strings.Join(members, ",")
+	config.ClusterState = embed.ClusterStateFlagExisting
+	if c.NewCluster {
+		config.ClusterState = embed.ClusterStateFlagNew
+		config.InitialClusterToken = rand.Text()
+	}
+
+	config.TickMs = heartbeatIntervalMs
+	config.ElectionMs = electionTimeoutMs
+	config.AutoCompactionMode = embed.CompactorModePeriodic
+	config.AutoCompactionRetention = historyRetention
+	config.QuotaBackendBytes = backendQuota
+	// The strict check refuses every change for 5 s after a member connects. Members join as learners,
+	// which cannot cost the quorum that the check protects.
+	config.StrictReconfigCheck = false
+	config.MaxLearners = 8
+	config.EnableGRPCGateway = false
+	config.ServiceRegister = c.RegisterServices
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newLogger(c.LogOutput))
+	return config
+}
+
+func newLogger(output io.Writer) *zap.Logger {
+	if output == nil {
+		return zap.NewNop()
+	}
+	encoder := zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig())
+	core := zapcore.NewCore(encoder, zapcore.Lock(zapcore.AddSync(output)), zap.WarnLevel)
+	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 3, 0)).Named("etcd")
+}

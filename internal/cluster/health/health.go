@@ -1,0 +1,119 @@
+// Package health derives a cluster's problems from observations. It has no clock, goroutine or I/O.
+//
+// A fault is something wrong with one node. An impact is something that users lose, such as a shard's reads. Each
+// impact is attributed to the faults that explain it, so one failed node is one problem however much it affects.
+// An impact that no fault explains is a problem of its own.
+package health
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
+)
+
+// Observations is what one gateway has learned for one status request.
+type Observations struct {
+	// Gateway names the observer.
+	Gateway string
+	// MetadataError is why the observer could not read from a quorum of meta nodes.
+	MetadataError string
+	// Nodes excludes drained nodes.
+	Nodes       []Node
+	Collections []Collection
+}
+
+// Node holds the observations of one registered node.
+type Node struct {
+	Name, Role string
+	HasLease   bool
+	// Error is why the node did not answer.
+	Error string
+	// Report is nil if the node sent none.
+	Report *nodepb.NodeHealth
+	// LoadError names a shard that a query node cannot load, and the reason.
+	LoadError string
+	// IndexErrors holds, by collection name, why a query node cannot build an index.
+	IndexErrors map[string]string
+}
+
+// Collection holds the observations of one collection.
+type Collection struct {
+	Name     string
+	IsFrozen bool
+	// Index is nil if the collection has none.
+	Index  *metapb.Index
+	Shards []Shard
+}
+
+// Shard holds the placement of one shard and what its nodes report.
+type Shard struct {
+	// LogLeader is empty unless a leader has confirmed the head with a quorum.
+	LogLeader string
+	// SyncedLogNodes is nil if the leader sent no report.
+	LogNodes, SyncedLogNodes    []string
+	QueryNodes, FreshQueryNodes []string
+	FlushNode                   string
+	IsCheckpointOverdue         bool
+	InsertRefusal               string
+}
+
+// Severity orders problems.
+type Severity int
+
+const (
+	// Warning means that redundancy or speed is reduced.
+	Warning Severity = iota
+	// Critical means that requests fail or will fail.
+	Critical
+)
+
+func (s Severity) String() string { return [...]string{"warning", "critical"}[s] }
+
+// Problem is one cause with all its effects.
+type Problem struct {
+	Severity           Severity
+	Cause, Consequence string
+	// Nodes holds the nodes that Cause names, the most likely faulty one first.
+	Nodes []string
+}
+
+func (p Problem) String() string { return p.Cause + ". Consequence: " + p.Consequence }
+
+// FindProblems returns the problems of a cluster, critical ones first.
+func FindProblems(observations Observations) []Problem {
+	if isGatewayIsolated(observations) {
+		return []Problem{{
+			Severity: Critical, Nodes: []string{observations.Gateway}, Cause: "node " + observations.Gateway + " reaches no other node",
+			Consequence: "its requests fail, and the state of the other nodes is unknown; ask another gateway",
+		}}
+	}
+	d := &diagnosis{Observations: observations, faults: map[string]*finding{}, unexplained: map[string]*finding{}, faultyDisks: map[string]bool{}}
+	d.findNodeFaults()
+	d.findLinkFaults()
+	d.addMetadataImpacts()
+	for _, collection := range d.Collections {
+		for _, shard := range collection.Shards {
+			d.addShardImpacts(collection, shard)
+		}
+		d.addIndexImpacts(collection)
+	}
+	d.findUnreadyNodes()
+	d.addRequestImpacts()
+
+	var problems []Problem
+	for _, f := range d.findings {
+		problems = append(problems, f.buildProblem())
+	}
+	slices.SortFunc(problems, func(a, b Problem) int {
+		return cmp.Or(cmp.Compare(b.Severity, a.Severity), strings.Compare(a.Cause, b.Cause))
+	})
+	return problems
+}
+
+func isGatewayIsolated(observations Observations) bool {
+	return observations.MetadataError != "" &&
+		!slices.ContainsFunc(observations.Nodes, func(node Node) bool { return node.Name != observations.Gateway && node.Error == "" })
+}

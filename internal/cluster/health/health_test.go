@@ -1,0 +1,165 @@
+package health
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
+)
+
+// testCluster has two collections of two shards, all of which are on the same nodes.
+type testCluster struct{ Observations }
+
+func newTestCluster() *testCluster {
+	c := &testCluster{Observations{Gateway: "gateway-0"}}
+	for _, name := range []string{"flush-0", "flush-1", "gateway-0", "gateway-1", "log-0", "log-1", "log-2", "meta-0", "meta-1", "meta-2", "query-0", "query-1"} {
+		c.Nodes = append(c.Nodes, Node{Name: name, Role: name[:len(name)-2], HasLease: true, Report: &nodepb.NodeHealth{}})
+	}
+	logNodes, queryNodes := c.listNames(metapb.RoleLog), c.listNames(metapb.RoleQuery)
+	shard := Shard{LogLeader: "log-0", LogNodes: logNodes, SyncedLogNodes: logNodes, QueryNodes: queryNodes, FreshQueryNodes: queryNodes, FlushNode: "flush-0"}
+	c.Collections = []Collection{{Name: "a", Shards: []Shard{shard, shard}}, {Name: "b", Shards: []Shard{shard, shard}}}
+	return c
+}
+
+func (c *testCluster) listNames(role string) []string {
+	return (&diagnosis{Observations: c.Observations}).listNodeNames(role)
+}
+
+func (c *testCluster) getNode(name string) *Node {
+	return &c.Nodes[slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })]
+}
+
+func (c *testCluster) updateShards(update func(*Shard)) {
+	for _, collection := range c.Collections {
+		for index := range collection.Shards {
+			update(&collection.Shards[index])
+		}
+	}
+}
+
+// stopNodes applies everything that the other nodes observe after a failure.
+func (c *testCluster) stopNodes(names ...string) {
+	for _, name := range names {
+		*c.getNode(name) = Node{Name: name, Role: c.getNode(name).Role, Error: "connection refused"}
+	}
+	if len(subtractNames(c.listNames(metapb.RoleMeta), names)) < 2 {
+		c.MetadataError = "timeout"
+	}
+	for _, node := range c.Nodes {
+		if node.Report != nil {
+			node.Report.UnreachableNodes, node.Report.IsMetadataUnreachable = names, c.MetadataError != ""
+		}
+	}
+	c.updateShards(func(shard *Shard) {
+		shard.SyncedLogNodes, shard.FreshQueryNodes = subtractNames(shard.LogNodes, names), subtractNames(shard.QueryNodes, names)
+		if len(shard.SyncedLogNodes) < 2 {
+			shard.LogLeader, shard.SyncedLogNodes, shard.FreshQueryNodes = "", nil, nil
+		}
+		shard.IsCheckpointOverdue = c.MetadataError != "" || slices.Contains(names, shard.FlushNode)
+		if shard.IsCheckpointOverdue && shard.LogLeader != "" {
+			shard.InsertRefusal = "the backlog is full"
+			c.setOutcomes("Insert", 0, 5)
+		}
+		if len(shard.FreshQueryNodes) == 0 {
+			c.setOutcomes("Search", 0, 5)
+		}
+	})
+}
+
+func (c *testCluster) setOutcomes(method string, successCount, failureCount uint64) {
+	c.getNode(c.Gateway).Report.Outcomes = []*nodepb.Outcomes{{Operation: method, SuccessCount: successCount, FailureCount: failureCount, LastError: "overloaded"}}
+}
+
+func TestEachStoppedNodeIsOneProblem(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		c := newTestCluster()
+		var stopped []string
+		for _, node := range c.Nodes {
+			if node.Name != c.Gateway && random.IntN(5) == 0 {
+				stopped = append(stopped, node.Name)
+			}
+		}
+		c.stopNodes(stopped...)
+		var named []string
+		for _, problem := range FindProblems(c.Observations) {
+			require.Len(t, problem.Nodes, 1, problem)
+			require.NotEmpty(t, problem.Consequence)
+			named = append(named, problem.Nodes[0])
+		}
+		require.ElementsMatch(t, stopped, named)
+	}
+}
+
+func TestSingleProblems(t *testing.T) {
+	setRecall := func(target, measured float64, recalls ...float64) func(*testCluster) {
+		return func(c *testCluster) {
+			c.Collections[0].Index = &metapb.Index{
+				TargetRecall: target, Codebook: &metapb.Codebook{Id: 1}, Calibration: &metapb.Calibration{CodebookId: 1, MeasuredRecall: measured, Recalls: recalls},
+			}
+		}
+	}
+	for _, test := range []struct {
+		// expected is a pattern, or "" for no problem.
+		name, expected string
+		severity       Severity
+		apply          func(*testCluster)
+	}{
+		{"stopped log node", "^node log-1 does not answer.*for 4 shards of 2 collections, writes continue on 2 of 3 replicas; do not stop another log node$", Warning,
+			func(c *testCluster) { c.stopNodes("log-1") }},
+		{"stopped meta node", "^node meta-2 .*2 of 3 meta nodes", Warning, func(c *testCluster) { c.stopNodes("meta-2") }},
+		{"stopped flush node", "^node flush-0 .*do not reach the object store.*inserts are refused.*5 of 5 Insert calls", Critical,
+			func(c *testCluster) { c.stopNodes("flush-0") }},
+		{"hung idle disk", "^node log-2 has a slow or hung disk.* 3s.*2 of 3 replicas", Warning,
+			func(c *testCluster) {
+				c.getNode("log-2").Report.Disk = &nodepb.ProbeResult{DurationNs: int64(3 * time.Second)}
+			}},
+		{"lagging follower", "^node log-2 has log replicas.*1 shard of collection b, writes continue", Warning,
+			func(c *testCluster) { c.Collections[1].Shards[0].SyncedLogNodes = []string{"log-0", "log-1"} }},
+		{"stale replica", "^node query-0 has query replicas.*1 of 2 replicas", Warning,
+			func(c *testCluster) { c.Collections[0].Shards[1].FreshQueryNodes = []string{"query-1"} }},
+		{"overdue checkpoint", "^node flush-0 does not seal", Critical, func(c *testCluster) { c.Collections[0].Shards[0].IsCheckpointOverdue = true }},
+		{"refusal", "^inserts are refused: disk full.*9 of 10 Insert calls", Critical, func(c *testCluster) {
+			c.updateShards(func(shard *Shard) { shard.InsertRefusal = "disk full" })
+			c.setOutcomes("Insert", 1, 9)
+		}},
+		{"rare failures", "", Warning, func(c *testCluster) { c.setOutcomes("Get", 1000, 1) }},
+		{"frequent failures", "^calls fail on gateway-0: overloaded.*10 of 100 Get calls", Warning, func(c *testCluster) { c.setOutcomes("Get", 90, 10) }},
+		{"links of one node", "^node log-1 has no working link with flush-1, query-0", Warning, func(c *testCluster) {
+			c.getNode("query-0").Report.UnreachableNodes, c.getNode("flush-1").Report.UnreachableNodes = []string{"log-1"}, []string{"log-1"}
+		}},
+		{"isolated gateway", "^node gateway-0 reaches no other node", Critical, func(c *testCluster) {
+			c.stopNodes("flush-0", "flush-1", "gateway-1", "log-0", "log-1", "log-2", "meta-0", "meta-1", "meta-2", "query-0", "query-1")
+		}},
+		{"nodes of the first release", "", Warning, func(c *testCluster) {
+			c.getNode("log-0").Report = nil
+			c.updateShards(func(shard *Shard) { shard.SyncedLogNodes = nil })
+		}},
+		{"no placement", "^collection a has no placement", Critical, func(c *testCluster) { c.Collections[0].Shards = []Shard{{}} }},
+		{"index error", "^node query-1 cannot build the index of collection b: no memory", Warning, func(c *testCluster) {
+			c.Collections[1].Index, c.getNode("query-1").IndexErrors = &metapb.Index{}, map[string]string{"a": "", "b": "no memory"}
+		}},
+		{"low recall", "recall of 0.9000, below its target_recall of 0.95.*miss more", Warning, setRecall(0.95, 0.9, 0.99)},
+		{"unreachable recall", "recall of 0.8000.*searches are exact", Warning, setRecall(0.95, 1, 0.5, 0.8)},
+		{"sufficient recall", "", Warning, setRecall(0.95, 0.96, 0.99)},
+		{"exact target", "", Warning, setRecall(1, 1, 0.99)},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newTestCluster()
+			test.apply(c)
+			problems := FindProblems(c.Observations)
+			if test.expected == "" {
+				require.Empty(t, problems)
+				return
+			}
+			require.Len(t, problems, 1)
+			require.Regexp(t, test.expected, problems[0].String())
+			require.Equal(t, test.severity, problems[0].Severity)
+		})
+	}
+}

@@ -1,0 +1,165 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+const (
+	// HungDiskDuration is the duration of one disk write from which a log node is not ready.
+	HungDiskDuration = 2 * time.Second
+	slowDiskDuration = 400 * time.Millisecond
+	// slowObjectStoreDuration is far above the latency of a store in another region.
+	slowObjectStoreDuration = 2 * time.Second
+)
+
+// findNodeFaults records what is wrong with each node by itself.
+func (d *diagnosis) findNodeFaults() {
+	for _, node := range d.Nodes {
+		var otherNodes []string
+		d.faultyDisks[node.Name] = hasDiskFault(node)
+		cause := d.describeFault(node)
+		if cause == "" {
+			continue
+		}
+		// A node that still renews its lease may be unreachable only from the observer.
+		if node.Error != "" && node.HasLease && d.MetadataError == "" && node.Name != d.Gateway {
+			otherNodes = []string{d.Gateway}
+		}
+		fault := d.addFault(node.Name, cause, otherNodes...)
+		switch {
+		case node.Report.GetIsMetadataDiverged():
+			fault.addImpact(impact{severity: Critical, description: "it serves from its last copy of the metadata; export each collection before restarting it"})
+		case node.Role == metapb.RoleGateway:
+			fault.addImpact(impact{description: "its clients must use another gateway"})
+		case node.Role == metapb.RoleQuery && hasStorageFault(node):
+			fault.addImpact(impact{description: "it cannot load new shards or segments"})
+		}
+	}
+}
+
+// describeFault returns the most fundamental cause, or "" for a node without a fault.
+func (d *diagnosis) describeFault(node Node) string {
+	report := node.Report
+	disk, store := report.GetDisk(), report.GetObjectStore()
+	switch {
+	case node.Error != "":
+		return "does not answer " + d.Gateway + ": " + node.Error
+	case report.GetIsMetadataDiverged():
+		return "ignores its meta nodes, which belong to another cluster or have lost committed state"
+	case disk.GetError() != "":
+		return "cannot write to its disk: " + disk.Error
+	case hasDiskFault(node):
+		return "has a slow or hung disk: a write has taken " + formatDuration(disk.DurationNs)
+	case node.LoadError != "":
+		return "cannot load " + node.LoadError
+	case store.GetError() != "":
+		return "cannot use the object store: " + store.Error
+	case hasStorageFault(node):
+		return "has waited " + formatDuration(store.DurationNs) + " for one request to the object store"
+	case d.MetadataError != "":
+		// Every remaining cause follows from a failure of the meta nodes.
+		return ""
+	case report.GetIsMetadataUnreachable():
+		return "reaches no quorum of meta nodes"
+	case report.GetLacksEtcdLeader():
+		return "is not connected to the etcd leader"
+	case node.Role == metapb.RoleFlush && len(report.GetOutcomes()) > 0 && report.Outcomes[0].FailureCount > 0:
+		return fmt.Sprintf("failed %d operations in the last %s, most recently %s", report.Outcomes[0].FailureCount, OutcomeWindow, report.Outcomes[0].LastError)
+	case !node.HasLease:
+		return "holds no lease"
+	default:
+		return ""
+	}
+}
+
+func hasDiskFault(node Node) bool {
+	disk := node.Report.GetDisk()
+	return disk.GetError() != "" || time.Duration(disk.GetDurationNs()) >= slowDiskDuration
+}
+
+func hasStorageFault(node Node) bool {
+	store := node.Report.GetObjectStore()
+	return store.GetError() != "" || time.Duration(store.GetDurationNs()) >= slowObjectStoreDuration
+}
+
+func formatDuration(nanoseconds int64) string {
+	return time.Duration(nanoseconds).Round(10 * time.Millisecond).String()
+}
+
+// findLinkFaults attributes the broken links between otherwise faultless nodes to as few nodes as it can.
+func (d *diagnosis) findLinkFaults() {
+	peers := map[string][]string{}
+	for _, node := range d.Nodes {
+		for _, peer := range node.Report.GetUnreachableNodes() {
+			if d.findNode(peer).Name != "" && !slices.Contains(peers[peer], node.Name) {
+				peers[node.Name], peers[peer] = append(peers[node.Name], peer), append(peers[peer], node.Name)
+			}
+		}
+	}
+	for {
+		var chosen string
+		var chosenPeers []string
+		for _, name := range slices.Sorted(maps.Keys(peers)) {
+			unexplained := slices.DeleteFunc(peers[name], func(peer string) bool { return d.faults[peer] != nil })
+			if peers[name] = unexplained; d.faults[name] == nil && len(unexplained) > len(chosenPeers) {
+				chosen, chosenPeers = name, slices.Sorted(slices.Values(unexplained))
+			}
+		}
+		if chosen == "" {
+			return
+		}
+		d.addFault(chosen, "has no working link with "+strings.Join(chosenPeers, ", "), chosenPeers...).
+			addImpact(impact{description: "their traffic takes another route or waits"})
+	}
+}
+
+// findUnreadyNodes runs after the shards are judged, because a node may also wait for a quorum that other faults have cost.
+func (d *diagnosis) findUnreadyNodes() {
+	for _, node := range d.Nodes {
+		if node.Report.GetIsUnready() && len(d.listFaults(d.listNodeNames(node.Role)...)) == 0 && d.MetadataError == "" {
+			d.addFault(node.Name, "is not ready: it is starting, catching up or stopping").
+				addImpact(impact{description: "do not stop another " + node.Role + " node"})
+		}
+	}
+}
+
+// findNode returns the zero value for a node that was not observed.
+func (d *diagnosis) findNode(name string) Node {
+	if index := slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Name == name }); index >= 0 {
+		return d.Nodes[index]
+	}
+	return Node{}
+}
+
+func (d *diagnosis) listNodeNames(role string) (names []string) {
+	for _, node := range d.Nodes {
+		if node.Role == role {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// addMetadataImpacts sets metadataCauses.
+func (d *diagnosis) addMetadataImpacts() {
+	names := d.listNodeNames(metapb.RoleMeta)
+	faults := d.listFaults(names...)
+	if d.MetadataError == "" {
+		addImpact(faults, impact{description: fmt.Sprintf("the metadata continues on %d of %d meta nodes; do not stop another meta node", len(names)-len(faults), len(names))})
+		return
+	}
+	if 2*len(faults) < len(names) {
+		faults = nil
+	}
+	d.metadataCauses = d.explainBy(faults, d.Gateway+" cannot read the metadata: "+d.MetadataError, d.Gateway)
+	addImpact(d.metadataCauses, impact{
+		severity:    Critical,
+		description: "the meta nodes are unavailable, so sealing, collection changes and node starts wait, and inserts are refused once the log backlog is full",
+	})
+}

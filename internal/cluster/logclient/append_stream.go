@@ -1,0 +1,267 @@
+package logclient
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+)
+
+const (
+	// targetFrameSize ends an AppendRequest. A single larger write is sent alone.
+	targetFrameSize = 1 << 20
+	// frameInterval is the period of frames under concurrent load. Each frame wakes every replica and
+	// consumer, so the number of frames, not of rows, sets the CPU cost (journal/write-path-batching.md).
+	frameInterval = 2 * time.Millisecond
+)
+
+// frameEpoch aligns the frames of all streams, so that a log node's own and replicated entries share an fsync.
+var frameEpoch = time.Now()
+
+// appendStream coalesces the writes for one log node into frames. The callers' limits on running
+// Append calls bound its queue.
+type appendStream struct {
+	peer      *peer
+	startOnce sync.Once
+	queued    wait.Signal
+
+	// queueMutex is the only lock that callers take, and nobody holds it for longer than a copy.
+	queueMutex sync.Mutex
+	queue      []*pendingWrite
+	// leadersVersion is the oldest version of the leader table by which a write of this stream was last routed.
+	leadersVersion uint64
+
+	// mutex is taken before queueMutex.
+	mutex sync.Mutex
+	// unsent holds the writes that precede those of queue.
+	unsent   []*pendingWrite
+	inFlight inFlightTable
+	sortKeys []uint64
+}
+
+// enqueueWrites returns false if the peer has been removed.
+func (s *appendStream) enqueueWrites(writes []*pendingWrite, leadersVersion uint64) bool {
+	s.queueMutex.Lock()
+	if s.peer.lifetime.Err() != nil {
+		s.queueMutex.Unlock()
+		return false
+	}
+	s.startOnce.Do(func() { s.peer.maintainStream(s.run) })
+	if leadersVersion < s.leadersVersion {
+		// The writes were routed before the last check for misrouted ones.
+		s.leadersVersion = leadersVersion
+		s.peer.client.retryNeeded.Notify()
+	}
+	s.queue = append(s.queue, writes...)
+	s.queueMutex.Unlock()
+	s.queued.Notify()
+	return true
+}
+
+// drainQueueLocked moves the writes of queue to unsent.
+func (s *appendStream) drainQueueLocked() {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	s.unsent = append(s.unsent, s.queue...)
+	clear(s.queue)
+	s.queue = s.queue[:0]
+}
+
+// swapLeadersVersion returns the previous value of leadersVersion.
+func (s *appendStream) swapLeadersVersion(version uint64) uint64 {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	version, s.leadersVersion = s.leadersVersion, version
+	return version
+}
+
+// takeMisrouted moves the writes that have another leader to writes, and discards the finished ones. That visits
+// every write and stops the stream meanwhile, so it does nothing unless a leader has changed or hasAbortedCalls is set.
+func (s *appendStream) takeMisrouted(writes []*pendingWrite, hasAbortedCalls bool) []*pendingWrite {
+	leaders := &s.peer.client.leaders
+	if version := leaders.getVersion(); s.swapLeadersVersion(version) == version && !hasAbortedCalls {
+		return writes
+	}
+	take := func(write *pendingWrite) bool {
+		misrouted := leaders.getPeer(write.group) != s.peer
+		if misrouted {
+			writes = append(writes, write)
+		}
+		return misrouted || write.isFinished()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.drainQueueLocked()
+	s.unsent = slices.DeleteFunc(s.unsent, take)
+	s.inFlight.removeWrites(take)
+	return writes
+}
+
+func (s *appendStream) run(ctx context.Context, log logpb.LogClient) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	stream, err := log.Append(ctx)
+	if err != nil {
+		return err
+	}
+	group.Go(func() error { return s.sendFrames(ctx, stream) })
+	group.Go(func() error { return s.receiveResults(stream) })
+	err = group.Wait()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.inFlight.removeWrites(func(write *pendingWrite) bool {
+		s.unsent = append(s.unsent, write)
+		return true
+	})
+	s.queued.Notify()
+	return err
+}
+
+func (s *appendStream) sendFrames(ctx context.Context, stream logpb.Log_AppendClient) error {
+	var encoder frameEncoder
+	var batch []*pendingWrite
+	var nextFrameTime time.Time
+	for {
+		if err := s.queued.Wait(ctx); err != nil {
+			return err
+		}
+		// A lone writer, whose previous write is already answered, never waits.
+		if s.hasConcurrentWrites() {
+			time.Sleep(time.Until(nextFrameTime))
+		}
+		for hasMore := true; hasMore; clear(batch) {
+			var firstWriteID uint64
+			if batch, firstWriteID, hasMore = s.takeBatch(batch[:0]); len(batch) == 0 {
+				break
+			}
+			nextFrameTime = frameEpoch.Add(time.Since(frameEpoch).Truncate(frameInterval) + frameInterval)
+			if err := stream.Send(encoder.encodeFrame(batch, firstWriteID)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *appendStream) hasConcurrentWrites() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.drainQueueLocked()
+	return !s.inFlight.isEmpty() && len(s.unsent) > 0
+}
+
+// takeBatch moves the queue's leading writes of one collection to the in-flight table, in shard order.
+func (s *appendStream) takeBatch(batch []*pendingWrite) (_ []*pendingWrite, firstWriteID uint64, hasMore bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.drainQueueLocked()
+	// A sort key holds the shard index in its high half and the index in unsent in its low half. The writes of a
+	// shard therefore keep their order, in which the log's retry table inserts them fastest.
+	size, takenCount, sortKeys := 0, 0, s.sortKeys[:0]
+	for index, write := range s.unsent {
+		size += write.encodedSize
+		if len(sortKeys) > 0 && (size > targetFrameSize || write.group.collection != s.unsent[uint32(sortKeys[0])].group.collection) {
+			break
+		}
+		takenCount++
+		if write.beginAttempt() {
+			sortKeys = append(sortKeys, uint64(write.Shard)<<32|uint64(index))
+		}
+	}
+	slices.Sort(sortKeys)
+	for _, sortKey := range sortKeys {
+		batch = append(batch, s.unsent[uint32(sortKey)])
+	}
+	clear(s.unsent[:takenCount])
+	s.unsent, s.sortKeys = s.unsent[takenCount:], sortKeys
+	if len(batch) > 0 {
+		firstWriteID = s.inFlight.addFrame(batch)
+	}
+	return batch, firstWriteID, len(s.unsent) > 0
+}
+
+// frameEncoder reuses its buffers, because Send has marshaled a frame when it returns.
+type frameEncoder struct {
+	request logpb.AppendRequest
+	buffer  []byte
+	writes  []record.Write
+}
+
+// encodeFrame encodes one record for each shard of batch, which is in shard order.
+func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64) *logpb.AppendRequest {
+	if cap(e.buffer) > 2*targetFrameSize {
+		*e = frameEncoder{}
+	}
+	collection, request, now := batch[0].call.collection, &e.request, clock.Now()
+	request.CollectionId, request.FirstWriteId = collection.Id, firstWriteID
+	request.Shards, request.Records, e.buffer = request.Shards[:0], request.Records[:0], e.buffer[:0]
+	for index, pending := range batch {
+		write := pending.Write.Write
+		write.RetryAgeMillis = uint32(min(int64(write.RetryAgeMillis)+now.Sub(pending.call.startTime).Milliseconds(), math.MaxUint32))
+		e.writes = append(e.writes, write)
+		if index+1 < len(batch) && batch[index+1].Shard == pending.Shard {
+			continue
+		}
+		start := len(e.buffer)
+		e.buffer = record.Append(e.buffer, int(collection.Dimension), e.writes)
+		request.Shards, request.Records = append(request.Shards, pending.Shard), append(request.Records, e.buffer[start:])
+		clear(e.writes)
+		e.writes = e.writes[:0]
+	}
+	return request
+}
+
+func (s *appendStream) receiveResults(stream logpb.Log_AppendClient) error {
+	var writes []*pendingWrite
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		writes = s.takeInFlight(writes[:0], response.WriteIds)
+		for index, write := range writes {
+			if write != nil {
+				write.finish(response.Positions[index], nil)
+			}
+		}
+		clear(writes)
+		for _, failure := range response.Failures {
+			s.handleFailure(failure)
+		}
+	}
+}
+
+// takeInFlight appends the write of each ID to writes, or nil if it has moved to another leader.
+func (s *appendStream) takeInFlight(writes []*pendingWrite, writeIDs []uint64) []*pendingWrite {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.inFlight.takeWrites(writes, writeIDs)
+}
+
+func (s *appendStream) handleFailure(failure *logpb.AppendFailure) {
+	writes := slices.DeleteFunc(s.takeInFlight(nil, failure.WriteIds), func(write *pendingWrite) bool { return write == nil })
+	if failure.Code != logpb.Code_CODE_UNKNOWN_OUTCOME {
+		for _, write := range writes {
+			write.rejectAttempt()
+		}
+	}
+	if failure.Code == logpb.Code_CODE_UNKNOWN_OUTCOME || failure.Code == logpb.Code_CODE_NOT_LEADER {
+		s.peer.client.deferWrites(writes)
+		return
+	}
+	message := cmp.Or(strings.Clone(failure.Message), failure.Code.String())
+	for _, write := range writes {
+		write.finish(0, &AppendError{Code: failure.Code, Message: message, RetryDelay: time.Duration(failure.RetryDelayMs) * time.Millisecond})
+	}
+}

@@ -1,0 +1,184 @@
+// Package logclient appends to shard logs, subscribes to them and reads their confirmed heads.
+//
+// Every log node announces the groups that it leads, and the client moves its outstanding work to the
+// announcement with the highest term. The client itself detects only broken links, which it bypasses.
+package logclient
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// retryInterval is the delay before a reconnection, and before a retry that no announcement triggers.
+const retryInterval = 50 * time.Millisecond
+
+var (
+	// ErrDropped means that the collection was dropped.
+	ErrDropped = errors.New("collection was dropped")
+	// ErrTruncated means that the log no longer holds a subscription's next position.
+	ErrTruncated = errors.New("log is truncated past the subscription's position")
+)
+
+// dependencies is everything that a Client uses of its node.
+type dependencies struct {
+	getSnapshot         func() *metastore.Snapshot
+	connect             func(nodeName string) (*grpc.ClientConn, error)
+	connectThroughRelay func(relayName, targetName string) (*grpc.ClientConn, error)
+	faults              *faults.Injector
+	logger              *slog.Logger
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	dependencies
+	// links has the *link of each registered log node as a key.
+	links            sync.Map
+	relayedLinkCount atomic.Int64
+	diversionCount   atomic.Int64
+
+	leaders       leaderTable
+	retries       retryQueue
+	subscriptions subscriptionTable
+	// hasAbortedCalls is set while the append streams may hold writes of aborted calls.
+	hasAbortedCalls atomic.Bool
+	// retryNeeded makes followLeaders run within retryInterval. Without it, only a new leader or catalog does.
+	retryNeeded wait.Signal
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// peer is the client's state for one log node. Its append and subscription streams start on first use.
+type peer struct {
+	client *Client
+	name   string
+	link   *link
+	// lifetime ends when the node leaves the catalog or the client closes.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	appends       appendStream
+	subscriptions subscriptionStream
+}
+
+// New returns a client of the log nodes in the runtime's catalog.
+func New(runtime *node.Runtime) *Client {
+	c := newClient(dependencies{
+		getSnapshot: runtime.Catalog.Snapshot, connect: runtime.Connect, faults: runtime.Faults, logger: runtime.Logger,
+		connectThroughRelay: func(relayName, targetName string) (*grpc.ClientConn, error) {
+			return relay.Connect(runtime, relayName, targetName)
+		},
+	})
+	runtime.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "veclog_relayed_log_links", Help: "Log nodes that this node reaches only through another log node.",
+	}, func() float64 { return float64(c.relayedLinkCount.Load()) })
+	runtime.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "veclog_subscription_diversions_total", Help: "Times that this node moved a log group's subscriptions off a congested stream.",
+	}, func() float64 { return float64(c.diversionCount.Load()) })
+	return c
+}
+
+func newClient(dependencies dependencies) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Client{
+		dependencies:  dependencies,
+		leaders:       leaderTable{leaders: map[groupID]leader{}, changed: make(chan struct{})},
+		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, diversions: map[groupID]*diversion{}},
+		retryNeeded:   wait.NewSignal(),
+		cancel:        cancel,
+	}
+	c.goroutines.Go(func() { c.followLeaders(ctx) })
+	return c
+}
+
+// Close ends all streams and waits for running Consumer calls. No other method may be in progress.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// followLeaders moves appends and subscriptions to the current leaders.
+func (c *Client) followLeaders(ctx context.Context) {
+	ticker := time.NewTicker(retryInterval)
+	defer ticker.Stop()
+	peers := map[string]*peer{}
+	var snapshot *metastore.Snapshot
+	for ctx.Err() == nil {
+		changed := c.leaders.getChanged()
+		previousPeers := slices.Collect(maps.Values(peers))
+		if current := c.getSnapshot(); current != snapshot {
+			snapshot = current
+			c.updatePeers(ctx, peers, snapshot)
+			c.leaders.removeObsolete(snapshot.Dropped)
+		}
+		writes, hasAbortedCalls := c.retries.takeWrites(), c.hasAbortedCalls.Swap(false)
+		for _, p := range previousPeers {
+			writes = p.appends.takeMisrouted(writes, hasAbortedCalls)
+		}
+		c.dispatchWrites(writes)
+		c.updateDiversions(time.Now(), peers, snapshot)
+		c.reconcileSubscriptions(snapshot.Dropped)
+		select {
+		case <-c.retryNeeded:
+		case <-snapshot.Changed():
+		case <-changed:
+		case <-ctx.Done():
+		}
+		select {
+		case <-ticker.C:
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapshot *metastore.Snapshot) {
+	for name, p := range peers {
+		if snapshot.Nodes[name] == nil {
+			p.cancel()
+			c.links.Delete(p.link)
+			delete(peers, name)
+		}
+	}
+	for name, registration := range snapshot.Nodes {
+		if registration.Role != metapb.RoleLog || peers[name] != nil {
+			continue
+		}
+		p := &peer{client: c, name: name, link: newLink(c, name)}
+		p.lifetime, p.cancel = context.WithCancel(ctx)
+		p.appends = appendStream{peer: p, queued: wait.NewSignal()}
+		p.subscriptions = subscriptionStream{peer: p, request: new(logpb.SubscribeRequest), queued: wait.NewSignal()}
+		peers[name] = p
+		c.links.Store(p.link, nil)
+		c.goroutines.Go(func() { p.link.monitorRoute(p.lifetime) })
+		p.maintainStream(p.watchLeaders)
+	}
+}
+
+// maintainStream calls runStream in the background, again after each failure, for the peer's lifetime.
+func (p *peer) maintainStream(runStream func(context.Context, logpb.LogClient) error) {
+	p.client.goroutines.Go(func() {
+		for ; p.lifetime.Err() == nil; wait.Sleep(p.lifetime, retryInterval) {
+			// Every stream error is transient: the node restarts, its route changes, or another leader announces itself.
+			_ = runStream(p.lifetime, logpb.NewLogClient(p.link))
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package logclient
+
+import (
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+)
+
+// deliverySlice is the work that is worth waking another goroutine for.
+const deliverySlice = 200 * time.Microsecond
+
+// deliverRecords returns once every record of response is delivered. subscriptions[i] is nil, or receives record i.
+// When the records so far show that the rest will take long, it divides those among goroutines by shard.
+func deliverRecords(response *logpb.SubscribeResponse, subscriptions []*Subscription, maxWorkerCount int) {
+	deliver := func(index int) {
+		if subscription := subscriptions[index]; subscription != nil {
+			if err := subscription.deliverRecord(response.SubscriptionIds[index], response.FirstPositions[index], response.Records[index]); err != nil {
+				subscription.fail(err)
+			}
+		}
+	}
+	start := time.Now()
+	for next := range subscriptions {
+		if elapsed := time.Since(start); elapsed >= deliverySlice/2 && next > 0 {
+			remainingTime := elapsed * time.Duration(len(subscriptions)-next) / time.Duration(next)
+			if workerCount := min(int(remainingTime/deliverySlice), maxWorkerCount); workerCount > 1 {
+				deliverConcurrently(response.SubscriptionIds, next, workerCount, deliver)
+				return
+			}
+		}
+		deliver(next)
+	}
+}
+
+// deliverConcurrently calls deliver for the indexes from first on, in order for each subscription ID.
+func deliverConcurrently(subscriptionIDs []uint64, first, workerCount int, deliver func(index int)) {
+	runWorker := func(worker int) {
+		for index := first; index < len(subscriptionIDs); index++ {
+			// IDs often have a common stride, which Fibonacci hashing removes.
+			if owner, _ := bits.Mul64(subscriptionIDs[index]*0x9e3779b97f4a7c15, uint64(workerCount)); owner == uint64(worker) {
+				deliver(index)
+			}
+		}
+	}
+	var workers sync.WaitGroup
+	for worker := 1; worker < workerCount; worker++ {
+		workers.Go(func() { runWorker(worker) })
+	}
+	runWorker(0)
+	workers.Wait()
+}

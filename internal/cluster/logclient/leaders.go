@@ -1,0 +1,104 @@
+package logclient
+
+import (
+	"context"
+	"maps"
+	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+type groupID struct {
+	collection, index uint64
+}
+
+func getGroupID(collection *metapb.Collection, shardIndex uint32) groupID {
+	return groupID{collection.Id, uint64(shard.GetLogGroup(shardIndex, collection.LogGroupCount))}
+}
+
+type leader struct {
+	peer *peer
+	term uint64
+}
+
+// leaderTable holds each group's announcement with the highest term.
+type leaderTable struct {
+	mutex   sync.RWMutex
+	leaders map[groupID]leader
+	// version increases with every change of leaders.
+	version uint64
+	// changed is closed and replaced after every announcement.
+	changed chan struct{}
+}
+
+// getPeer returns nil if no leader of group is known.
+func (t *leaderTable) getPeer(group groupID) *peer {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.leaders[group].peer
+}
+
+func (t *leaderTable) getVersion() uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.version
+}
+
+func (t *leaderTable) getChanged() <-chan struct{} {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.changed
+}
+
+func (t *leaderTable) recordLeaderships(p *peer, leaderships []*logpb.Leadership) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p.lifetime.Err() != nil {
+		return
+	}
+	for _, leadership := range leaderships {
+		if group := (groupID{leadership.CollectionId, uint64(leadership.Group)}); leadership.Term >= t.leaders[group].term {
+			t.leaders[group] = leader{p, leadership.Term}
+		}
+	}
+	t.version++
+	close(t.changed)
+	t.changed = make(chan struct{})
+}
+
+// removeObsolete forgets the leaders of dropped collections and those on removed nodes.
+func (t *leaderTable) removeObsolete(dropped map[uint64]bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.leaders, func(group groupID, current leader) bool {
+		isObsolete := dropped[group.collection] || current.peer.lifetime.Err() != nil
+		if isObsolete {
+			t.version++
+		}
+		return isObsolete
+	})
+}
+
+func (p *peer) watchLeaders(ctx context.Context, log logpb.LogClient) error {
+	stream, err := log.WatchLeaders(ctx, new(logpb.WatchLeadersRequest))
+	if err != nil {
+		return err
+	}
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		p.client.leaders.recordLeaderships(p, response.Leaderships)
+	}
+}
+
+// GetLeader returns the name of the last announced leader of a shard, or "" if there is none.
+func (c *Client) GetLeader(collection *metapb.Collection, shardIndex uint32) string {
+	if p := c.leaders.getPeer(getGroupID(collection, shardIndex)); p != nil {
+		return p.name
+	}
+	return ""
+}

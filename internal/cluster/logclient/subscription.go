@@ -1,0 +1,157 @@
+package logclient
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+)
+
+// Consumer receives one shard's committed records, in order and without gaps. Calls are serial, and
+// a blocked call delays every shard that the same log node serves.
+type Consumer interface {
+	// Consume returns false to leave the record unconsumed and pause the subscription until Resume.
+	// The record shares its memory with other records, so a consumer copies what it keeps.
+	Consume(firstPosition uint64, r record.Record) (accepted bool)
+	// Fail ends the subscription, with ErrTruncated, ErrDropped or a protocol error.
+	Fail(err error)
+}
+
+// Subscription follows one shard's log across leader changes. Its methods never wait for the consumer.
+type Subscription struct {
+	client     *Client
+	group      groupID
+	shardIndex uint32
+
+	// deliveryMutex serializes consumer calls, which can come from the streams of two leaders.
+	deliveryMutex sync.Mutex
+	consumer      Consumer
+	// position is the last consumed position.
+	position atomic.Uint64
+	// resumeCount reveals a Resume that is concurrent with the Consume call that pauses.
+	resumeCount atomic.Uint64
+
+	// The remaining fields are written under subscriptionTable.mutex. id is 0 while peer is nil.
+	id     atomic.Uint64
+	peer   *peer
+	paused bool
+}
+
+type subscriptionTable struct {
+	mutex      sync.Mutex
+	open       map[*Subscription]struct{}
+	attached   map[uint64]*Subscription
+	diversions map[groupID]*diversion
+	lastID     uint64
+	config     SubscriptionConfig
+}
+
+// SubscriptionConfig applies to all subscriptions of a client. The zero value gives the lowest latency.
+type SubscriptionConfig struct {
+	// DeliveryInterval makes each log node send fewer, larger responses.
+	DeliveryInterval time.Duration
+	// ConfirmsApplies lets the log nodes measure the time from a commit to the return of Consume.
+	ConfirmsApplies bool
+	// MaxDeliveryConcurrency, if above 1, lets that many consumers of one log node's shards run at once.
+	MaxDeliveryConcurrency int
+}
+
+// ConfigureSubscriptions must precede the first Subscribe.
+func (c *Client) ConfigureSubscriptions(config SubscriptionConfig) {
+	c.subscriptions.mutex.Lock()
+	defer c.subscriptions.mutex.Unlock()
+	c.subscriptions.config = config
+}
+
+// Subscribe delivers the records after afterPosition, which must be the last position of a record, or 0.
+func (c *Client) Subscribe(collection *metapb.Collection, shardIndex uint32, afterPosition uint64, consumer Consumer) *Subscription {
+	s := &Subscription{client: c, group: getGroupID(collection, shardIndex), shardIndex: shardIndex, consumer: consumer}
+	s.position.Store(afterPosition)
+	s.update(func() { c.subscriptions.open[s] = struct{}{} })
+	if c.getSnapshot().Dropped[collection.Id] {
+		c.retryNeeded.Notify()
+	}
+	return s
+}
+
+// Resume continues a paused subscription with the record that the consumer did not accept.
+func (s *Subscription) Resume() {
+	s.update(func() {
+		s.resumeCount.Add(1)
+		s.paused = false
+	})
+}
+
+// Close ends the subscription. One consumer call that has already been dispatched may still run.
+func (s *Subscription) Close() {
+	s.update(func() { delete(s.client.subscriptions.open, s) })
+}
+
+// update applies change under the table's mutex, then attaches or detaches the subscription to match.
+func (s *Subscription) update(change func()) {
+	s.client.subscriptions.mutex.Lock()
+	defer s.client.subscriptions.mutex.Unlock()
+	change()
+	s.reconcileLocked()
+}
+
+func (s *Subscription) reconcileLocked() {
+	table := &s.client.subscriptions
+	var target *peer
+	if _, open := table.open[s]; open && !s.paused {
+		target = s.client.getSourceLocked(s.group)
+	}
+	if target == s.peer {
+		return
+	}
+	s.detachLocked()
+	if target == nil {
+		return
+	}
+	table.lastID++
+	s.id.Store(table.lastID)
+	s.peer, table.attached[table.lastID] = target, s
+	target.subscriptions.queueStartLocked(&logpb.SubscriptionStart{
+		SubscriptionId: table.lastID, CollectionId: s.group.collection, Shard: s.shardIndex, AfterPosition: s.position.Load(),
+	})
+}
+
+// detachLocked discards whatever the current log node still sends. The next reconciliation attaches again.
+func (s *Subscription) detachLocked() {
+	if s.peer == nil {
+		return
+	}
+	id := s.id.Swap(0)
+	delete(s.client.subscriptions.attached, id)
+	s.peer.subscriptions.queueCancellationLocked(id)
+	s.peer = nil
+}
+
+func (c *Client) reconcileSubscriptions(dropped map[uint64]bool) {
+	c.subscriptions.mutex.Lock()
+	defer c.subscriptions.mutex.Unlock()
+	for s := range c.subscriptions.open {
+		if dropped[s.group.collection] {
+			c.goroutines.Go(func() { s.fail(ErrDropped) })
+		} else {
+			s.reconcileLocked()
+		}
+	}
+}
+
+// fail closes the subscription and reports err, unless it is already closed.
+func (s *Subscription) fail(err error) {
+	var open bool
+	s.update(func() {
+		_, open = s.client.subscriptions.open[s]
+		delete(s.client.subscriptions.open, s)
+	})
+	if open {
+		s.deliveryMutex.Lock()
+		defer s.deliveryMutex.Unlock()
+		s.consumer.Fail(err)
+	}
+}

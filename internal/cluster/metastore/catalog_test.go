@@ -1,0 +1,237 @@
+package metastore_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+func createCollection(t *testing.T, server *metatest.Server, name string) *metapb.Collection {
+	t.Helper()
+	collection, err := server.Store.CreateCollection(t.Context(), &metapb.Collection{Name: name, Dimension: 4, ShardCount: 8})
+	require.NoError(t, err)
+	return collection
+}
+
+func syncCatalog(t *testing.T, server *metatest.Server) *metastore.Snapshot {
+	t.Helper()
+	snapshot, err := server.Catalog.Sync(t.Context())
+	require.NoError(t, err)
+	return snapshot
+}
+
+func waitForCatalog(t *testing.T, catalog *metastore.Catalog, condition func(*metastore.Snapshot) bool) *metastore.Snapshot {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	snapshot, err := catalog.WaitUntil(ctx, condition)
+	require.NoError(t, err)
+	return snapshot
+}
+
+func openEtcdClient(t *testing.T, server *metatest.Server) *clientv3.Client {
+	t.Helper()
+	client, err := metastore.NewEtcdClient(server.Endpoints[0], nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func TestCreateCollectionIsIdempotentAndDetectsConflicts(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	first := createCollection(t, server, "photos")
+	require.NotZero(t, first.Id)
+	require.EqualValues(t, 8, first.LogGroupCount)
+	require.Equal(t, first.Id, createCollection(t, server, "photos").Id)
+
+	_, err := server.Store.CreateCollection(t.Context(), &metapb.Collection{Name: "photos", Dimension: 5, ShardCount: 8})
+	require.ErrorIs(t, err, metastore.ErrConflict)
+	require.ErrorContains(t, err, "dimension 4")
+}
+
+func TestDropReservesTheNameUntilCompleted(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	dropped := createCollection(t, server, "photos")
+	server.PutPlacement(t, dropped.Id, &metapb.Placement{})
+	require.NoError(t, server.Store.DropCollection(t.Context(), "photos", metastore.AnyCollectionID))
+	require.ErrorIs(t, server.Store.DropCollection(t.Context(), "photos", metastore.AnyCollectionID), metastore.ErrNotFound)
+
+	pending := syncCatalog(t, server)
+	require.Empty(t, pending.Collections)
+	require.Empty(t, pending.CollectionsByName)
+	require.Empty(t, pending.Placements)
+	require.NotNil(t, pending.PendingDrops[dropped.Id].Placement)
+	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), pending, dropped.Id, &metapb.Placement{}), metastore.ErrConflict)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err := server.Store.CreateCollection(ctx, dropped)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	require.NoError(t, server.Store.CompleteDrop(t.Context(), pending, dropped))
+	recreated := createCollection(t, server, "photos")
+	require.NotEqual(t, dropped.Id, recreated.Id)
+	require.ErrorIs(t, server.Store.CompleteDrop(t.Context(), pending, dropped), metastore.ErrConflict, "a late repetition")
+	snapshot := syncCatalog(t, server)
+	require.Equal(t, recreated.Id, snapshot.CollectionsByName["photos"].Id)
+	require.True(t, snapshot.Dropped[dropped.Id])
+}
+
+func TestSyncSeesWritesAndDeletionsFollowedByOtherRevisions(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	client := openEtcdClient(t, server)
+	for round := range 60 {
+		expectedLive := round%2 == 0
+		operation := clientv3.OpDelete("/veclog/catalog/live/a")
+		if expectedLive {
+			operation = clientv3.OpPut("/veclog/catalog/live/a", "")
+		}
+		_, err := client.Do(t.Context(), operation)
+		require.NoError(t, err)
+		if round%3 == 0 {
+			_, err = client.Put(t.Context(), "/outside-the-catalog", "")
+			require.NoError(t, err)
+		}
+		require.Equal(t, expectedLive, syncCatalog(t, server).LiveNodes["a"])
+	}
+}
+
+func TestRegisterNodeReplacesALostLease(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	store := server.OpenStore(t)
+	store.RegisterNode(t.Context(), &metapb.Node{Name: "log-0", Address: "127.0.0.1:1"})
+	waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return s.LiveNodes["log-0"] })
+
+	client := openEtcdClient(t, server)
+	leases, err := client.Leases(t.Context())
+	require.NoError(t, err)
+	revocation, err := client.Revoke(t.Context(), leases.Leases[0].ID)
+	require.NoError(t, err)
+	waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool {
+		return s.LiveNodes["log-0"] && s.Revision > revocation.Header.Revision
+	})
+
+	store.Close()
+	snapshot := waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return !s.LiveNodes["log-0"] })
+	require.Equal(t, "127.0.0.1:1", snapshot.Nodes["log-0"].Address)
+}
+
+func TestRegisterNodeRestoresItsRecordAfterADuplicateExits(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	waitForAddress := func(address string) {
+		waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return s.LiveNodes["a"] && s.Nodes["a"].Address == address })
+	}
+	server.Store.RegisterNode(t.Context(), &metapb.Node{Name: "a", Address: "original"})
+	waitForAddress("original")
+	duplicate := server.OpenStore(t)
+	duplicate.RegisterNode(t.Context(), &metapb.Node{Name: "a", Address: "duplicate"})
+	waitForAddress("duplicate")
+	duplicate.Close()
+	waitForAddress("original")
+}
+
+func TestElectionFencesThePreviousCoordinator(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	collection := createCollection(t, server, "photos")
+	firstStore := server.OpenStore(t)
+	firstStore.RegisterNode(t.Context(), &metapb.Node{Name: "meta-0"})
+	basis := waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return s.LiveNodes["meta-0"] })
+	require.NoError(t, server.Store.ElectCoordinator(t.Context(), basis, "meta-0"))
+	basis = syncCatalog(t, server)
+	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), basis, "meta-1"), metastore.ErrConflict, "meta-0 is live")
+
+	firstStore.Close()
+	basis = waitForCatalog(t, server.Catalog, func(s *metastore.Snapshot) bool { return !s.LiveNodes["meta-0"] })
+	require.NoError(t, server.Store.ElectCoordinator(t.Context(), basis, "meta-1"))
+	require.ErrorIs(t, server.Store.ElectCoordinator(t.Context(), basis, "meta-2"), metastore.ErrConflict)
+	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), basis, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
+}
+
+func TestPutPlacementStoresTheLargestCollectionAndRefusesAStaleBasis(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	collection := createCollection(t, server, "photos")
+	placement := &metapb.Placement{}
+	for index := range 4096 {
+		var names []string
+		for replica := range 3 {
+			names = append(names, fmt.Sprintf("%s-%d", strings.Repeat("n", 120), (index*7+replica*31)%100))
+		}
+		placement.Groups = append(placement.Groups, &metapb.GroupPlacement{InitialNodes: names, Nodes: names})
+		placement.Shards = append(placement.Shards, &metapb.ShardPlacement{FlushNode: names[0], QueryNodes: names[1:]})
+	}
+	basis := syncCatalog(t, server)
+	require.NoError(t, server.Store.PutPlacement(t.Context(), basis, collection.Id, placement))
+	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), basis, collection.Id, &metapb.Placement{}), metastore.ErrConflict)
+	require.True(t, placement.EqualVT(syncCatalog(t, server).Placements[collection.Id]))
+}
+
+func TestConcurrentSyncsSeeTheirOwnWrites(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	client := openEtcdClient(t, server)
+	var writers errgroup.Group
+	for writer := range 16 {
+		writers.Go(func() error {
+			name := fmt.Sprint("node-", writer)
+			for round := range 20 {
+				operation := []clientv3.Op{clientv3.OpPut("/veclog/catalog/live/"+name, ""), clientv3.OpDelete("/veclog/catalog/live/" + name)}[round%2]
+				if _, err := client.Do(t.Context(), operation); err != nil {
+					return err
+				}
+				if snapshot, err := server.Catalog.Sync(t.Context()); err != nil {
+					return err
+				} else if snapshot.LiveNodes[name] != (round%2 == 0) {
+					return fmt.Errorf("snapshot at revision %d lacks write %d of %s", snapshot.Revision, round, name)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, writers.Wait())
+}
+
+// A flush node that takes over shards calls Sync for each. With -v this prints the time for all.
+func TestConcurrentSyncsShareTheirReads(t *testing.T) {
+	t.Parallel()
+	const tombstoneCount, batchSize, shardCount = 10_000, 100, 256
+	server := metatest.Start(t)
+	client := openEtcdClient(t, server)
+	for first := 1; first <= tombstoneCount; first += batchSize {
+		operations := make([]clientv3.Op, batchSize)
+		for index := range operations {
+			operations[index] = clientv3.OpPut(fmt.Sprintf("/veclog/catalog/dropped/%016x", first+index), "")
+		}
+		_, err := client.Txn(t.Context()).Then(operations...).Commit()
+		require.NoError(t, err)
+	}
+	require.Len(t, syncCatalog(t, server).Dropped, tombstoneCount)
+
+	var callers errgroup.Group
+	startTime, startCount := time.Now(), server.Catalog.GetSyncReadCount()
+	for range shardCount {
+		callers.Go(func() error {
+			_, err := server.Catalog.Sync(t.Context())
+			return err
+		})
+	}
+	require.NoError(t, callers.Wait())
+	readCount := int(server.Catalog.GetSyncReadCount() - startCount)
+	t.Logf("%d calls made %d reads in %s", shardCount, readCount, time.Since(startTime))
+	require.Less(t, readCount, shardCount/4)
+}

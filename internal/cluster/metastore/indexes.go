@@ -1,0 +1,91 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// CreateIndex adds an index to a collection, or sets the target recall of its index. It returns ErrNotFound if the
+// collection is dropped, and ErrConflict if the cluster's feature version has no indexes.
+func (c *Catalog) CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error {
+	if err := c.RequireFeatureVersion(ctx, feature.Version2, "an index"); err != nil {
+		return err
+	}
+	newID := NewCollectionID()
+	return c.store.replaceIndex(ctx, collectionID, func(index *metapb.Index) (*metapb.Index, bool) {
+		if index == nil {
+			index = &metapb.Index{Id: newID}
+		}
+		isChanged := index.TargetRecall != targetRecall
+		index.TargetRecall = targetRecall
+		return index, isChanged
+	})
+}
+
+// DropIndex deletes the index of a collection, if it has one.
+func (c *Catalog) DropIndex(ctx context.Context, collectionID uint64) error {
+	return c.store.replaceIndex(ctx, collectionID, func(index *metapb.Index) (*metapb.Index, bool) { return nil, index != nil })
+}
+
+// UpdateIndex calls update with a private copy of the collection's current index, and stores the copy if update
+// reports a change. It does nothing if there is no index. After a concurrent write, which may be its own earlier
+// attempt, it calls update again, so update must be idempotent and must check the IDs that its change is meant for.
+func (s *Store) UpdateIndex(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error {
+	return s.replaceIndex(ctx, collectionID, func(index *metapb.Index) (*metapb.Index, bool) { return index, index != nil && update(index) })
+}
+
+// replaceIndex is a compare-and-swap loop. In the argument and the result of replace, nil stands for no index.
+func (s *Store) replaceIndex(ctx context.Context, collectionID uint64, replace func(*metapb.Index) (next *metapb.Index, isChanged bool)) error {
+	key := formatCollectionKey(indexPrefix, collectionID)
+	for {
+		current, revision, err := s.readIndex(ctx, collectionID)
+		if err != nil {
+			return err
+		}
+		next, isChanged := replace(current)
+		if !isChanged {
+			return nil
+		}
+		write := clientv3.OpDelete(key)
+		if next != nil {
+			if write, err = buildIndexPut(collectionID, next); err != nil {
+				return err
+			}
+		}
+		response, err := s.commitTransaction(ctx, transaction{
+			conditions: []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", revision), requireNotDropped(collectionID)},
+			onSuccess:  []clientv3.Op{write},
+			onFailure:  []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, collectionID))},
+		})
+		if err != nil || response.Succeeded {
+			return err
+		}
+		if current == nil && response.Responses[0].GetResponseRange().Count > 0 {
+			return fmt.Errorf("collection %s: %w", shard.FormatCollectionID(collectionID), ErrNotFound)
+		}
+	}
+}
+
+// readIndex returns nil and revision 0 if the collection has no index.
+func (s *Store) readIndex(ctx context.Context, collectionID uint64) (index *metapb.Index, revision int64, err error) {
+	stored, err := s.readRange(ctx, formatCollectionKey(indexPrefix, collectionID))
+	if err != nil || stored.Count == 0 {
+		return nil, 0, err
+	}
+	index = &metapb.Index{}
+	if err := index.UnmarshalVT(stored.Kvs[0].Value); err != nil {
+		return nil, 0, fmt.Errorf("decode the index of collection %s: %w", shard.FormatCollectionID(collectionID), err)
+	}
+	return index, stored.Kvs[0].ModRevision, nil
+}
+
+func buildIndexPut(collectionID uint64, index *metapb.Index) (clientv3.Op, error) {
+	value, err := index.MarshalVT()
+	return clientv3.OpPut(formatCollectionKey(indexPrefix, collectionID), string(value)), err
+}

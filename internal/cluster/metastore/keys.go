@@ -1,0 +1,49 @@
+package metastore
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+)
+
+// docs/formats/metadata.md describes the value of each key.
+const (
+	catalogPrefix    = "/veclog/catalog/"
+	clusterKey       = catalogPrefix + "cluster"
+	coordinatorKey   = catalogPrefix + "coordinator"
+	nodePrefix       = catalogPrefix + "nodes/"
+	livenessPrefix   = catalogPrefix + "live/"
+	drainPrefix      = catalogPrefix + "draining/"
+	collectionPrefix = catalogPrefix + "collections/"
+	placementPrefix  = catalogPrefix + "placements/"
+	indexPrefix      = catalogPrefix + "indexes/"
+	freezePrefix     = catalogPrefix + "frozen/"
+	tombstonePrefix  = catalogPrefix + "dropped/"
+
+	manifestPrefix = "/veclog/manifests/"
+	fencePrefix    = "/veclog/fences/"
+)
+
+func formatCollectionKey(prefix string, collectionID uint64) string {
+	return prefix + shard.FormatCollectionID(collectionID)
+}
+
+func parseCollectionID(text string) (uint64, error) {
+	return strconv.ParseUint(text, 16, 64)
+}
+
+// parseShardID is the inverse of shard.ID.String.
+func parseShardID(text string) (shard.ID, error) {
+	collectionText, indexText, _ := strings.Cut(text, "/")
+	collectionID, err := parseCollectionID(collectionText)
+	if err != nil {
+		return shard.ID{}, fmt.Errorf("shard ID %q: %w", text, err)
+	}
+	index, err := strconv.ParseUint(indexText, 10, 32)
+	if err != nil {
+		return shard.ID{}, fmt.Errorf("shard ID %q: %w", text, err)
+	}
+	return shard.ID{Collection: collectionID, Index: uint32(index)}, nil
+}

@@ -1,0 +1,152 @@
+package metastore
+
+import (
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// Snapshot is the catalog at one etcd revision. Neither it nor the messages in it may be modified.
+type Snapshot struct {
+	ClusterID string
+	Revision  int64
+	// FeatureVersion selects the formats that may be written. It never decreases.
+	FeatureVersion feature.Version
+	// Coordinator names the meta node that was elected last. It may be dead.
+	Coordinator string
+	// Nodes holds every registered node, live or not.
+	Nodes map[string]*metapb.Node
+	// LiveNodes holds the nodes with a lease. A node without one may still be serving.
+	LiveNodes map[string]bool
+	// Draining holds the names that `veclog drain` marked, including nodes that are no longer registered.
+	Draining map[string]bool
+	// Collections, CollectionsByName and Placements exclude dropped collections.
+	Collections       map[uint64]*metapb.Collection
+	CollectionsByName map[string]*metapb.Collection
+	// CollectionsRevision is the revision of the last creation or drop. Snapshots that agree on it have the same collections.
+	CollectionsRevision int64
+	// Placements lacks a new collection until the coordinator has placed it.
+	Placements map[uint64]*metapb.Placement
+	// Indexes holds the approximate index of each collection that has one.
+	Indexes map[uint64]*metapb.Index
+	// Frozen holds the collections that `veclog recover` has begun to replace. They acknowledge no write.
+	Frozen map[uint64]bool
+	// Dropped holds the collections with a tombstone, which alone permits deleting their data.
+	Dropped map[uint64]bool
+	// PendingDrops holds the dropped collections whose name is not yet free.
+	PendingDrops map[uint64]PendingDrop
+
+	keyCount int64
+	// dropRevisions holds the revision of each tombstone.
+	dropRevisions map[uint64]int64
+	changed       chan struct{}
+}
+
+// PendingDrop is a collection with a tombstone whose logs may not have ended yet.
+type PendingDrop struct {
+	Collection *metapb.Collection
+	// Placement is nil if the collection was never placed.
+	Placement *metapb.Placement
+}
+
+// Changed returns a channel that is closed when a newer snapshot exists.
+func (s *Snapshot) Changed() <-chan struct{} {
+	return s.changed
+}
+
+// findOldestCompletedDrop returns zero if every drop is pending.
+func (s *Snapshot) findOldestCompletedDrop() (oldestID uint64) {
+	for id, revision := range s.dropRevisions {
+		if _, isPending := s.PendingDrops[id]; !isPending && (oldestID == 0 || revision < s.dropRevisions[oldestID]) {
+			oldestID = id
+		}
+	}
+	return oldestID
+}
+
+// catalogEntry adds one decoded key to a snapshot under construction. Keeping entries between
+// snapshots means that a change decodes only the keys it wrote.
+type catalogEntry func(*Snapshot)
+
+func ignoreEntry(*Snapshot) {}
+
+func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
+	snapshot := &Snapshot{
+		Revision:          revision,
+		Nodes:             map[string]*metapb.Node{},
+		LiveNodes:         map[string]bool{},
+		Draining:          map[string]bool{},
+		Collections:       map[uint64]*metapb.Collection{},
+		CollectionsByName: map[string]*metapb.Collection{},
+		Placements:        map[uint64]*metapb.Placement{},
+		Indexes:           map[uint64]*metapb.Index{},
+		Frozen:            map[uint64]bool{},
+		Dropped:           map[uint64]bool{},
+		PendingDrops:      map[uint64]PendingDrop{},
+		dropRevisions:     map[uint64]int64{},
+		keyCount:          int64(len(entries)),
+		changed:           make(chan struct{}),
+	}
+	for _, addEntry := range entries {
+		addEntry(snapshot)
+	}
+	for id, collection := range snapshot.Collections {
+		if !snapshot.Dropped[id] {
+			snapshot.CollectionsByName[collection.Name] = collection
+			continue
+		}
+		snapshot.PendingDrops[id] = PendingDrop{Collection: collection, Placement: snapshot.Placements[id]}
+		delete(snapshot.Collections, id)
+		delete(snapshot.Placements, id)
+	}
+	return snapshot
+}
+
+// decodeCatalogEntry ignores unknown keys, which a later release may add.
+func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry, error) {
+	_, name, _ := strings.Cut(strings.TrimPrefix(key, catalogPrefix), "/")
+	switch strings.TrimSuffix(key, name) {
+	case clusterKey:
+		cluster := &metapb.Cluster{}
+		err := cluster.UnmarshalVT(value)
+		return func(s *Snapshot) { s.ClusterID, s.FeatureVersion = cluster.Id, feature.Version(cluster.FeatureVersion) }, err
+	case coordinatorKey:
+		return func(s *Snapshot) { s.Coordinator = string(value) }, nil
+	case nodePrefix:
+		node := &metapb.Node{}
+		return func(s *Snapshot) { s.Nodes[name] = node }, node.UnmarshalVT(value)
+	case livenessPrefix:
+		return func(s *Snapshot) { s.LiveNodes[name] = true }, nil
+	case drainPrefix:
+		return func(s *Snapshot) { s.Draining[name] = true }, nil
+	case collectionPrefix:
+		collection := &metapb.Collection{}
+		return func(s *Snapshot) {
+			s.Collections[collection.Id], s.CollectionsRevision = collection, max(s.CollectionsRevision, revision)
+		}, collection.UnmarshalVT(value)
+	case placementPrefix:
+		id, err := parseCollectionID(name)
+		if err != nil {
+			return nil, err
+		}
+		placement, err := decodePlacement(value)
+		return func(s *Snapshot) { s.Placements[id] = placement }, err
+	case indexPrefix:
+		id, err := parseCollectionID(name)
+		if err != nil {
+			return nil, err
+		}
+		index := &metapb.Index{}
+		return func(s *Snapshot) { s.Indexes[id] = index }, index.UnmarshalVT(value)
+	case freezePrefix:
+		id, err := parseCollectionID(name)
+		return func(s *Snapshot) { s.Frozen[id] = true }, err
+	case tombstonePrefix:
+		id, err := parseCollectionID(name)
+		return func(s *Snapshot) {
+			s.Dropped[id], s.dropRevisions[id], s.CollectionsRevision = true, revision, max(s.CollectionsRevision, revision)
+		}, err
+	}
+	return ignoreEntry, nil
+}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+)
+
+// defaultMemoryShare leaves the rest of the memory to the page cache, which holds mapped segments.
+const defaultMemoryShare = 0.7
+
+// Config holds the settings that all roles share.
+type Config struct {
+	Name, Role       string
+	DataDirectory    string
+	ListenAddress    string
+	AdvertiseAddress string
+	AdminAddress     string
+	Zone             string
+	MetaEndpoints    []string
+	// AddressGeneration keeps a copy of a cluster from dialing the original, whose cluster ID and node names it shares.
+	AddressGeneration uint32
+	// Capacity is the node's weight in placement. Zero means 1.
+	Capacity uint16
+	// MemoryLimit bounds the process's anonymous memory. Open replaces zero with the default.
+	MemoryLimit    ByteSize
+	FaultInjection bool
+	SecurityConfig security.Config
+}
+
+// RegisterFlags binds every field except Role to a flag.
+func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Name, "name", "", "node name, unique in the cluster and stable across restarts (required)")
+	flags.StringVar(&c.DataDirectory, "data-dir", "", "directory of the node's local state (required)")
+	flags.StringVar(&c.ListenAddress, "listen-address", "127.0.0.1:0", "address of the internal gRPC server")
+	flags.StringVar(&c.AdvertiseAddress, "advertise-address", "", "host:port at which other nodes reach --listen-address (default: that address)")
+	flags.StringVar(&c.AdminAddress, "admin-address", "127.0.0.1:0", "HTTP address of /metrics, /healthz, /readyz and /debug/pprof")
+	flags.Uint32Var(&c.AddressGeneration, "address-generation", 0, "ignore addresses that were registered with a lower value; veclog dev raises it when it changes ports")
+	flags.StringVar(&c.Zone, "zone", "", "failure domain; replicas are spread over zones")
+	flags.Uint16Var(&c.Capacity, "capacity", 1, "share of its role's replicas that the node holds, relative to the other nodes")
+	flags.StringSliceVar(&c.MetaEndpoints, "meta-endpoints", nil, "client addresses of the meta nodes")
+	flags.Var(&c.MemoryLimit, "memory-limit", "memory limit, such as 8GiB (default: 70% of the cgroup limit or of the machine's memory)")
+	flags.BoolVar(&c.FaultInjection, "fault-injection", false, "accept fault rules on the admin address; for tests only")
+	c.SecurityConfig.RegisterFlags(flags)
+}
+
+// ByteSize is a flag value such as "512MiB" or "8GB".
+type ByteSize int64
+
+func (s ByteSize) String() string {
+	if s == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(s))
+}
+
+// Set implements pflag.Value.
+func (s *ByteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 512MiB", text)
+	}
+	*s = ByteSize(size)
+	return nil
+}
+
+// Type implements pflag.Value.
+func (*ByteSize) Type() string { return "size" }
+
+// DetectMemory returns the smaller of the cgroup's memory limit and the machine's memory.
+func DetectMemory() (ByteSize, error) {
+	size, err := memlimit.FromSystem()
+	if err != nil {
+		return 0, fmt.Errorf("detect the machine's memory: %w; set --memory-limit", err)
+	}
+	if cgroupLimit, err := memlimit.FromCgroup(); err == nil {
+		size = min(size, cgroupLimit)
+	}
+	return ByteSize(size), nil
+}

@@ -1,0 +1,37 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// planFlushOwners moves shards without a handover: the new owner fences the old one and replays the log
+// from the checkpoint.
+func planFlushOwners(drafts []draft, state State, policy Policy) {
+	if len(state.FlushNodes) == 0 {
+		return
+	}
+	nodes := newBalancer(state.FlushNodes, len(drafts), policy)
+	var shards []*metapb.ShardPlacement
+	var owners []*replicaSet
+	hasTarget := slices.ContainsFunc(nodes.nodes, (*loadedNode).acceptsReplicas)
+	for draftIndex, draft := range drafts {
+		for _, shard := range draft.Shards {
+			// Nothing seals the shards of a dead owner, so they are all reassigned at once.
+			var names []string
+			if shard.FlushNode != "" && (nodes.getNode(shard.FlushNode).Liveness != Dead || !hasTarget) {
+				names = []string{shard.FlushNode}
+			}
+			shards, owners = append(shards, shard), append(owners, nodes.addReplicaSet(draftIndex, names))
+		}
+	}
+	for _, owner := range owners {
+		if len(owner.members) == 0 {
+			owner.fillEmpty(1)
+		}
+	}
+	for i, shard := range shards {
+		shard.FlushNode = owners[i].reassignOwner()
+	}
+}

@@ -1,0 +1,169 @@
+// Package placement decides which nodes hold each log group and shard. It has no clock and does no I/O.
+//
+// Placement is sticky. A replica moves only off a dead or draining node, to a zone that holds fewer of its
+// copies, into its shard's mirror group, or to a node that stays less loaded than the source was. Each such move
+// lowers a bounded quantity, so moves end once the nodes stop changing.
+//
+// One Plan call costs O(replicas x nodes of their role).
+package placement
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// Policy holds the operator's settings.
+type Policy struct {
+	// LogReplicaCount is exact: a collection is not placed until that many log nodes are registered.
+	LogReplicaCount int
+	// QueryReplicaCount is reduced to the number of query nodes that are not draining.
+	QueryReplicaCount int
+	// MaxMovesPerNode limits the replicas that a node builds at once. It also limits the leaderships and
+	// flush shards that a node takes from live nodes in one Plan call.
+	MaxMovesPerNode int
+}
+
+// Liveness is what the coordinator concludes from a node's lease.
+type Liveness int
+
+const (
+	// Live nodes hold a lease.
+	Live Liveness = iota
+	// Suspect nodes lost their lease recently. They keep their replicas and receive no others.
+	Suspect
+	// Dead nodes have their replicas rebuilt elsewhere.
+	Dead
+)
+
+// Node is a registered node.
+type Node struct {
+	Name, Zone string
+	// Capacity is a relative weight. Zero means 1.
+	Capacity int
+	Liveness Liveness
+	Draining bool
+}
+
+// Replica identifies the copy on Node of a collection's log group or shard with the given Index.
+type Replica struct {
+	Collection uint64
+	Index      uint32
+	Node       string
+}
+
+// State is the input of Plan, which does not modify it.
+type State struct {
+	// The nodes of each role, ordered by name.
+	LogNodes, QueryNodes, FlushNodes []Node
+	Collections                      map[uint64]*metapb.Collection
+	Placements                       map[uint64]*metapb.Placement
+	// Indexes has the collections whose shards are placed on mirror groups.
+	Indexes map[uint64]*metapb.Index
+	// ReadyShards holds the query replicas that are loaded and fresh. It matters only for moving shards.
+	ReadyShards map[Replica]bool
+	// GroupReports holds the reports of log leaders. It matters only for moving groups.
+	GroupReports map[Replica]*metapb.GroupReport
+}
+
+// draft is the modifiable copy of one collection's placement.
+type draft struct {
+	collectionID uint64
+	*metapb.Placement
+}
+
+// Plan returns the next placement of each collection whose placement should change.
+func Plan(state State, policy Policy) map[uint64]*metapb.Placement {
+	var drafts []draft
+	for _, id := range slices.Sorted(maps.Keys(state.Collections)) {
+		if current := state.Placements[id]; current != nil {
+			drafts = append(drafts, draft{id, current.CloneVT()})
+		} else if canFoundLogs(state.LogNodes, policy.LogReplicaCount) {
+			drafts = append(drafts, draft{id, newEmptyPlacement(state.Collections[id])})
+		}
+	}
+	planLogReplicas(drafts, state, policy)
+	planLogLeaders(drafts, state, policy)
+	planQueryReplicas(drafts, state, policy)
+	planFlushOwners(drafts, state, policy)
+
+	changes := map[uint64]*metapb.Placement{}
+	for _, draft := range drafts {
+		if state.Placements[draft.collectionID] == nil {
+			alignShardsWithLogGroups(draft.Placement)
+		}
+		if !draft.EqualVT(state.Placements[draft.collectionID]) {
+			changes[draft.collectionID] = draft.Placement
+		}
+	}
+	return changes
+}
+
+func newEmptyPlacement(collection *metapb.Collection) *metapb.Placement {
+	placement := &metapb.Placement{}
+	for range collection.LogGroupCount {
+		placement.Groups = append(placement.Groups, &metapb.GroupPlacement{})
+	}
+	for range collection.ShardCount {
+		placement.Shards = append(placement.Shards, &metapb.ShardPlacement{})
+	}
+	return placement
+}
+
+// CountAssignments returns, by node name, the log groups and shards that still depend on the node.
+func CountAssignments(placements map[uint64]*metapb.Placement) map[string]int {
+	counts := map[string]int{}
+	addNames := func(names ...string) {
+		for _, name := range names {
+			counts[name]++
+		}
+	}
+	for _, placement := range placements {
+		for _, group := range placement.Groups {
+			addNames(group.Nodes...)
+			addNames(group.Move.GetSource())
+		}
+		for _, shard := range placement.Shards {
+			addNames(shard.FlushNode)
+			addNames(shard.QueryNodes...)
+			addNames(shard.LoadingQueryNodes...)
+		}
+	}
+	delete(counts, "")
+	return counts
+}
+
+// CountMoves returns how many of a placement's log groups and query shards are moving.
+func CountMoves(placement *metapb.Placement) (logMoveCount, queryMoveCount int) {
+	for _, group := range placement.Groups {
+		if group.Move != nil {
+			logMoveCount++
+		}
+	}
+	for _, shard := range placement.Shards {
+		if shard.QueryMove != nil {
+			queryMoveCount++
+		}
+	}
+	return logMoveCount, queryMoveCount
+}
+
+// applyMove returns a copy of names without the move's source and with its target last.
+func applyMove(names []string, move *metapb.Move) []string {
+	return slices.DeleteFunc(append(slices.Clone(names), move.GetTarget()), func(name string) bool {
+		return name == "" || name == move.GetSource()
+	})
+}
+
+// canFoundLogs reports whether a new collection's groups would start with a live majority. A node that
+// returns with an empty disk cannot found a group, so the groups might otherwise never have a quorum.
+func canFoundLogs(logNodes []Node, replicaCount int) bool {
+	liveCount := 0
+	for _, node := range logNodes {
+		if node.Liveness == Live {
+			liveCount++
+		}
+	}
+	return len(logNodes) >= replicaCount && 2*liveCount > replicaCount
+}

@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+func planQueryReplicas(drafts []draft, state State, policy Policy) {
+	type plannedShard struct {
+		*metapb.ShardPlacement
+		set *replicaSet
+	}
+	nodes := newBalancer(state.QueryNodes, len(drafts), policy)
+	remainingNodes := slices.DeleteFunc(slices.Clone(state.QueryNodes), func(node Node) bool { return node.Draining })
+	replicaCount := max(min(policy.QueryReplicaCount, len(remainingNodes)), 1)
+	var shards []plannedShard
+	for draftIndex, draft := range drafts {
+		sets := make([]*replicaSet, len(draft.Shards))
+		for index, shard := range draft.Shards {
+			if shard.QueryMove != nil {
+				advanceQueryMove(shard, nodes, func(name string) bool { return state.ReadyShards[Replica{draft.collectionID, uint32(index), name}] })
+			}
+			sets[index] = nodes.addReplicaSet(draftIndex, applyMove(shard.QueryNodes, shard.QueryMove))
+			shards = append(shards, plannedShard{shard, sets[index]})
+		}
+		if state.Indexes[draft.collectionID] != nil {
+			restrictToMirrorGroups(draft, sets, nodes, replicaCount)
+		} else {
+			draft.Mirrors = nil
+		}
+	}
+	// Repairs come first, so that rebalancing cannot use up a node's moves.
+	for _, shard := range shards {
+		if len(shard.QueryNodes) == 0 {
+			shard.QueryNodes = shard.set.fillEmpty(replicaCount)
+		} else if shard.QueryMove == nil {
+			recordQueryMove(shard.ShardPlacement, startQueryRepair(shard.set, replicaCount))
+		}
+	}
+	// The loads within a mirror group mean nothing until it has its shards.
+	isRegrouping := make([]bool, len(drafts))
+	for _, shard := range shards {
+		if drafts[shard.set.draftIndex].Mirrors != nil && len(shard.set.listMembersOutside(shard.set.candidates)) > 0 {
+			isRegrouping[shard.set.draftIndex] = true
+			if shard.QueryMove == nil {
+				recordQueryMove(shard.ShardPlacement, shard.set.startMirrorMove())
+			}
+		}
+	}
+	for _, shard := range shards {
+		if shard.QueryMove == nil && !isRegrouping[shard.set.draftIndex] {
+			recordQueryMove(shard.ShardPlacement, shard.set.startRebalance())
+		}
+	}
+}
+
+// advanceQueryMove completes, cancels or keeps a shard's move. The source leaves only while another
+// replica is ready.
+func advanceQueryMove(shard *metapb.ShardPlacement, nodes *balancer, isReady func(name string) bool) {
+	move := shard.QueryMove
+	next := applyMove(shard.QueryNodes, move)
+	switch {
+	case isReady(move.Target), move.Target == "" && slices.ContainsFunc(next, isReady):
+		shard.QueryNodes = next
+		recordQueryMove(shard, nil)
+	case move.Target == "", nodes.getNode(move.Target).mustRelease():
+		// A removal that is still needed starts again in this Plan call.
+		recordQueryMove(shard, nil)
+	default:
+		nodes.getNode(move.Target).incomingMoveCount++
+	}
+}
+
+func startQueryRepair(set *replicaSet, replicaCount int) *metapb.Move {
+	if move := set.startRepair(); move != nil || len(set.members) == replicaCount {
+		return move
+	}
+	if len(set.members) < replicaCount {
+		return set.startMove(nil, set.findTarget(nil))
+	}
+	source := set.findWorstMember()
+	set.removeMember(source)
+	return &metapb.Move{Source: source.Name}
+}
+
+func recordQueryMove(shard *metapb.ShardPlacement, move *metapb.Move) {
+	shard.QueryMove, shard.LoadingQueryNodes = move, nil
+	if move.GetTarget() != "" {
+		shard.LoadingQueryNodes = []string{move.Target}
+	}
+}

@@ -1,0 +1,69 @@
+// Package rpc configures the gRPC connections between nodes. Its subpackages hold the protocols.
+package rpc
+
+import (
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/tcp"
+)
+
+// MaxMessageSize leaves room for framing around the largest record, which a 64 MiB request produces.
+const MaxMessageSize = 192 << 20
+
+const (
+	streamWindowSize     = 8 << 20
+	minStreamWindowSize  = 1 << 20
+	streamWindowDivisor  = 32
+	connectionWindowSize = 32 << 20
+	socketBufferSize     = 256 << 10
+	keepaliveInterval    = 10 * time.Second
+	// gRPC also sets keepaliveTimeout as the TCP user timeout of a connection without TLS.
+	keepaliveTimeout = tcp.UserTimeout
+)
+
+// ReconnectParameters make a connection notice a restarted peer within about 250 ms.
+var ReconnectParameters = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+	MinConnectTimeout: 3 * time.Second,
+}
+
+// ServerOptions returns the options of a node's internal gRPC server.
+func ServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec.Codec{}),
+		grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.ReadBufferSize(socketBufferSize),
+		grpc.WriteBufferSize(socketBufferSize),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+	}
+}
+
+// WithMemoryLimit reduces the stream window of DialOptions on a node with under 256 MiB. A query or flush node
+// that replays the log holds a full window for each log node (journal/query-memory.md).
+func WithMemoryLimit(memoryLimit int64) grpc.DialOption {
+	return grpc.WithStaticStreamWindowSize(int32(min(max(memoryLimit/streamWindowDivisor, minStreamWindowSize), streamWindowSize)))
+}
+
+// DialOptions returns the options of a connection to another node.
+func DialOptions() []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec.Codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+		grpc.WithStaticStreamWindowSize(streamWindowSize),
+		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithReadBufferSize(socketBufferSize),
+		grpc.WithWriteBufferSize(socketBufferSize),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithConnectParams(ReconnectParameters),
+	}
+}

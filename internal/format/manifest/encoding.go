@@ -1,0 +1,67 @@
+package manifest
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest/manifestpb"
+)
+
+const (
+	magic         = "VLMF"
+	formatVersion = 1
+	headerSize    = len(magic) + 4
+	checksumSize  = 8
+)
+
+// Encode returns the form of m that is stored in etcd and in the bucket.
+func (m Manifest) Encode() []byte {
+	message := manifestpb.Manifest{
+		Version: m.Version, Epoch: m.Epoch, Owner: m.Owner, Checkpoint: m.Checkpoint,
+		OldestDeleteUnixMs: m.Statistics.OldestDeleteUnixMillis, LiveSize: m.Statistics.LiveSize, LiveSizeExpiry: m.Statistics.LiveSizeExpiry,
+	}
+	for _, s := range m.Segments {
+		message.Segments = append(message.Segments, &manifestpb.Segment{
+			Start: s.Start, End: s.End, Epoch: s.Epoch, Sequence: s.Sequence,
+			RowCount: s.RowCount, Size: s.Size, Checksum: s.Checksum,
+		})
+	}
+	body, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("manifest: marshal version %d: %v", m.Version, err))
+	}
+	data := append(binary.LittleEndian.AppendUint32([]byte(magic), formatVersion), body...)
+	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
+}
+
+// Decode parses and validates the output of Encode. The result does not alias data.
+func Decode(data []byte) (Manifest, error) {
+	if len(data) < headerSize+checksumSize || string(data[:len(magic)]) != magic {
+		return Manifest{}, fmt.Errorf("%w: %d bytes lack the %s header", ErrMalformed, len(data), magic)
+	}
+	if version := binary.LittleEndian.Uint32(data[len(magic):]); version != formatVersion {
+		return Manifest{}, fmt.Errorf("%w: unsupported format version %d", ErrMalformed, version)
+	}
+	bodyEnd := len(data) - checksumSize
+	if actual, expected := xxhash.Sum64(data[:bodyEnd]), binary.LittleEndian.Uint64(data[bodyEnd:]); actual != expected {
+		return Manifest{}, fmt.Errorf("%w: checksum is %016x, expected %016x", ErrMalformed, actual, expected)
+	}
+	var message manifestpb.Manifest
+	if err := message.UnmarshalVT(data[headerSize:bodyEnd]); err != nil {
+		return Manifest{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	m := Manifest{Version: message.Version, Epoch: message.Epoch, Owner: message.Owner, Checkpoint: message.Checkpoint}
+	m.Statistics = Statistics{message.OldestDeleteUnixMs, message.LiveSize, message.LiveSizeExpiry}
+	for _, s := range message.Segments {
+		m.Segments = append(m.Segments, Segment{
+			SegmentID: SegmentID{Start: s.Start, End: s.End, Epoch: s.Epoch, Sequence: s.Sequence},
+			RowCount:  s.RowCount, Size: s.Size, Checksum: s.Checksum,
+		})
+	}
+	if err := m.Validate(); err != nil {
+		return Manifest{}, err
+	}
+	return m, nil
+}

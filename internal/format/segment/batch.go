@@ -1,0 +1,196 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/bitutil"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+)
+
+// KeyColumns holds the columns of a batch that identify its rows.
+type KeyColumns struct {
+	// Positions ascend strictly, also from one batch to the next.
+	Positions []uint64
+	keys      binaryColumn
+	// deleted is a bitmap with one bit per row.
+	deleted []byte
+}
+
+// Batch is one Arrow record batch of at least one row. It aliases the bytes that it was decoded from.
+type Batch struct {
+	KeyColumns
+	format format
+	// Vectors holds, in order, the vectors of the rows for which HasVector is true.
+	Vectors []float32
+	// vectorOffsets has one more element than the batch has rows. It is empty in formatFixedList.
+	vectorOffsets []int32
+	attributes    binaryColumn
+}
+
+// RowCount returns the number of rows, tombstones included.
+func (c *KeyColumns) RowCount() int { return len(c.Positions) }
+
+// GetKey returns the key of a row, or nil if damage to a mapped file has made its offsets invalid.
+func (c *KeyColumns) GetKey(row int) []byte { return c.keys.getValue(row) }
+
+// IsDeleted reports whether a row is a tombstone.
+func (c *KeyColumns) IsDeleted(row int) bool { return bitutil.BitIsSet(c.deleted, row) }
+
+// GetAttributes returns the encoded attributes of a row, or nil if their offsets are invalid.
+func (b *Batch) GetAttributes(row int) []byte { return b.attributes.getValue(row) }
+
+// HasVector reports whether Vectors includes a row. Only in format version 1 does it include tombstones, as zeros.
+func (b *Batch) HasVector(row int) bool { return b.format.storesVector(b.IsDeleted(row)) }
+
+// GetRow returns a row as it was in the log.
+func (b *Batch) GetRow(row int) record.Row {
+	if b.IsDeleted(row) {
+		return record.Row{Key: b.GetKey(row), Deleted: true}
+	}
+	return record.Row{Key: b.GetKey(row), Attributes: b.GetAttributes(row), Vector: arrow.GetBytes(b.getVector(row))}
+}
+
+func (b *Batch) getVector(row int) []float32 {
+	if b.format == formatVariableList {
+		return b.Vectors[b.vectorOffsets[row]:b.vectorOffsets[row+1]]
+	}
+	dimension := len(b.Vectors) / b.RowCount()
+	return b.Vectors[row*dimension : (row+1)*dimension]
+}
+
+func (b *Batch) reset(f format) {
+	b.format, b.Positions, b.deleted, b.Vectors, b.vectorOffsets = f, b.Positions[:0], b.deleted[:0], b.Vectors[:0], b.vectorOffsets[:0]
+	if f == formatVariableList {
+		b.vectorOffsets = append(b.vectorOffsets, 0)
+	}
+	b.keys.reset()
+	b.attributes.reset()
+}
+
+func (b *Batch) appendRow(position uint64, row record.Row, dimension int) {
+	if b.RowCount()%8 == 0 {
+		b.deleted = append(b.deleted, 0)
+	}
+	bitutil.SetBitTo(b.deleted, b.RowCount(), row.Deleted)
+	if start := len(b.Vectors); b.format.storesVector(row.Deleted) {
+		b.Vectors = slices.Grow(b.Vectors, dimension)[:start+dimension]
+		if row.Deleted {
+			clear(b.Vectors[start:])
+		} else {
+			copy(arrow.GetBytes(b.Vectors[start:]), row.Vector)
+		}
+	}
+	if b.format == formatVariableList {
+		b.vectorOffsets = append(b.vectorOffsets, int32(len(b.Vectors)))
+	}
+	b.Positions = append(b.Positions, position)
+	b.keys.appendValue(row.Key)
+	b.attributes.appendValue(row.Attributes)
+}
+
+func (c *KeyColumns) getKeyBuffers() [][]byte {
+	return [][]byte{arrow.GetBytes(c.keys.offsets), c.keys.data, arrow.GetBytes(c.Positions), c.deleted}
+}
+
+func (b *Batch) getLayout() batchLayout {
+	return batchLayout{b.format, int64(b.RowCount()), int64(len(b.keys.data)), int64(len(b.Vectors)), int64(len(b.attributes.data))}
+}
+
+// validateVectorOffsets requires one vector for each insert, and none for a tombstone.
+func (b *Batch) validateVectorOffsets(dimension int) error {
+	expected := 0
+	for row, offset := range b.vectorOffsets {
+		if int(offset) != expected || row == b.RowCount() && expected != len(b.Vectors) {
+			return fmt.Errorf("%w: vector offset of row %d is %d, expected %d of %d components", ErrCorrupt, row, offset, expected, len(b.Vectors))
+		}
+		if row < b.RowCount() && !b.IsDeleted(row) {
+			expected += dimension
+		}
+	}
+	return nil
+}
+
+// binaryColumn is an Arrow variable-size binary array.
+type binaryColumn struct {
+	// offsets has one more element than the column has rows.
+	offsets []int32
+	data    []byte
+}
+
+func (c *binaryColumn) getValue(row int) []byte {
+	start, end := uint(c.offsets[row]), uint(c.offsets[row+1])
+	if start > end || end > uint(len(c.data)) {
+		return nil
+	}
+	return c.data[start:end:end]
+}
+
+func (c *binaryColumn) appendValue(value []byte) {
+	c.data = append(c.data, value...)
+	c.offsets = append(c.offsets, int32(len(c.data)))
+}
+
+func (c *binaryColumn) reset() {
+	c.offsets, c.data = append(c.offsets[:0], 0), c.data[:0]
+}
+
+func (c *binaryColumn) validate(name string) error {
+	if first, last := c.offsets[0], c.offsets[len(c.offsets)-1]; first != 0 || int(last) != len(c.data) {
+		return fmt.Errorf("%w: %s offsets span [%d, %d), expected [0, %d)", ErrCorrupt, name, first, last, len(c.data))
+	}
+	for row := range len(c.offsets) - 1 {
+		if size := int64(c.offsets[row+1]) - int64(c.offsets[row]); size < 0 || size > record.MaxFieldSize {
+			return fmt.Errorf("%w: %s of row %d has size %d", ErrCorrupt, name, row, size)
+		}
+	}
+	return nil
+}
+
+// bufferCursor splits a batch body into its padded buffers.
+type bufferCursor []byte
+
+func (c *bufferCursor) takeBuffer(size int64) []byte {
+	buffer := (*c)[:size:size]
+	*c = (*c)[padSize(size):]
+	return buffer
+}
+
+func (c *bufferCursor) takeBinaryColumn(rowCount, dataSize int64) binaryColumn {
+	return binaryColumn{offsets: arrow.GetData[int32](c.takeBuffer(4 * (rowCount + 1))), data: c.takeBuffer(dataSize)}
+}
+
+// decodeKeyColumns requires the positions to ascend within (start, end].
+func decodeKeyColumns(cursor bufferCursor, layout batchLayout, start, end uint64) (KeyColumns, error) {
+	columns := KeyColumns{
+		keys:      cursor.takeBinaryColumn(layout.rowCount, layout.keyBytes),
+		Positions: arrow.GetData[uint64](cursor.takeBuffer(8 * layout.rowCount)),
+		deleted:   cursor.takeBuffer(bitutil.BytesForBits(layout.rowCount)),
+	}
+	for row, position := range columns.Positions {
+		if position <= start || position > end {
+			return KeyColumns{}, fmt.Errorf("%w: position %d of row %d is outside (%d, %d]", ErrCorrupt, position, row, start, end)
+		}
+		start = position
+	}
+	return columns, columns.keys.validate("key")
+}
+
+func decodeBatch(body []byte, layout batchLayout, dimension int, start, end uint64) (Batch, error) {
+	columns, err := decodeKeyColumns(body, layout, start, end)
+	if err != nil {
+		return Batch{}, err
+	}
+	cursor := bufferCursor(body[layout.getKeySectionSize():])
+	batch := Batch{
+		KeyColumns:    columns,
+		format:        layout.format,
+		vectorOffsets: arrow.GetData[int32](cursor.takeBuffer(layout.getVectorOffsetsSize())),
+		Vectors:       arrow.GetData[float32](cursor.takeBuffer(4 * layout.componentCount)),
+		attributes:    cursor.takeBinaryColumn(layout.rowCount, layout.attributeBytes),
+	}
+	return batch, errors.Join(batch.validateVectorOffsets(dimension), batch.attributes.validate("attributes"))
+}

@@ -1,0 +1,42 @@
+package segment
+
+import (
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+)
+
+// format is the stored format version.
+type format uint32
+
+const (
+	// formatFixedList stores vectors in a fixed-size list column, with zeros for a tombstone.
+	formatFixedList format = 1
+	// formatVariableList stores vectors in a list column, with an empty list for a tombstone.
+	formatVariableList format = 2
+)
+
+func selectFormat(version feature.Version) format {
+	if version >= feature.Version2 {
+		return formatVariableList
+	}
+	return formatFixedList
+}
+
+func (f format) storesVector(isDeleted bool) bool { return !isDeleted || f == formatFixedList }
+
+// getFixedRowSize returns the bytes of a row without its key and attributes: a position, offsets and the vector.
+func (f format) getFixedRowSize(dimension int, isDeleted bool) int {
+	size := 16
+	if f == formatVariableList {
+		size += 4
+	}
+	if f.storesVector(isDeleted) {
+		size += 4 * dimension
+	}
+	return size
+}
+
+// GetRowSize returns the bytes that row adds to a segment that is written at a feature version.
+func GetRowSize(version feature.Version, dimension int, row record.Row) int {
+	return selectFormat(version).getFixedRowSize(dimension, row.Deleted) + len(row.Key) + len(row.Attributes)
+}

@@ -1,0 +1,43 @@
+package logstore
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/waltest"
+)
+
+func TestSalvageSkipsDamagedFrame(t *testing.T) {
+	for name, test := range map[string]struct {
+		lost, next *pb.Entry
+		expected   []string
+	}{
+		"lost append":      {newEntry(3, 1, "damaged"), newEntry(4, 1, "next"), []string{"1 committed", "2 uncommitted", "4 next"}},
+		"lost replacement": {newEntry(2, 2, "damaged"), newEntry(3, 2, "next"), []string{"1 committed", "3 next"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			store := openStore(t, Config{Directory: directory, FileSize: 1 << 20})
+			group := createGroup(t, store, 0)
+			entries := []*pb.Entry{newEntry(1, 1, "committed"), newEntry(2, 1, "uncommitted")}
+			store.Append([]Update{{Group: group, Entries: entries, HardState: HardState{Term: 1, Commit: 1}}}, nil)
+			require.NoError(t, store.Sync())
+			appendAndWait(t, group, test.lost)
+			appendAndWait(t, group, test.next)
+			require.NoError(t, store.Close())
+			waltest.DamageBytes(t, directory, test.lost.Data)
+
+			groups, err := Salvage(directory)
+			require.NoError(t, err)
+			var actual []string
+			require.NoError(t, groups[group.ID()].VisitEntries(func(entry *pb.Entry) error {
+				actual = append(actual, fmt.Sprintf("%d %s", entry.GetIndex(), entry.Data))
+				return nil
+			}))
+			require.Equal(t, test.expected, actual)
+		})
+	}
+}

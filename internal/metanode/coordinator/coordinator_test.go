@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+func TestNodesBecomeDeadAfterTheirDelayAndOutsideAGracePeriod(t *testing.T) {
+	snapshot := &metastore.Snapshot{Nodes: map[string]*metapb.Node{
+		"flush-0": {Name: "flush-0", Role: metapb.RoleFlush},
+		"log-0":   {Name: "log-0", Role: metapb.RoleLog},
+	}}
+	tracker := newLivenessTracker(time.Unix(0, 0), 10*time.Second)
+	requireLiveness := func(second int64, expectedFlush, expectedLog placement.Liveness) {
+		t.Helper()
+		nodes := tracker.classifyNodes(snapshot, time.Unix(second, 0))
+		require.Equal(t, expectedFlush, nodes[metapb.RoleFlush][0].Liveness)
+		require.Equal(t, expectedLog, nodes[metapb.RoleLog][0].Liveness)
+	}
+	requireLiveness(0, placement.Suspect, placement.Suspect)
+	requireLiveness(2, placement.Suspect, placement.Suspect)
+	requireLiveness(3, placement.Dead, placement.Suspect)
+	tracker.startGracePeriod(time.Unix(9, 0))
+	requireLiveness(11, placement.Dead, placement.Suspect)
+	requireLiveness(12, placement.Dead, placement.Dead)
+
+	snapshot.LiveNodes = map[string]bool{"flush-0": true, "log-0": true}
+	requireLiveness(13, placement.Live, placement.Live)
+	snapshot.LiveNodes = nil
+	requireLiveness(14, placement.Suspect, placement.Suspect)
+	requireLiveness(23, placement.Dead, placement.Suspect)
+}
+
+func TestDropNeedsAMajorityBeforeAndAfterAMove(t *testing.T) {
+	group := &metapb.GroupPlacement{Nodes: []string{"b", "c", "d"}}
+	current := &metapb.Placement{Groups: []*metapb.GroupPlacement{group}}
+	require.True(t, hasConfirmedMajorities(nil, nil))
+	require.False(t, hasConfirmedMajorities(current, map[string]bool{"a": true, "b": true}))
+	require.True(t, hasConfirmedMajorities(current, map[string]bool{"b": true, "d": true}))
+
+	group.Move = &metapb.Move{Source: "a", Target: "d"}
+	require.False(t, hasConfirmedMajorities(current, map[string]bool{"b": true, "d": true}), "a and c can still commit")
+	require.True(t, hasConfirmedMajorities(current, map[string]bool{"a": true, "b": true, "d": true}))
+	require.True(t, hasConfirmedMajorities(current, map[string]bool{"b": true, "c": true}))
+}
+
+func TestResolveAddressAdvertisesAWildcardAsTheNodeHost(t *testing.T) {
+	listenAddress, advertisedAddress, err := resolveAddress(":7410", "meta-0.example:7402")
+	require.NoError(t, err)
+	require.Equal(t, "0.0.0.0:7410", listenAddress)
+	require.Equal(t, "meta-0.example:7410", advertisedAddress)
+
+	_, _, err = resolveAddress("0.0.0.0:7410", "0.0.0.0:7402")
+	require.ErrorContains(t, err, "--advertise-address")
+	_, _, err = resolveAddress("127.0.0.1:0", "127.0.0.1:7402")
+	require.ErrorContains(t, err, "port is 0")
+}
+
+func TestUnreachableStorageCountsOnlyWhileAnotherFlushNodeReachesIt(t *testing.T) {
+	first := &metapb.Node{Name: "flush-0", Role: metapb.RoleFlush, StorageUnreachable: true}
+	second := &metapb.Node{Name: "flush-1", Role: metapb.RoleFlush}
+	snapshot := &metastore.Snapshot{
+		Nodes:     map[string]*metapb.Node{first.Name: first, second.Name: second},
+		LiveNodes: map[string]bool{first.Name: true, second.Name: true},
+	}
+	tracker := newLivenessTracker(time.Unix(0, 0), 10*time.Second)
+	for _, step := range []struct {
+		unixTime            int64
+		isSecondUnreachable bool
+		expected            placement.Liveness
+	}{
+		{0, false, placement.Suspect}, {9, true, placement.Live}, {60, true, placement.Live},
+		{61, false, placement.Suspect}, {70, false, placement.Suspect}, {71, false, placement.Dead},
+	} {
+		second.StorageUnreachable = step.isSecondUnreachable
+		nodes := tracker.classifyNodes(snapshot, time.Unix(step.unixTime, 0))
+		require.Equal(t, step.expected, nodes[metapb.RoleFlush][0].Liveness, "at %d s", step.unixTime)
+	}
+}

@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"context"
+	"math"
+
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// completeDrops frees the name of each dropped collection whose logs have ended. Freeing it earlier would
+// let a gateway with a stale catalog acknowledge, into the old collection, writes meant for a new one.
+func (c *coordinator) completeDrops(ctx context.Context, snapshot *metastore.Snapshot) error {
+	if snapshot.Coordinator != c.runtime.Name {
+		return nil
+	}
+	for id, drop := range snapshot.PendingDrops {
+		confirmed := callNodes(ctx, c.runtime, listLiveNodes(snapshot, metapb.RoleLog),
+			func(ctx context.Context, connection *grpc.ClientConn) (bool, error) {
+				return confirmDrop(ctx, connection, id)
+			})
+		confirmRemovedNodes(snapshot, confirmed)
+		if !hasConfirmedMajorities(drop.Placement, confirmed) {
+			continue
+		}
+		if err := c.runtime.Meta.CompleteDrop(ctx, snapshot, drop.Collection); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirmRemovedNodes adds the nodes that were drained and have stopped, because they never answer again.
+func confirmRemovedNodes(snapshot *metastore.Snapshot, confirmed map[string]bool) {
+	for name := range snapshot.Draining {
+		if snapshot.Nodes[name] == nil {
+			confirmed[name] = true
+		}
+	}
+}
+
+// confirmDrop reports whether a log node refuses a subscription because of the collection's tombstone.
+func confirmDrop(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (bool, error) {
+	stream, err := logpb.NewLogClient(connection).Subscribe(ctx)
+	if err != nil {
+		return false, err
+	}
+	start := &logpb.SubscriptionStart{SubscriptionId: 1, CollectionId: collectionID, AfterPosition: math.MaxInt64}
+	if err := stream.Send(&logpb.SubscribeRequest{Starts: []*logpb.SubscriptionStart{start}}); err != nil {
+		return false, err
+	}
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return false, err
+		}
+		if len(response.Ends) > 0 {
+			return response.Ends[0].Code == logpb.Code_CODE_DROPPED, nil
+		}
+	}
+}
+
+// hasConfirmedMajorities reports whether every group has more confirmed replicas than others. A moving
+// group may still have the configuration from before the move.
+func hasConfirmedMajorities(placement *metapb.Placement, confirmed map[string]bool) bool {
+	for _, group := range placement.GetGroups() {
+		confirmedCount := 0
+		for _, name := range group.Nodes {
+			if confirmed[name] && (name != group.Move.GetTarget() || confirmed[group.Move.Source]) {
+				confirmedCount++
+			}
+		}
+		if 2*confirmedCount <= len(group.Nodes) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+)
+
+// collectReports fills state with the nodes' reports on the collections that have moves, and returns
+// whether there are any.
+func (c *coordinator) collectReports(ctx context.Context, snapshot *metastore.Snapshot, state *placement.State) (hasMoves bool) {
+	var logCollections, queryCollections []uint64
+	for id, current := range snapshot.Placements {
+		logMoveCount, queryMoveCount := placement.CountMoves(current)
+		if logMoveCount > 0 {
+			logCollections = append(logCollections, id)
+		}
+		if queryMoveCount > 0 {
+			queryCollections = append(queryCollections, id)
+		}
+	}
+	state.GroupReports = pollReplicas(ctx, c, listLiveNodes(snapshot, metapb.RoleLog), logCollections, readGroupReports)
+	state.ReadyShards = pollReplicas(ctx, c, listLiveNodes(snapshot, metapb.RoleQuery), queryCollections, readReadyShards)
+	return len(logCollections)+len(queryCollections) > 0
+}
+
+// suspectUnresponsiveLogNodes marks the live elements of nodes that do not answer as placement.Suspect. A lease outlives
+// its process, and a node that returns with an empty disk cannot found the groups that were placed before its start.
+func (c *coordinator) suspectUnresponsiveLogNodes(ctx context.Context, snapshot *metastore.Snapshot, nodes []placement.Node) {
+	reports := callNodes(ctx, c.runtime, listLiveNodes(snapshot, metapb.RoleLog),
+		func(ctx context.Context, connection *grpc.ClientConn) (*metapb.ReplicaReport, error) {
+			// The connection to a node that has just restarted may still be in its backoff.
+			return metapb.NewReplicaReporterClient(connection).GetReplicaReport(ctx, &metapb.GetReplicaReportRequest{}, grpc.WaitForReady(true))
+		})
+	for index, node := range nodes {
+		if node.Liveness == placement.Live && reports[node.Name] == nil {
+			nodes[index].Liveness = placement.Suspect
+		}
+	}
+}
+
+// reportReader returns one node's reports on one collection, by log group or shard index.
+type reportReader[T any] func(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (map[uint32]T, error)
+
+func pollReplicas[T any](ctx context.Context, c *coordinator, nodeNames []string, collectionIDs []uint64, read reportReader[T]) map[placement.Replica]T {
+	results := make([]map[string]map[uint32]T, len(collectionIDs))
+	var polls sync.WaitGroup
+	for i, id := range collectionIDs {
+		polls.Go(func() {
+			results[i] = callNodes(ctx, c.runtime, nodeNames, func(ctx context.Context, connection *grpc.ClientConn) (map[uint32]T, error) {
+				return read(ctx, connection, id)
+			})
+		})
+	}
+	polls.Wait()
+	reports := map[placement.Replica]T{}
+	for i, id := range collectionIDs {
+		for name, nodeReports := range results[i] {
+			for index, report := range nodeReports {
+				reports[placement.Replica{Collection: id, Index: index, Node: name}] = report
+			}
+		}
+	}
+	return reports
+}
+
+func readGroupReports(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (map[uint32]*metapb.GroupReport, error) {
+	response, err := metapb.NewReplicaReporterClient(connection).GetReplicaReport(ctx, &metapb.GetReplicaReportRequest{CollectionId: collectionID})
+	reports := map[uint32]*metapb.GroupReport{}
+	for _, report := range response.GetGroups() {
+		reports[report.Group] = report
+	}
+	return reports, err
+}
+
+func readReadyShards(ctx context.Context, connection *grpc.ClientConn, collectionID uint64) (map[uint32]bool, error) {
+	response, err := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{CollectionId: collectionID})
+	isReady := map[uint32]bool{}
+	for _, status := range response.GetShards() {
+		isReady[status.Shard] = status.IsFresh
+	}
+	return isReady, err
+}

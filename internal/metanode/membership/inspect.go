@@ -1,0 +1,81 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/etcdserver"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+const (
+	// absentPeerGracePeriod is how long a starting node waits for every peer to confirm its sync counter,
+	// and for a quorum that can replace suspect data.
+	absentPeerGracePeriod = 5 * time.Second
+	// maxUnfinishedStartCount ends a crash loop on damage that VerifyData does not find.
+	maxUnfinishedStartCount = 2
+)
+
+// diskCondition decides how a node starts.
+type diskCondition int
+
+const (
+	// diskIntact data is used.
+	diskIntact diskCondition = iota
+	// diskSuspect data is replaced if the other members have a quorum, and used otherwise.
+	diskSuspect
+	// diskUnusable data is never used. The node waits until the other members have a quorum.
+	diskUnusable
+	// diskEmpty is like diskUnusable, but bootstrap may also create a cluster on it.
+	diskEmpty
+)
+
+// inspectDisk classifies the local data before etcd can vote with it. The reason is nil for diskIntact.
+func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reason error) {
+	directory, state := m.config.Etcd.Directory, m.state.getState()
+	if !etcdserver.HasData(directory) {
+		if _, err := os.Stat(m.getQuarantineDirectory()); err == nil || state.MemberID != 0 {
+			return diskUnusable, errors.New("the etcd log is missing")
+		}
+		return diskEmpty, errors.New("the data directory is empty")
+	}
+	lastIndex, err := etcdserver.VerifyData(directory)
+	if err != nil {
+		return diskUnusable, err
+	}
+	if state.MemberID == 0 {
+		return diskSuspect, fmt.Errorf("%s is missing or damaged", stateFileName)
+	}
+	if announced := m.readAnnouncedCounter(ctx, state); announced > state.SyncCounter {
+		return diskUnusable, fmt.Errorf("the disk is old: its sync counter is %d, but this member has announced %d", state.SyncCounter, announced)
+	}
+	// Not a proof: a follower can apply a committed entry just before it has stored it.
+	if lastIndex < state.AppliedIndex {
+		return diskSuspect, fmt.Errorf("the etcd log ends at index %d, but index %d was applied", lastIndex, state.AppliedIndex)
+	}
+	if state.UnfinishedStartCount >= maxUnfinishedStartCount {
+		return diskSuspect, fmt.Errorf("%d starts in a row did not finish", state.UnfinishedStartCount)
+	}
+	return diskIntact, nil
+}
+
+// readAnnouncedCounter returns the highest sync counter of this member that its peers have recorded. It
+// waits until all have answered, one proves the disk old, or the grace period ends.
+func (m *Member) readAnnouncedCounter(ctx context.Context, state memberState) (highest uint64) {
+	ctx, cancel := context.WithTimeout(ctx, absentPeerGracePeriod)
+	defer cancel()
+	err := pollUntilSuccess(ctx, func() (err error) {
+		highest, err = m.peers.exchangeCounter(ctx, state.PeerEndpoints, &metapb.SyncCounter{MemberId: state.MemberID})
+		if highest > state.SyncCounter {
+			return nil
+		}
+		return err
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		m.config.Logger.Warn("starting although a meta node has not confirmed that this disk is current", "error", err)
+	}
+	return highest
+}

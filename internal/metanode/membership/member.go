@@ -1,0 +1,273 @@
+// Package membership manages a meta node's membership of the etcd cluster.
+//
+// A node without etcd data never creates a cluster by itself. Bootstrap tells one node to create a
+// single-member cluster. Every other node joins as a learner and votes once it has caught up. So does a
+// node whose disk is empty, old or corrupt: it takes a new member ID, because Raft relies on the votes and
+// entries that the old ID acknowledged.
+package membership
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/etcdserver"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+const (
+	pollInterval   = 50 * time.Millisecond
+	requestTimeout = 2 * time.Second
+	// waitLogInterval limits how often a wait is logged.
+	waitLogInterval = 10 * time.Second
+	// restartStagger separates the restarts of members whose authorities change together, to keep the quorum.
+	restartStagger = 3 * time.Second
+)
+
+var (
+	// errMustRejoin marks evidence, found while etcd ran, that its data must not be used again.
+	errMustRejoin         = errors.New("the etcd member is unusable")
+	errEtcdStopped        = fmt.Errorf("%w: it stopped, as it does when it is removed from the cluster", errMustRejoin)
+	errAuthoritiesChanged = errors.New("the certificate authorities have changed")
+)
+
+// Config configures a Member.
+type Config struct {
+	Etcd etcdserver.Config
+	// Endpoints are the etcd client addresses of the meta nodes. They may include this node's.
+	Endpoints   []string
+	DialOptions []grpc.DialOption
+	Logger      *slog.Logger
+}
+
+// Member keeps this node a voting etcd member. Only GetEtcd may be called concurrently.
+type Member struct {
+	config  Config
+	peers   *peerPool
+	state   *stateFile
+	service *service
+	// etcd is nil while no member runs.
+	etcd          atomic.Pointer[etcdserver.Member]
+	waitLog       rate.Sometimes
+	changeTimeout time.Duration
+	// confirmedCounter is the last sync counter that every peer has recorded.
+	confirmedCounter *metapb.SyncCounter
+}
+
+// Start returns once this node is a caught-up, voting member of an etcd cluster that has a quorum.
+func Start(ctx context.Context, config Config) (*Member, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("--meta-endpoints is required")
+	}
+	state := &stateFile{directory: config.Etcd.Directory}
+	m := &Member{config: config, peers: newPeerPool(config.DialOptions), state: state, service: &service{name: config.Etcd.Name, state: state}}
+	m.waitLog.Interval = waitLogInterval
+	m.config.Etcd.RegisterServices = func(server *grpc.Server) { metapb.RegisterMembershipServer(server, m.service) }
+	err := state.load()
+	if err == nil {
+		err = m.rejoinAfterFault(ctx, m.startVoter(ctx, m.inspectDisk))
+	}
+	if err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+// Maintain announces sync counters, defragments, and rejoins after a removal, a corruption or a change of the
+// certificate authorities, until ctx ends. It calls setReady with false before each rejoin and with true after it.
+func (m *Member) Maintain(ctx context.Context, setReady func(bool)) (err error) {
+	for err == nil {
+		err = m.runWhileEtcdRuns(ctx, m.monitorVoter)
+		setReady(false)
+		err = m.rejoinAfterFault(ctx, err)
+		setReady(err == nil)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// GetEtcd returns the running etcd member, or nil.
+func (m *Member) GetEtcd() *etcdserver.Member {
+	return m.etcd.Load()
+}
+
+// Close stops the member.
+func (m *Member) Close() {
+	m.stopEtcd()
+	m.peers.close()
+}
+
+func (m *Member) stopEtcd() {
+	m.service.phase.Store(phaseStarting)
+	if etcd := m.etcd.Swap(nil); etcd != nil {
+		etcd.Close()
+	}
+}
+
+// rejoinAfterFault restarts the member for as long as err asks for that, and returns any other result.
+func (m *Member) rejoinAfterFault(ctx context.Context, err error) error {
+	for {
+		inspect := m.inspectDisk
+		switch {
+		case errors.Is(err, errMustRejoin):
+			inspect = func(context.Context) (diskCondition, error) { return diskUnusable, err }
+		case errors.Is(err, errAuthoritiesChanged):
+			m.config.Logger.Info("restarting the etcd member", "reason", err)
+		default:
+			return err
+		}
+		m.stopEtcd()
+		err = m.startVoter(ctx, inspect)
+	}
+}
+
+func (m *Member) startVoter(ctx context.Context, inspect func(context.Context) (diskCondition, error)) error {
+	stopServing, err := m.serveWithoutEtcd()
+	if err != nil {
+		return err
+	}
+	condition, reason := inspect(ctx)
+	learnerID, err := m.joinIfNeeded(ctx, condition, reason)
+	stopServing()
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	etcd, err := m.startEtcd(ctx, condition, learnerID)
+	if err != nil {
+		return err
+	}
+	m.etcd.Store(etcd)
+	return m.runWhileEtcdRuns(ctx, m.completeStart)
+}
+
+func (m *Member) startEtcd(ctx context.Context, condition diskCondition, learnerID uint64) (*etcdserver.Member, error) {
+	config := m.config.Etcd
+	switch {
+	case learnerID != 0:
+		return m.startLearner(ctx, learnerID)
+	case condition == diskEmpty:
+		config.NewCluster = true
+	default:
+		if _, err := m.state.updateState(func(state *memberState) { state.UnfinishedStartCount++ }); err != nil {
+			return nil, err
+		}
+	}
+	return etcdserver.Start(config)
+}
+
+func (m *Member) completeStart(ctx context.Context) error {
+	for _, step := range []struct {
+		message string
+		attempt func(context.Context) error
+	}{
+		// Until a new member has caught up, its own member list does not show that it is a learner.
+		{"waiting to catch up with an etcd quorum", m.checkCaughtUp},
+		{"waiting for etcd to publish this member", m.checkPublished},
+		{"waiting for promotion to a voting etcd member", m.promoteLearner},
+		{"waiting to apply the promotion", m.checkCaughtUp},
+	} {
+		if err := m.retryUntilSuccess(ctx, step.message, step.attempt); err != nil {
+			return err
+		}
+	}
+	if err := m.recordProgress(); err != nil {
+		return err
+	}
+	m.announceCounter(ctx)
+	if err := m.compareHashes(ctx); err != nil {
+		return err
+	}
+	m.GetEtcd().AcceptClients()
+	m.service.phase.Store(phaseVoter)
+	return nil
+}
+
+// checkPublished replaces etcd's ReadyNotify, which comes 7 s late when the entry that publishes the address
+// reaches a new member inside a snapshot.
+func (m *Member) checkPublished(context.Context) error {
+	server := m.GetEtcd().Server
+	if self := server.Cluster().Member(server.MemberID()); self == nil || len(self.ClientURLs) == 0 {
+		return errors.New("the member list lacks the client address of this member")
+	}
+	return nil
+}
+
+func (m *Member) checkCaughtUp(ctx context.Context) error {
+	return m.GetEtcd().Server.LinearizableReadNotify(ctx)
+}
+
+// runWhileEtcdRuns cancels task if etcd stops by itself or must restart, and then returns errEtcdStopped or errAuthoritiesChanged.
+func (m *Member) runWhileEtcdRuns(ctx context.Context, task func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	etcd := m.GetEtcd()
+	go func() {
+		select {
+		case <-etcd.Server.StoppingNotify():
+			cancel(errEtcdStopped)
+		case <-etcd.AuthoritiesChanged:
+			if wait.Sleep(ctx, time.Duration(etcd.GetRank())*restartStagger) == nil {
+				cancel(errAuthoritiesChanged)
+			}
+		case <-ctx.Done():
+		}
+	}()
+	err := task(ctx)
+	if cause := context.Cause(ctx); errors.Is(cause, errEtcdStopped) || errors.Is(cause, errAuthoritiesChanged) {
+		return cause
+	}
+	return err
+}
+
+// serveWithoutEtcd serves the Membership service on the client address until stop is called.
+func (m *Member) serveWithoutEtcd() (stop func(), err error) {
+	listener, err := m.config.Etcd.Security.ListenInternal(m.config.Etcd.ClientListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("etcd client address: %w", err)
+	}
+	server := grpc.NewServer(m.config.Etcd.GetServerOptions()...)
+	m.config.Etcd.RegisterServices(server)
+	go func() { _ = server.Serve(listener) }()
+	return func() {
+		server.Stop()
+		listener.Close() // Stop does not close a listener that Serve has not yet taken.
+	}, nil
+}
+
+func (m *Member) retryUntilSuccess(ctx context.Context, message string, attempt func(context.Context) error) error {
+	return pollUntilSuccess(ctx, func() error {
+		err := attempt(ctx)
+		if err != nil {
+			m.waitLog.Do(func() { m.config.Logger.Info(message, "reason", err) })
+		}
+		return err
+	})
+}
+
+// pollUntilSuccess repeats attempt until it succeeds or ctx ends.
+func pollUntilSuccess(ctx context.Context, attempt func() error) error {
+	var lastErr error
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if wait.Sleep(ctx, pollInterval) != nil {
+			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
+		}
+	}
+}

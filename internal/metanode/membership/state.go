@@ -1,0 +1,101 @@
+package membership
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
+)
+
+const (
+	stateFileName      = "member.json"
+	stateFormatVersion = 1
+)
+
+// memberState is stored inside etcd's directory, so that an old copy of one is an old copy of both.
+type memberState struct {
+	FormatVersion int    `json:"format_version"`
+	EtcdClusterID uint64 `json:"etcd_cluster_id"`
+	MemberID      uint64 `json:"member_id"`
+	// SyncCounter increases after each change of Term or AppliedIndex. It is announced only once durable.
+	SyncCounter  uint64 `json:"sync_counter"`
+	Term         uint64 `json:"term"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// UnfinishedStartCount counts the starts since the member last served.
+	UnfinishedStartCount int `json:"unfinished_start_count"`
+	// PeerEndpoints are the client addresses of the other members.
+	PeerEndpoints []string `json:"peer_endpoints"`
+	// PeerCounters holds the highest sync counter that each member has announced, by member ID.
+	PeerCounters map[uint64]uint64 `json:"peer_counters"`
+}
+
+// stateFile is the durable memberState. It is safe for concurrent use.
+type stateFile struct {
+	directory string
+
+	mutex sync.Mutex
+	state memberState
+}
+
+// load reads the file. A missing or undecodable file gives the zero state, whose MemberID is 0.
+func (f *stateFile) load() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var stored memberState
+	content, err := os.ReadFile(filepath.Join(f.directory, stateFileName))
+	if err == nil && json.Unmarshal(content, &stored) == nil {
+		f.state = stored
+	}
+	if f.state.FormatVersion > stateFormatVersion {
+		return fmt.Errorf("%s in %s has format_version %d, expected %d", stateFileName, f.directory, stored.FormatVersion, stateFormatVersion)
+	}
+	return nil
+}
+
+// quarantine moves the whole directory to target, replacing any earlier one, and resets the state.
+func (f *stateFile) quarantine(target string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.state = memberState{}
+	if err := os.RemoveAll(target); err != nil {
+		return err
+	}
+	return os.Rename(f.directory, target)
+}
+
+// getState returns a state that the caller must not modify.
+func (f *stateFile) getState() memberState {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.state
+}
+
+// updateState applies modify to a copy of the state, and returns the result once it is durable.
+func (f *stateFile) updateState(modify func(*memberState)) (memberState, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	next := f.state
+	next.FormatVersion, next.PeerCounters = stateFormatVersion, maps.Collect(maps.All(next.PeerCounters))
+	modify(&next)
+	if reflect.DeepEqual(next, f.state) {
+		return next, nil
+	}
+	if err := writeState(f.directory, next); err != nil {
+		return memberState{}, fmt.Errorf("write %s: %w", stateFileName, err)
+	}
+	f.state = next
+	return next, nil
+}
+
+func writeState(directory string, state memberState) error {
+	content, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceFile(filepath.Join(directory, stateFileName), content)
+}

@@ -1,0 +1,103 @@
+package attributeindex
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+type summaryEncoding uint8
+
+const (
+	// encodingHash is a hash of a scalar, or containerFlag and a Bloom filter of a container's members.
+	// A time is hashed as its instant.
+	encodingHash summaryEncoding = iota
+	// encodingInstantOrder and encodingTextOrder preserve the order of terms. They differ only for times.
+	encodingInstantOrder
+	encodingTextOrder
+)
+
+const (
+	containerFlag = 1 << 63
+	// maxScalarTermSize holds the term of any number or instant.
+	maxScalarTermSize = 16
+)
+
+// SummaryKey names a function from a row to a summary: 64 bits that let a SummaryFilter exclude the row without
+// reading it. A summary is never 0, which callers can use for a row that they have not summarized.
+type SummaryKey struct {
+	columnName string
+	encoding   summaryEncoding
+}
+
+// ReadsKey reports whether Encode needs its key parameter.
+func (k SummaryKey) ReadsKey() bool { return k.columnName == KeyColumnName }
+
+// Encode returns the summary of a row. It does not allocate.
+func (k SummaryKey) Encode(key, encodedAttributes []byte) uint64 {
+	value, exists := attributes.NewString(key), true
+	if !k.ReadsKey() {
+		value, exists = lookupColumn(encodedAttributes, k.columnName)
+	}
+	switch {
+	case !exists:
+		return k.encoding.summarizeTerm(tagAbsent, nil)
+	case k.encoding != encodingHash || !value.IsContainer():
+		return k.encoding.summarizeValue(value)
+	}
+	summary := uint64(containerFlag)
+	for member := range value.Members() {
+		summary |= getBloomBits(encodingHash.summarizeValue(member))
+	}
+	return summary
+}
+
+func (e summaryEncoding) summarizeValue(value attributes.Value) uint64 {
+	term := make([]byte, 0, maxScalarTermSize)
+	if value.Kind != attributes.KindString {
+		term = appendNonStringTerm(term, value)
+		return e.summarizeTerm(term[0], term[1:])
+	}
+	switch instant, isTime := value.ParseTime(); {
+	case !isTime:
+		return e.summarizeTerm(tagText, value.Bytes())
+	case e == encodingTextOrder:
+		return e.summarizeTerm(tagTimeText, value.Bytes())
+	default:
+		return e.summarizeTerm(tagTimeText, appendInstantTerm(term, instant)[1:])
+	}
+}
+
+// summarizeTerm returns a hash, or else 3 bits of tag, 60 bits of payload and a last bit. That bit is clear
+// only for the least term with the other bits, so that a range excludes a short value that equals its limit.
+func (e summaryEncoding) summarizeTerm(tag byte, payload []byte) uint64 {
+	if e == encodingHash {
+		return (xxhash.Sum64(payload)^uint64(tag)<<1)&^containerFlag | 1
+	}
+	var padded [8]byte
+	size := copy(padded[:], payload)
+	prefix := binary.BigEndian.Uint64(padded[:])
+	summary := uint64(tag+1)<<61 | prefix>>4<<1
+	if size < len(payload) || prefix&0xf != 0 || size > 0 && payload[size-1] == 0 {
+		summary |= 1
+	}
+	return summary
+}
+
+// hashTermForSummary returns the encodingHash summary of the scalars that have term.
+func hashTermForSummary(term Term) uint64 {
+	switch tag, payload := term[0], []byte(term[1:]); tag {
+	case tagTimeText:
+		return encodingHash.summarizeValue(attributes.NewString(payload))
+	case tagInstant:
+		return encodingHash.summarizeTerm(tagTimeText, payload)
+	default:
+		return encodingHash.summarizeTerm(tag, payload)
+	}
+}
+
+func getBloomBits(hash uint64) uint64 {
+	return 1<<(hash>>4%64) | 1<<(hash>>10%64) | 1<<(hash>>16%64)
+}

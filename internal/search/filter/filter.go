@@ -1,0 +1,108 @@
+// Package filter evaluates CEL expressions on a row's key and encoded attributes. cel-go parses every expression.
+// Comparisons, membership tests and their boolean combinations then run directly on the bytes, and need neither
+// its type checker nor its interpreter. docs/filters.md specifies the semantics.
+package filter
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+)
+
+const (
+	// MaxSize is the limit on an expression, in bytes.
+	MaxSize = 2 << 20
+
+	// maxCheapTestCount is the number of direct tests that take about as long as the cheapest interpreted filter.
+	maxCheapTestCount = 64
+	// maxSmallSize divides the two caches, so that a few long lists of IDs bound the memory.
+	maxSmallSize = 16 << 10
+)
+
+// lru.New fails only for a size below 1.
+var (
+	smallFilters, _ = lru.New[string, *Filter](256)
+	largeFilters, _ = lru.New[string, *Filter](8)
+)
+
+// Filter is a compiled expression. It is safe for concurrent use.
+type Filter struct {
+	plan
+	// program evaluates the rows for which the plan returns outcomeUndecided. It is nil if there can be none.
+	program     *program
+	readsKey    bool
+	isExpensive bool
+}
+
+// Compile returns the filter of expression, from a cache if it was compiled recently.
+func Compile(expression string) (*Filter, error) {
+	if len(expression) > MaxSize {
+		return nil, fmt.Errorf("expression of %d bytes exceeds the limit of %d", len(expression), MaxSize)
+	}
+	cache := smallFilters
+	if len(expression) > maxSmallSize {
+		cache = largeFilters
+	}
+	if cached, exists := cache.Get(expression); exists {
+		return cached, nil
+	}
+	if !utf8.ValidString(expression) {
+		return nil, fmt.Errorf("expression %.80q is not valid UTF-8", expression)
+	}
+	// The cache must not retain the request buffer that expression may alias.
+	expression = strings.Clone(expression)
+	compiled, err := compileUncached(expression)
+	if err != nil {
+		return nil, fmt.Errorf("expression %.80q: %w", expression, err)
+	}
+	cache.Add(expression, compiled)
+	return compiled, nil
+}
+
+func compileUncached(expression string) (*Filter, error) {
+	parsed, err := parseExpression(expression)
+	if err != nil {
+		return nil, err
+	}
+	var p planner
+	compiled := &Filter{plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
+	if p.testCount > maxTestCount {
+		return nil, fmt.Errorf("%d or more tests exceed the limit of %d; write many values as one list, such as attributes.id in [1, 2]", p.testCount, maxTestCount)
+	}
+	compiled.readsKey, compiled.isExpensive = p.readsKey, p.needsInterpreter || p.testCount > maxCheapTestCount
+	if !compiled.selector.FitsIndex() {
+		compiled.selector = nil
+	}
+	if p.needsInterpreter {
+		if compiled.program, err = compileProgram(parsed); err != nil {
+			return nil, err
+		}
+		compiled.readsKey = compiled.program.readsKey
+	}
+	return compiled, nil
+}
+
+// GetSelector returns a selector of at least the rows that match, or nil if an index cannot exclude any row.
+func (f *Filter) GetSelector() *attributeindex.Selector { return f.selector }
+
+// NeedsInterpreter reports whether Match may run cel-go, which is far slower than the direct tests.
+func (f *Filter) NeedsInterpreter() bool { return f.program != nil }
+
+// IsExpensive reports whether Match may take microseconds or more, in cel-go or in many direct tests.
+func (f *Filter) IsExpensive() bool { return f.isExpensive }
+
+// ReadsKey reports whether Match needs its key parameter.
+func (f *Filter) ReadsKey() bool { return f.readsKey }
+
+// Match reports whether the expression yields true for a row's key and encoded attributes. An evaluation error, such
+// as a missing attribute, is not a match. Match fails only if it cannot tell, as when the cost limit is exceeded.
+func (f *Filter) Match(key, encodedAttributes []byte) (bool, error) {
+	if result := f.evaluate(key, encodedAttributes); result != outcomeUndecided {
+		return result == outcomeTrue, nil
+	}
+	return f.program.evaluate(key, encodedAttributes)
+}

@@ -1,0 +1,135 @@
+package filter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	_ "time/tzdata" // getHours("Europe/Berlin") must not depend on the zone files of a node.
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/interpreter"
+	exprpb "google.golang.org/genproto/googleapis/api/expr/v1alpha1"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
+	return cel.NewEnv(
+		cel.Variable(attributesVariable, cel.MapType(cel.StringType, cel.DynType)),
+		cel.Variable(keyVariable, cel.StringType),
+		cel.Function(hasPathFunction, cel.Overload(hasPathFunction, []*cel.Type{cel.DynType, cel.ListType(cel.StringType)}, cel.BoolType,
+			cel.BinaryBinding(hasPath))),
+		cel.Function(chargeFunction, cel.Overload(chargeFunction, []*cel.Type{cel.BoolType, cel.UintType}, cel.BoolType,
+			cel.BinaryBinding(func(value, _ ref.Val) ref.Val { return value }))),
+		cel.CrossTypeNumericComparisons(true),
+		cel.ASTValidators(cel.ValidateDurationLiterals()),
+	)
+})
+
+// program evaluates an expression in cel-go's interpreter, with the operators of operators.go.
+type program struct {
+	interpreter cel.Program
+	readsKey    bool
+}
+
+// compileProgram modifies parsed.
+func compileProgram(parsed parsedExpression) (*program, error) {
+	constantSets, err := rewriteTree(parsed.tree)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkComplexity(parsed.tree); err != nil {
+		return nil, err
+	}
+	patterns, err := compilePatterns(parsed.tree)
+	if err != nil {
+		return nil, err
+	}
+	environment, err := getEnvironment()
+	if err != nil {
+		return nil, err
+	}
+	checked, err := checkTypes(environment, parsed)
+	if err != nil {
+		return nil, err
+	}
+	replacer := operatorReplacer{checked: checked.NativeRep(), constantSets: constantSets, patterns: patterns}
+	compiled := &program{readsKey: len(ast.MatchDescendants(ast.NavigateAST(parsed.tree), isKeyVariable)) > 0}
+	compiled.interpreter, err = environment.Program(checked, append(buildLimitOptions(patterns), cel.CustomDecoratorV2(replacer.replaceOperator))...)
+	return compiled, err
+}
+
+func isKeyVariable(expression ast.NavigableExpr) bool { return expression.AsIdent() == keyVariable }
+
+func checkTypes(environment *cel.Env, parsed parsedExpression) (*cel.Ast, error) {
+	// A cel.Ast can be built only from the protobuf form.
+	message, err := ast.ToProto(parsed.tree)
+	if err != nil {
+		return nil, err
+	}
+	checked, issues := environment.Check(cel.ParsedExprToAstWithSource(&exprpb.ParsedExpr{Expr: message.Expr, SourceInfo: message.SourceInfo}, parsed.source))
+	if err := describeFirstIssue(issues.Errors()); err != nil {
+		return nil, err
+	}
+	if kind := checked.OutputType().Kind(); kind != types.BoolKind && kind != types.DynKind {
+		return nil, fmt.Errorf("result type is %s, expected bool", checked.OutputType())
+	}
+	if len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), isIntegerArithmeticOnAttribute)) > 0 {
+		return nil, errors.New("arithmetic on an attribute and an integer fails on every row, because attributes are doubles in arithmetic; " +
+			"write 2.0 for 2, or convert with int(attributes.name)")
+	}
+	return checked, nil
+}
+
+func isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
+	switch expression.AsCall().FunctionName() {
+	case operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo:
+		operands := expression.Children()
+		return slices.ContainsFunc(operands, func(operand ast.NavigableExpr) bool { return operand.Type().Kind() == types.IntKind }) &&
+			slices.ContainsFunc(operands, func(operand ast.NavigableExpr) bool { return getAttributePath(operand) != nil })
+	default:
+		return false
+	}
+}
+
+func (p *program) evaluate(key, encodedAttributes []byte) (bool, error) {
+	result, _, err := p.interpreter.Eval(map[string]any{
+		keyVariable: types.String(key), attributesVariable: convertToCEL(attributes.GetRoot(encodedAttributes)),
+	})
+	if _, isOverLimit := errors.AsType[interpreter.EvalCancelledError](err); isOverLimit {
+		return false, errTooExpensive
+	}
+	return result == types.True, nil
+}
+
+func convertToCEL(value attributes.Value) ref.Val {
+	switch value.Kind {
+	case attributes.KindString:
+		return types.String(value.Bytes())
+	case attributes.KindDouble:
+		return types.Double(value.Number().Rounded)
+	case attributes.KindBool:
+		return types.Bool(value.Bool())
+	case attributes.KindInt64:
+		return types.Int(value.Uint64())
+	case attributes.KindUint64:
+		return types.Uint(value.Uint64())
+	case attributes.KindStringList, attributes.KindList:
+		var elements []ref.Val
+		for element := range value.Members() {
+			elements = append(elements, convertToCEL(element))
+		}
+		return types.NewRefValList(types.DefaultTypeAdapter, elements)
+	default:
+		fields := map[string]ref.Val{}
+		for name, field := range value.Fields() {
+			fields[string(name)] = convertToCEL(field)
+		}
+		return types.NewMap(types.DefaultTypeAdapter, fields)
+	}
+}

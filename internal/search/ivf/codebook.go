@@ -1,0 +1,148 @@
+// Package ivf holds the arithmetic of the approximate index: it trains codebooks, assigns rows to inverted lists,
+// encodes them as residual codes, orders the lists for a query, and estimates distances from codes.
+//
+// Except in training, every result has the same bits on every CPU. Each floating-point product is therefore wrapped
+// in a conversion, which prevents a fused multiply-add, and kernels add in a fixed order.
+package ivf
+
+import (
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+// objective is a score that a scorer minimizes.
+type objective int
+
+const (
+	// distanceObjective assigns rows under every metric, and serves queries under L2 and Cosine.
+	distanceObjective objective = iota
+	// dotObjective serves queries under Dot.
+	dotObjective
+	objectiveCount
+)
+
+// node is a centroid in a tree of three levels: the root, which is the origin of the working space, the groups, and the lists.
+type node struct {
+	// The centroid is that of the parent plus scale times the node's offset.
+	scale float32
+	// radius is the root mean square distance from the centroid to its training rows.
+	radius float32
+	parent uint32
+	// isLocal is set if the radius is too small, relative to the centroid's norm, for a query's shared table. The
+	// entries below a local node are estimated with a table of the query's residual from that node.
+	isLocal bool
+	// biases holds the part of the difference from the parent's score that does not depend on the query.
+	biases [objectiveCount]float64
+}
+
+// childRange locates the children of the root or of a group, and the blocks that hold their entries.
+type childRange struct{ firstNode, nodeCount, firstBlock int }
+
+// Codebook is immutable, and safe for concurrent use.
+type Codebook struct {
+	layout
+	transform
+	// nodes holds the root, the groups, and then the lists in the order of their groups.
+	nodes []node
+	// offsets holds componentCount values for each node.
+	offsets []int8
+	// children has an element for the root and for each group.
+	children    []childRange
+	childBlocks [objectiveCount][]byte
+	// rankTerms holds getRankTerm for each row of childBlocks, and NaN for padding.
+	rankTerms []float32
+}
+
+// ListCount returns the number of lists, which is at least 1.
+func (c *Codebook) ListCount() int { return len(c.nodes) - len(c.children) }
+
+// GetByteCount returns the memory that the codebook occupies.
+func (c *Codebook) GetByteCount() int64 {
+	return int64(len(c.offsets) + len(c.nodes)*int(unsafe.Sizeof(node{})) + len(c.children)*int(unsafe.Sizeof(childRange{})) +
+		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.axis)+len(c.rankTerms)+len(c.signs)))
+}
+
+func (c *Codebook) getListNode(list uint32) uint32 { return list + uint32(len(c.children)) }
+
+func (c *Codebook) getOffset(index uint32) []int8 {
+	return c.offsets[int(index)*c.componentCount:][:c.componentCount]
+}
+
+// getQueryObjective returns the objective of queries, and of the entries of rows.
+func (c *Codebook) getQueryObjective() objective {
+	if c.space.Metric == vector.Dot {
+		return dotObjective
+	}
+	return distanceObjective
+}
+
+// getRankTerm returns the function of a node's radius that a query adds, with a weight, to the node's score.
+func (c *Codebook) getRankTerm(index uint32) float32 {
+	radius := c.nodes[index].radius
+	if c.getQueryObjective() == dotObjective {
+		return radius
+	}
+	return radius * radius
+}
+
+func (c *Codebook) computeCentroid(centroid []float32, index uint32) {
+	if index == 0 {
+		clear(centroid)
+		return
+	}
+	c.computeCentroid(centroid, c.nodes[index].parent)
+	c.kernel.addOffset(centroid, c.getOffset(index), c.nodes[index].scale)
+}
+
+// newCodebook derives the routing data from the scale, radius and offset of each node. childCounts has an element
+// for the root and for each group.
+func newCodebook(transform transform, nodes []node, offsets []int8, childCounts []uint32) *Codebook {
+	c := &Codebook{layout: newLayout(transform.space.Dimension), transform: transform, nodes: nodes, offsets: offsets}
+	nodeCount, blockCount := 1, 0
+	for _, count := range childCounts {
+		c.children = append(c.children, childRange{nodeCount, int(count), blockCount})
+		nodeCount, blockCount = nodeCount+int(count), blockCount+getBlockCount(int(count))
+	}
+	for objective := range c.getQueryObjective() + 1 {
+		c.childBlocks[objective] = make([]byte, blockCount*c.BlockSize())
+	}
+	c.rankTerms = slices.Repeat([]float32{float32(math.NaN())}, blockCount*BlockRowCount)
+	for parent := range c.children {
+		c.deriveChildren(uint32(parent))
+	}
+	return c
+}
+
+func (c *Codebook) deriveChildren(parent uint32) {
+	children, coder, entry := c.children[parent], c.newResidualCoder(), make([]byte, c.EntrySize())
+	c.computeCentroid(coder.centroid, parent)
+	parentSquaredNorm := c.computeDot(coder.centroid, coder.centroid)
+	for child := range children.nodeCount {
+		index := uint32(children.firstNode + child)
+		node := &c.nodes[index]
+		clear(coder.residual)
+		c.kernel.addOffset(coder.residual, c.getOffset(index), node.scale)
+		node.parent = parent
+		node.biases[distanceObjective] = c.kernel.computeDistanceBias(coder.residual, coder.centroid)
+		node.biases[dotObjective] = -c.computeCenterDot(coder.residual)
+		node.isLocal = parentSquaredNorm+node.biases[distanceObjective] > c.getMaxSharedRatio()*float64(node.radius)*float64(node.radius)
+		c.rankTerms[children.firstBlock*BlockRowCount+child] = c.getRankTerm(index)
+		for objective := range c.getQueryObjective() + 1 {
+			coder.encodeEntry(entry, objective, c.nodes[parent].isLocal)
+			c.PutEntry(c.childBlocks[objective][(children.firstBlock+child/BlockRowCount)*c.BlockSize():], child%BlockRowCount, entry)
+		}
+	}
+}
+
+// saturateFloat32 rounds value to a finite float32.
+func saturateFloat32(value float64) float32 {
+	return float32(max(-math.MaxFloat32, min(value, math.MaxFloat32)))
+}
+
+// computeDistanceBias returns |parent + offset|² - |parent|².
+func (k *kernel) computeDistanceBias(offset, parent []float32) float64 {
+	return float64(k.computeDot(offset, offset)) + float64(2*float64(k.computeDot(parent, offset)))
+}

@@ -1,0 +1,79 @@
+package ivf
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+func TestDecodeRejectsEveryDamagedByteAndTruncation(t *testing.T) {
+	book := trainCodebook(t, vector.Cosine, generateRows(5, 0, 200), 30)
+	data := book.Encode()
+	for index := range data {
+		damaged := slices.Clone(data)
+		damaged[index] ^= 1 << (index % 8)
+		_, err := DecodeCodebook(damaged)
+		require.Error(t, err, "byte %d", index)
+		_, err = DecodeCodebook(data[:index])
+		require.Error(t, err, "size %d", index)
+	}
+}
+
+// FuzzDecodeCodebook appends a valid checksum. Any codebook that is accepted must keep the promises of a trained one.
+func FuzzDecodeCodebook(f *testing.F) {
+	for _, metric := range metrics {
+		data := trainCodebook(f, metric, generateRows(2, 0, 10), 3).Encode()
+		f.Add(data[:len(data)-checksumSize])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		data = binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.Checksum(data, checksumTable))
+		book, err := DecodeCodebook(data)
+		if err != nil {
+			return
+		}
+		require.Equal(t, data, book.Encode())
+		requireInvariants(t, book, getExtremeVectors(book.Space()))
+	})
+}
+
+// hashResults covers every output for rows that are the same on every architecture.
+func hashResults(book *Codebook) uint32 {
+	generator, rows := rand.NewPCG(1, 2), make([][]float32, 40)
+	for index := range rows {
+		for range book.Space().Dimension {
+			rows[index] = append(rows[index], float32(int16(generator.Uint64()))/float32(int64(1)<<index))
+		}
+	}
+	index, hash := buildIndex(book, rows), crc32.NewIEEE()
+	for _, row := range rows {
+		results := computeResults(index, book, row)
+		values := []any{results.list, results.entry, results.probes}
+		for _, estimate := range results.estimates {
+			values = append(values, estimate.distance)
+		}
+		for _, value := range values {
+			_ = binary.Write(hash, binary.LittleEndian, value)
+		}
+	}
+	return hash.Sum32()
+}
+
+// Stored entries are valid only while EncodeRow gives the same bits, so a change of these hashes needs a new format version.
+func TestStoredCodebooksGiveTheSameResults(t *testing.T) {
+	for name, expected := range map[string]uint32{"l2-5": 0xf21ded7a, "cosine-40": 0x11a4a485, "dot-40": 0x48f5bbed, "dot-260": 0x1c009145} {
+		data, err := os.ReadFile("testdata/" + name + ".codebook")
+		require.NoError(t, err)
+		book, err := DecodeCodebook(data)
+		require.NoError(t, err)
+		for _, kernel := range supportedKernels {
+			require.Equal(t, expected, hashResults(decodeWithKernel(t, book, kernel)), "%s on the %s kernel", name, kernel.name)
+		}
+	}
+}

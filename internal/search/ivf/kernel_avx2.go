@@ -1,0 +1,261 @@
+//go:build goexperiment.simd && amd64 && !go1.27
+
+package ivf
+
+import (
+	"math"
+	"math/bits"
+	"simd/archsimd"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+)
+
+// octet is the eight components that one AVX2 register holds.
+type octet = [8]float32
+
+// nibbleTables holds the entries of the low and then of the high nibbles of four code bytes, which are one line of a block.
+type nibbleTables [2][4][16]byte
+
+func detectSIMDKernels() []*kernel {
+	if !archsimd.X86.AVX2() {
+		return nil
+	}
+	avx2 := kernel{
+		name: "avx2", combine: combineAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
+		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
+		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanBlocks: scanBlocksAVX2,
+		countAtMost: countAtMostAVX2, appendIndexesInRange: appendIndexesInRangeAVX2,
+	}
+	if !archsimd.X86.AVX512() {
+		return []*kernel{&avx2}
+	}
+	avx512 := avx2
+	avx512.name, avx512.computeOffsetDot, avx512.scanBlocks = "avx512", computeOffsetDotAVX512, scanBlocksAVX512
+	avx512.countAtMost, avx512.appendIndexesInRange = countAtMostAVX512, appendIndexesInRangeAVX512
+	return []*kernel{&avx512, &avx2}
+}
+
+func multiplyOctets(left, right *octet) archsimd.Float32x8 {
+	return archsimd.LoadFloat32x8(left).Mul(archsimd.LoadFloat32x8(right))
+}
+
+func combineAVX2(output, left, right []float32, leftWeight, rightWeight float32) {
+	outputs := cast.Slice[octet](output)
+	lefts, rights := cast.Slice[octet](left)[:len(outputs)], cast.Slice[octet](right)[:len(outputs)]
+	leftWeights, rightWeights := archsimd.BroadcastFloat32x8(leftWeight), archsimd.BroadcastFloat32x8(rightWeight)
+	for index := range outputs {
+		archsimd.LoadFloat32x8(&lefts[index]).Mul(leftWeights).Add(archsimd.LoadFloat32x8(&rights[index]).Mul(rightWeights)).Store(&outputs[index])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func computeDotAVX2(left, right []float32) float32 {
+	lefts := cast.Slice[[4]octet](left)
+	rights := cast.Slice[[4]octet](right)[:len(lefts)]
+	var sum0, sum1, sum2, sum3 archsimd.Float32x8
+	for index := range lefts {
+		a, b := &lefts[index], &rights[index]
+		sum0, sum1 = sum0.Add(multiplyOctets(&a[0], &b[0])), sum1.Add(multiplyOctets(&a[1], &b[1]))
+		sum2, sum3 = sum2.Add(multiplyOctets(&a[2], &b[2])), sum3.Add(multiplyOctets(&a[3], &b[3]))
+	}
+	var sums octet
+	sum0.Add(sum1).Add(sum2.Add(sum3)).Store(&sums)
+	archsimd.ClearAVXUpperBits()
+	return addOctet(&sums)
+}
+
+func applyButterfliesAVX2(output, input, signs []float32) {
+	outputs := cast.Slice[[4]octet](output)
+	count, inputs, weights := len(outputs), cast.Slice[octet](input), cast.Slice[octet](signs)[:len(input)/8]
+	for index := range outputs {
+		a, b := multiplyOctets(&inputs[index], &weights[index]), multiplyOctets(&inputs[count+index], &weights[count+index])
+		c, d := multiplyOctets(&inputs[2*count+index], &weights[2*count+index]), multiplyOctets(&inputs[3*count+index], &weights[3*count+index])
+		a, b, c, d = a.Add(b), a.Sub(b), c.Add(d), c.Sub(d)
+		first, second, third, fourth := a.Add(c).AsInt32x8(), b.Add(d).AsInt32x8(), a.Sub(c).AsInt32x8(), b.Sub(d).AsInt32x8()
+		evenLow, evenHigh := first.InterleaveLoGrouped(third), first.InterleaveHiGrouped(third)
+		oddLow, oddHigh := second.InterleaveLoGrouped(fourth), second.InterleaveHiGrouped(fourth)
+		first, second = evenLow.InterleaveLoGrouped(oddLow), evenLow.InterleaveHiGrouped(oddLow)
+		third, fourth = evenHigh.InterleaveLoGrouped(oddHigh), evenHigh.InterleaveHiGrouped(oddHigh)
+		results := &outputs[index]
+		first.Select128FromPair(0, 2, second).AsFloat32x8().Store(&results[0])
+		third.Select128FromPair(0, 2, fourth).AsFloat32x8().Store(&results[1])
+		first.Select128FromPair(1, 3, second).AsFloat32x8().Store(&results[2])
+		third.Select128FromPair(1, 3, fourth).AsFloat32x8().Store(&results[3])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// packedPairOrder undoes the interleaving of a pack instruction, which works on each half of a register.
+var packedPairOrder = [8]uint32{0, 1, 4, 5, 2, 3, 6, 7}
+
+func roundValuesAVX2(output []int16, values []float32, multiplier float32) {
+	outputs := cast.Slice[[8]int32](output)
+	inputs := cast.Slice[[2]octet](values)[:len(outputs)]
+	multipliers, order := archsimd.BroadcastFloat32x8(multiplier), archsimd.LoadUint32x8(&packedPairOrder)
+	for index := range outputs {
+		low := archsimd.LoadFloat32x8(&inputs[index][0]).Mul(multipliers).RoundToEven().ConvertToInt32()
+		high := archsimd.LoadFloat32x8(&inputs[index][1]).Mul(multipliers).RoundToEven().ConvertToInt32()
+		low.SaturateToInt16ConcatGrouped(high).AsInt32x8().Permute(order).Store(&outputs[index])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func addOffsetAVX2(values []float32, offset []int8, scale float32) {
+	sums := cast.Slice[[2]octet](values)
+	offsets, scales := cast.Slice[[16]int8](offset)[:len(sums)], archsimd.BroadcastFloat32x8(scale)
+	for index := range sums {
+		words, sum := archsimd.LoadInt8x16(&offsets[index]).ExtendToInt16(), &sums[index]
+		words.GetLo().ExtendToInt32().ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x8(&sum[0])).Store(&sum[0])
+		words.GetHi().ExtendToInt32().ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x8(&sum[1])).Store(&sum[1])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func addFixedPointAVX2(sums []float32, values []int16, scale float32) {
+	outputs := cast.Slice[octet](sums)
+	inputs, scales := cast.Slice[[8]int16](values)[:len(outputs)], archsimd.BroadcastFloat32x8(scale)
+	for index := range outputs {
+		archsimd.LoadInt16x8(&inputs[index]).ExtendToInt32().ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x8(&outputs[index])).Store(&outputs[index])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func addIntegerLanes(lanes archsimd.Int32x8) int32 {
+	half := lanes.GetLo().Add(lanes.GetHi())
+	half = half.Add(half.PermuteScalars(2, 3, 0, 1))
+	return half.GetElem(0) + half.GetElem(1)
+}
+
+func computeOffsetDotAVX2(values []int16, offset []int8) int32 {
+	lefts := cast.Slice[[2][16]int16](values)
+	rights := cast.Slice[[2][16]int8](offset)[:len(lefts)]
+	var sum0, sum1 archsimd.Int32x8
+	for index := range lefts {
+		left, right := &lefts[index], &rights[index]
+		sum0 = sum0.Add(archsimd.LoadInt8x16(&right[0]).ExtendToInt16().DotProductPairs(archsimd.LoadInt16x16(&left[0])))
+		sum1 = sum1.Add(archsimd.LoadInt8x16(&right[1]).ExtendToInt16().DotProductPairs(archsimd.LoadInt16x16(&left[1])))
+	}
+	sum := addIntegerLanes(sum0.Add(sum1))
+	archsimd.ClearAVXUpperBits()
+	return sum
+}
+
+func encodeLevelsAVX2(code []byte, levels, values []float32, multiplier float32) {
+	inputs := cast.Slice[octet](values)
+	outputs, bitCount := cast.Slice[octet](levels)[:len(inputs)], len(code)/len(inputs)
+	middle := float32(int32(1) << (bitCount - 1))
+	multipliers, middles := archsimd.BroadcastFloat32x8(multiplier), archsimd.BroadcastFloat32x8(middle)
+	maxLevels, zeros := archsimd.BroadcastInt32x8(1<<bitCount-1), archsimd.Int32x8{}
+	for plane := range bitCount {
+		planeBits, planeCode := archsimd.BroadcastInt32x8(1<<plane), code[plane*len(inputs):][:len(inputs)]
+		for index := range inputs {
+			level := archsimd.LoadFloat32x8(&inputs[index]).Mul(multipliers).Add(middles).ConvertToInt32().Min(maxLevels).Max(zeros)
+			level.Add(level).Sub(maxLevels).ConvertToFloat32().Store(&outputs[index])
+			planeCode[index] = level.And(planeBits).Equal(planeBits).ToBits()
+		}
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// highBitSigns holds the signs of the third and fourth component of a nibble, by the nibble's two high bits.
+var highBitSigns = [2]octet{{-1, 1, -1, 1, -1, 1, -1, 1}, {-1, -1, 1, 1, -1, -1, 1, 1}}
+
+// fillTableAVX2 computes one nibble in each half of a register. Its high bits select a lane, and its low bits a byte of that lane.
+func fillTableAVX2(table []byte, values []float32, multiplier float32) {
+	inputs, tables := cast.Slice[octet](values), cast.Slice[nibbleTables](table)
+	multipliers, middles := archsimd.BroadcastFloat32x8(multiplier), archsimd.BroadcastFloat32x8(tableMean+0.5)
+	thirdSigns, fourthSigns := archsimd.LoadFloat32x8(&highBitSigns[0]), archsimd.LoadFloat32x8(&highBitSigns[1])
+	maxEntries, zeros := archsimd.BroadcastInt16x16(maxTableEntry), archsimd.Int16x16{}
+	for index := range inputs {
+		scaled := archsimd.LoadFloat32x8(&inputs[index]).Mul(multipliers).AsInt32x8()
+		a, b := scaled.PermuteScalarsGrouped(0, 0, 0, 0).AsFloat32x8(), scaled.PermuteScalarsGrouped(1, 1, 1, 1).AsFloat32x8()
+		c, d := scaled.PermuteScalarsGrouped(2, 2, 2, 2).AsFloat32x8(), scaled.PermuteScalarsGrouped(3, 3, 3, 3).AsFloat32x8()
+		highSums, sum, difference := c.Mul(thirdSigns).Add(d.Mul(fourthSigns)).Add(middles), a.Add(b), a.Sub(b)
+		even := highSums.Sub(sum).ConvertToInt32().SaturateToInt16ConcatGrouped(highSums.Sub(difference).ConvertToInt32()).Min(maxEntries).Max(zeros)
+		odd := highSums.Add(difference).ConvertToInt32().SaturateToInt16ConcatGrouped(highSums.Add(sum).ConvertToInt32()).Min(maxEntries).Max(zeros)
+		pairs := even.Or(odd.ShiftAllLeft(8))
+		entries := pairs.InterleaveLoGrouped(pairs.AsInt32x8().PermuteScalarsGrouped(2, 3, 2, 3).AsInt16x16()).AsUint8x32()
+		line := &tables[index/4]
+		entries.GetLo().Store(&line[0][index&3])
+		entries.GetHi().Store(&line[1][index&3])
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+// A scan shifts right by taking the high half of a product with these factors. ShiftAllRight would load its count
+// with an SSE instruction, which Intel CPUs run slowly between AVX instructions.
+const (
+	nibbleShiftFactor = 1 << (16 - 4)
+	byteShiftFactor   = 1 << (16 - 8)
+)
+
+func lookUpHalfLine(codes archsimd.Uint8x32, lowTable, highTable *[32]byte, nibbleMask archsimd.Uint8x32, nibbleShift archsimd.Uint16x16) archsimd.Uint8x32 {
+	highNibbles := codes.AsUint16x16().MulHigh(nibbleShift).AsUint8x32().And(nibbleMask)
+	return archsimd.LoadUint8x32(lowTable).PermuteOrZeroGrouped(codes.And(nibbleMask).AsInt8x32()).
+		Add(archsimd.LoadUint8x32(highTable).PermuteOrZeroGrouped(highNibbles.AsInt8x32()))
+}
+
+// separateRows turns the two accumulators of a scan into the sums of rows 0 to 7 and 8 to 15. Each uint16 of words
+// holds the sum of an even row plus 256 times that of the next row, which odd holds alone.
+func separateRows(words, odd archsimd.Uint16x16) (low, high archsimd.Uint16x8) {
+	even := words.Sub(odd.ShiftAllLeft(8))
+	evenRows, oddRows := even.GetLo().Add(even.GetHi()), odd.GetLo().Add(odd.GetHi())
+	return evenRows.InterleaveLo(oddRows), evenRows.InterleaveHi(oddRows)
+}
+
+//go:norace
+func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms) {
+	tables, outputs := cast.Slice[[4][32]byte](table), cast.Slice[[2]octet](estimates)
+	lines, nibbleMask := cast.Slice[[2][32]byte](blocks), archsimd.BroadcastUint8x32(15)
+	nibbleShift, byteShift := archsimd.BroadcastUint16x16(nibbleShiftFactor), archsimd.BroadcastUint16x16(byteShiftFactor)
+	maxValues, minValues := archsimd.BroadcastFloat32x8(math.MaxFloat32), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
+	for block := range outputs {
+		factors, codeLines := cast.Pointer[[2][2]octet](&lines[0]), lines[blockHeaderSize/lineSize:][:len(tables)]
+		var words, odd archsimd.Uint16x16
+		for index := range tables {
+			entries, codes := &tables[index], &codeLines[index]
+			sums := lookUpHalfLine(archsimd.LoadUint8x32(&codes[0]), &entries[0], &entries[2], nibbleMask, nibbleShift).
+				Add(lookUpHalfLine(archsimd.LoadUint8x32(&codes[1]), &entries[1], &entries[3], nibbleMask, nibbleShift)).AsUint16x16()
+			words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
+		}
+		low, high := separateRows(words, odd)
+		zeroSums, steps := archsimd.BroadcastFloat32x8(terms.zeroSum), archsimd.BroadcastFloat32x8(terms.step)
+		weights, units, bases := archsimd.BroadcastFloat32x8(terms.weight), archsimd.BroadcastFloat32x8(terms.unit), archsimd.BroadcastFloat32x8(terms.base)
+		low.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Mul(archsimd.LoadFloat32x8(&factors[0][0])).
+			Add(archsimd.LoadFloat32x8(&factors[1][0]).Mul(weights)).Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block][0])
+		high.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Mul(archsimd.LoadFloat32x8(&factors[0][1])).
+			Add(archsimd.LoadFloat32x8(&factors[1][1]).Mul(weights)).Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block][1])
+		lines = lines[blockHeaderSize/lineSize+len(tables):]
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func countAtMostAVX2(values []float32, limit float32) int {
+	pairs, limits := cast.Slice[[2]octet](values), archsimd.BroadcastFloat32x8(limit)
+	var low, high archsimd.Int32x8
+	for index := range pairs {
+		low = low.Sub(archsimd.LoadFloat32x8(&pairs[index][0]).LessEqual(limits).ToInt32x8())
+		high = high.Sub(archsimd.LoadFloat32x8(&pairs[index][1]).LessEqual(limits).ToInt32x8())
+	}
+	count := addIntegerLanes(low.Add(high))
+	archsimd.ClearAVXUpperBits()
+	return int(count)
+}
+
+func appendSetBits(indexes []uint32, mask uint32, start int) []uint32 {
+	for ; mask != 0; mask &= mask - 1 {
+		indexes = append(indexes, uint32(start+bits.TrailingZeros32(mask)))
+	}
+	return indexes
+}
+
+func appendIndexesInRangeAVX2(indexes []uint32, values []float32, low, high float32) []uint32 {
+	pairs, lows, highs := cast.Slice[[2]octet](values), archsimd.BroadcastFloat32x8(low), archsimd.BroadcastFloat32x8(high)
+	for index := range pairs {
+		first, second := archsimd.LoadFloat32x8(&pairs[index][0]), archsimd.LoadFloat32x8(&pairs[index][1])
+		mask := uint32(first.Greater(lows).ToBits()&first.LessEqual(highs).ToBits()) | uint32(second.Greater(lows).ToBits()&second.LessEqual(highs).ToBits())<<8
+		indexes = appendSetBits(indexes, mask, 16*index)
+	}
+	archsimd.ClearAVXUpperBits()
+	return appendIndexesFrom(indexes, values, 16*len(pairs), low, high)
+}

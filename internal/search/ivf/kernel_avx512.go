@@ -1,0 +1,73 @@
+//go:build goexperiment.simd && amd64 && !go1.27
+
+package ivf
+
+import (
+	"math"
+	"math/bits"
+	"simd/archsimd"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+)
+
+func computeOffsetDotAVX512(values []int16, offset []int8) int32 {
+	lefts := cast.Slice[[32]int16](values)
+	rights := cast.Slice[[32]int8](offset)[:len(lefts)]
+	var sums archsimd.Int32x16
+	for index := range lefts {
+		sums = sums.Add(archsimd.LoadInt8x32(&rights[index]).ExtendToInt16().DotProductPairs(archsimd.LoadInt16x32(&lefts[index])))
+	}
+	sum := addIntegerLanes(sums.GetLo().Add(sums.GetHi()))
+	archsimd.ClearAVXUpperBits()
+	return sum
+}
+
+func lookUpLine(codes archsimd.Uint8x64, tables *[2][lineSize]byte, nibbleMask archsimd.Uint8x64, nibbleShift archsimd.Uint16x32) archsimd.Uint8x64 {
+	highNibbles := codes.AsUint16x32().MulHigh(nibbleShift).AsUint8x64().And(nibbleMask)
+	return archsimd.LoadUint8x64(&tables[0]).PermuteOrZeroGrouped(codes.And(nibbleMask).AsInt8x64()).
+		Add(archsimd.LoadUint8x64(&tables[1]).PermuteOrZeroGrouped(highNibbles.AsInt8x64()))
+}
+
+//go:norace
+func scanBlocksAVX512(estimates []float32, blocks, table []byte, terms *scanTerms) {
+	tables, outputs := cast.Slice[[2][2][lineSize]byte](table), cast.Slice[[BlockRowCount]float32](estimates)
+	linePairs, nibbleMask := cast.Slice[[2][lineSize]byte](blocks), archsimd.BroadcastUint8x64(15)
+	nibbleShift, byteShift := archsimd.BroadcastUint16x32(nibbleShiftFactor), archsimd.BroadcastUint16x32(byteShiftFactor)
+	maxValues, minValues := archsimd.BroadcastFloat32x16(math.MaxFloat32), archsimd.BroadcastFloat32x16(-math.MaxFloat32)
+	for block := range outputs {
+		factors, codePairs := cast.Pointer[[2][BlockRowCount]float32](&linePairs[0]), linePairs[1:][:len(tables)]
+		var words, odd archsimd.Uint16x32
+		for index := range tables {
+			entries, codes := &tables[index], &codePairs[index]
+			sums := lookUpLine(archsimd.LoadUint8x64(&codes[0]), &entries[0], nibbleMask, nibbleShift).
+				Add(lookUpLine(archsimd.LoadUint8x64(&codes[1]), &entries[1], nibbleMask, nibbleShift)).AsUint16x32()
+			words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
+		}
+		low, high := separateRows(words.GetLo().Add(words.GetHi()), odd.GetLo().Add(odd.GetHi()))
+		archsimd.Uint16x16{}.SetLo(low).SetHi(high).ExtendToUint32().AsInt32x16().ConvertToFloat32().
+			Sub(archsimd.BroadcastFloat32x16(terms.zeroSum)).Mul(archsimd.BroadcastFloat32x16(terms.step)).Mul(archsimd.LoadFloat32x16(&factors[0])).
+			Add(archsimd.LoadFloat32x16(&factors[1]).Mul(archsimd.BroadcastFloat32x16(terms.weight))).
+			Mul(archsimd.BroadcastFloat32x16(terms.unit)).Add(archsimd.BroadcastFloat32x16(terms.base)).Min(maxValues).Max(minValues).Store(&outputs[block])
+		linePairs = linePairs[1+len(tables):]
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func countAtMostAVX512(values []float32, limit float32) (count int) {
+	rows, limits := cast.Slice[[16]float32](values), archsimd.BroadcastFloat32x16(limit)
+	for index := range rows {
+		count += bits.OnesCount16(archsimd.LoadFloat32x16(&rows[index]).LessEqual(limits).ToBits())
+	}
+	archsimd.ClearAVXUpperBits()
+	return count
+}
+
+func appendIndexesInRangeAVX512(indexes []uint32, values []float32, low, high float32) []uint32 {
+	rows, lows, highs := cast.Slice[[16]float32](values), archsimd.BroadcastFloat32x16(low), archsimd.BroadcastFloat32x16(high)
+	for index := range rows {
+		row := archsimd.LoadFloat32x16(&rows[index])
+		indexes = appendSetBits(indexes, uint32(row.Greater(lows).ToBits()&row.LessEqual(highs).ToBits()), 16*index)
+	}
+	archsimd.ClearAVXUpperBits()
+	return appendIndexesFrom(indexes, values, 16*len(rows), low, high)
+}

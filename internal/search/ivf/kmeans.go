@@ -1,0 +1,226 @@
+package ivf
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
+)
+
+const (
+	iterationCount = 10
+	// settlingIterationCount is the number of final iterations in which no cluster is split.
+	settlingIterationCount = 3
+	// A cluster is dissolved in order to split one that has more than maxSizeRatio times its rows.
+	maxSizeRatio = 3
+	// A row's weight in its centroid falls once its squared distance exceeds outlierRatio times the cluster's median.
+	outlierRatio = 9
+)
+
+// member is a sample row with its squared distance from the centroid of its cluster.
+type member struct {
+	*sampleRow
+	squaredDistance float64
+}
+
+// cluster is a future node.
+type cluster struct {
+	node
+	offset []int8
+	// plainRadius is the radius with outliers at their full weight.
+	plainRadius float32
+	members     []member
+}
+
+// clustering runs k-means below one parent.
+type clustering struct {
+	parent      []float32
+	clusters    []cluster
+	workerCount int
+}
+
+// runBatches calls work for consecutive ranges of the indexes below count, on up to workerCount goroutines.
+// A single worker is the caller. Several run at a low priority, because a training is background work.
+func runBatches(ctx context.Context, workerCount, count, batchSize int, work func(start, end int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var nextBatch atomic.Int64
+	runWorker := func() error {
+		for ctx.Err() == nil {
+			start := int(nextBatch.Add(1)-1) * batchSize
+			if start >= count {
+				return nil
+			}
+			if err := work(start, min(start+batchSize, count)); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	}
+	if workerCount = min(workerCount, (count+batchSize-1)/batchSize); workerCount <= 1 {
+		return cmp.Or(runWorker(), group.Wait())
+	}
+	for range workerCount {
+		group.Go(func() error {
+			processors.LowerThreadPriority()
+			return runWorker()
+		})
+	}
+	return group.Wait()
+}
+
+// trainClusters returns up to count clusters of rows, which are in random order. None is empty.
+func trainClusters(ctx context.Context, workerCount int, parent []float32, rows []member, count int) (*clustering, error) {
+	c := &clustering{parent, make([]cluster, min(count, len(rows))), workerCount}
+	centroid := make([]float32, len(parent))
+	for index := range c.clusters {
+		clear(centroid)
+		rows[index].addTo(centroid, 1)
+		c.clusters[index].offset = make([]int8, len(parent))
+		c.clusters[index].setCentroid(centroid, parent)
+	}
+	for iteration := range iterationCount {
+		if err := c.assignRows(ctx, rows); err != nil {
+			return nil, err
+		}
+		if err := c.updateCentroids(ctx); err != nil {
+			return nil, err
+		}
+		if iteration < iterationCount-settlingIterationCount {
+			c.balanceClusters(iteration)
+		}
+	}
+	c.dropEmptyClusters()
+	return c, nil
+}
+
+func (c *clustering) dropEmptyClusters() {
+	c.clusters = slices.DeleteFunc(c.clusters, func(cluster cluster) bool { return len(cluster.members) == 0 })
+}
+
+// nearestFinder returns the index of a row's cluster.
+type nearestFinder func(row member) (nearest int, squaredDistance float64)
+
+// assignMembers replaces the members of clusters, and keeps the order of the rows.
+func assignMembers(ctx context.Context, workerCount int, clusters []*cluster, rows []member, newFinder func() nearestFinder) error {
+	nearest, distances := make([]int, len(rows)), make([]float64, len(rows))
+	err := runBatches(ctx, workerCount, len(rows), 2048, func(start, end int) error {
+		findNearest := newFinder()
+		for index := start; index < end; index++ {
+			nearest[index], distances[index] = findNearest(rows[index])
+		}
+		return nil
+	})
+	for _, cluster := range clusters {
+		cluster.members = cluster.members[:0]
+	}
+	for index, row := range rows {
+		cluster := clusters[nearest[index]]
+		cluster.members = append(cluster.members, member{row.sampleRow, distances[index]})
+	}
+	return err
+}
+
+func (c *clustering) appendClusters(clusters []*cluster) []*cluster {
+	for index := range c.clusters {
+		clusters = append(clusters, &c.clusters[index])
+	}
+	return clusters
+}
+
+func (c *clustering) assignRows(ctx context.Context, rows []member) error {
+	return assignMembers(ctx, c.workerCount, c.appendClusters(nil), rows, func() nearestFinder { return c.findNearest })
+}
+
+func (c *clustering) updateCentroids(ctx context.Context) error {
+	return runBatches(ctx, c.workerCount, len(c.clusters), 16, func(start, end int) error {
+		for index := start; index < end; index++ {
+			c.clusters[index].updateCentroid(c.parent)
+		}
+		return nil
+	})
+}
+
+// findNearest takes a row with its squared distance from the parent.
+func (c *clustering) findNearest(row member) (nearest int, squaredDistance float64) {
+	bestScore := math.Inf(1)
+	for index := range c.clusters {
+		cluster := &c.clusters[index]
+		dot := activeKernel.computeOffsetDot(row.values, cluster.offset)
+		if score := cluster.biases[distanceObjective] - 2*row.unit*float64(cluster.scale)*float64(dot); score < bestScore {
+			nearest, bestScore = index, score
+		}
+	}
+	return nearest, max(0, row.squaredDistance+bestScore)
+}
+
+// setCentroid quantizes centroid, which it overwrites.
+func (c *cluster) setCentroid(centroid, parent []float32) {
+	activeKernel.combine(centroid, centroid, parent, 1, -1)
+	c.scale = max(getMaxMagnitude(centroid), minWorkingNorm) / math.MaxInt8
+	inverseScale := 1 / c.scale
+	for index, value := range centroid {
+		c.offset[index] = int8(math.Float32bits(value*inverseScale + roundingBias))
+	}
+	clear(centroid)
+	activeKernel.addOffset(centroid, c.offset, c.scale)
+	c.biases[distanceObjective] = activeKernel.computeDistanceBias(centroid, parent)
+}
+
+func (c *cluster) getCentroid(parent []float32) []float32 {
+	centroid := slices.Clone(parent)
+	activeKernel.addOffset(centroid, c.offset, c.scale)
+	return centroid
+}
+
+// updateCentroid moves the centroid to the weighted mean of the members, and sets the radius.
+func (c *cluster) updateCentroid(parent []float32) {
+	if len(c.members) == 0 {
+		return
+	}
+	distances := make([]float64, len(c.members))
+	for index, row := range c.members {
+		distances[index] = row.squaredDistance
+	}
+	// The upper median keeps a cluster of two rows from staying at the one that seeded it.
+	limit := outlierRatio * selectQuantile(distances, 0.5+0.5/float64(len(distances)))
+	sum, weightSum, distanceSum, plainSum := make([]float32, len(parent)), 0.0, 0.0, 0.0
+	for _, row := range c.members {
+		weight := 1.0
+		if row.squaredDistance > limit {
+			weight = limit / row.squaredDistance
+		}
+		row.addTo(sum, weight)
+		weightSum, distanceSum = weightSum+weight, distanceSum+weight*row.squaredDistance
+		plainSum += row.squaredDistance
+	}
+	activeKernel.combine(sum, sum, sum, float32(1/weightSum), 0)
+	c.setCentroid(sum, parent)
+	c.radius = float32(math.Sqrt(distanceSum / weightSum))
+	c.plainRadius = float32(math.Sqrt(plainSum / float64(len(c.members))))
+}
+
+// balanceClusters dissolves small clusters, and splits large ones by a plane through their centroids.
+func (c *clustering) balanceClusters(iteration int) {
+	slices.SortStableFunc(c.clusters, func(left, right cluster) int { return cmp.Compare(len(left.members), len(right.members)) })
+	for index := range len(c.clusters) / 2 {
+		small, large := &c.clusters[index], &c.clusters[len(c.clusters)-1-index]
+		if len(large.members) <= max(1, maxSizeRatio*len(small.members)) {
+			return
+		}
+		row, centroid := large.members[len(large.members)-1-iteration%len(large.members)], large.getCentroid(c.parent)
+		shift, moved := make([]float32, len(centroid)), make([]float32, len(centroid))
+		row.addTo(shift, 1)
+		activeKernel.combine(shift, shift, centroid, 1, -1)
+		length := float32(math.Sqrt(float64(activeKernel.computeDot(shift, shift))))
+		weight := large.radius / 4 / max(length, large.radius, minWorkingNorm)
+		activeKernel.combine(moved, centroid, shift, 1, weight)
+		small.setCentroid(moved, c.parent)
+		activeKernel.combine(moved, centroid, shift, 1, -weight)
+		large.setCentroid(moved, c.parent)
+	}
+}

@@ -1,0 +1,167 @@
+package ivf
+
+import (
+	"math"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+)
+
+// round is the extent of a search of the tree. Every count includes the earlier rounds.
+type round struct{ scoredGroupCount, groupCount, scoredListCount, listCount int }
+
+// assignmentRound is the only round of an assignment. Stored entries depend on it, so it is a part of the format.
+var assignmentRound = round{12, 8, 6, 1}
+
+// getNextRound grows geometrically, so that the cost is proportional to the number of lists that a caller asks for.
+func getNextRound(previous round) round {
+	listCount := previous.listCount + max(16, previous.listCount/3)
+	groupCount := 16 + listCount/3
+	return round{groupCount + groupCount/6 + 4, groupCount, listCount + listCount/6 + 4, listCount}
+}
+
+// router orders the lists for a scorer. Its rounds are fixed, so the order does not depend on how much of it is read.
+type router struct {
+	*scorer
+	// isAssigning is set for a router that finds only the nearest list.
+	isAssigning   bool
+	groups, lists frontier
+	round         round
+	indexes       []uint32
+}
+
+// scoredNode is a node with its score.
+type scoredNode struct {
+	index uint32
+	score float64
+}
+
+// frontier holds the nodes of one level whose parents have been expanded. A node is estimated, then scored, then accepted.
+type frontier struct {
+	// estimates has an element for each row of the expanded blocks. It is NaN for padding and for scored nodes.
+	estimates []float32
+	// blocks holds the first node of each expanded block, with the score of its parent.
+	blocks []scoredNode
+	scored []scoredNode
+	// waiting holds a sort key for each scored node that is not accepted: its rank in the high half, and its index in scored.
+	waiting  []uint64
+	accepted []scoredNode
+	// errorSum adds the rank less the estimate of each scored node.
+	errorSum float64
+}
+
+func (f *frontier) reset() {
+	*f = frontier{f.estimates[:0], f.blocks[:0], f.scored[:0], f.waiting[:0], f.accepted[:0], 0}
+}
+
+// reset must follow each change of the scorer's vector.
+func (r *router) reset() {
+	r.groups.reset()
+	r.lists.reset()
+	r.round = round{}
+}
+
+// getLists returns the first count lists, or all lists.
+func (r *router) getLists(count int) []scoredNode {
+	count = min(count, r.book.ListCount())
+	for len(r.lists.accepted) < count {
+		r.runRound()
+	}
+	return r.lists.accepted[:count]
+}
+
+func (r *router) runRound() {
+	if r.round == (round{}) {
+		r.expandNode(&r.groups, scoredNode{0, r.rootScore})
+	}
+	if r.round = getNextRound(r.round); r.isAssigning {
+		r.round = assignmentRound
+	}
+	r.scoreBestNodes(&r.groups, r.round.scoredGroupCount)
+	r.scoreUncertainGroups()
+	groups := r.groups.acceptNodes(r.round.groupCount)
+	for _, group := range groups {
+		TouchLines(r.getChildBlocks(group.index))
+	}
+	for _, group := range groups {
+		r.expandNode(&r.lists, group)
+	}
+	r.scoreBestNodes(&r.lists, r.round.scoredListCount)
+	r.lists.acceptNodes(r.round.listCount)
+}
+
+func (r *router) getChildBlocks(parent uint32) []byte {
+	children, blockSize := r.book.children[parent], r.book.BlockSize()
+	return r.book.childBlocks[r.objective][children.firstBlock*blockSize:][:getBlockCount(children.nodeCount)*blockSize]
+}
+
+// expandNode adds the estimates of the children of parent to f.
+func (r *router) expandNode(f *frontier, parent scoredNode) {
+	children, start := r.book.children[parent.index], len(f.estimates)
+	for first := 0; first < children.nodeCount; first += BlockRowCount {
+		f.blocks = append(f.blocks, scoredNode{uint32(children.firstNode + first), parent.score})
+	}
+	end := len(f.blocks) * BlockRowCount
+	f.estimates = slices.Grow(f.estimates, end-start)[:end]
+	estimates := f.estimates[start:]
+	r.estimateBlocks(parent.index, float32(parent.score), 1, r.getChildBlocks(parent.index), estimates)
+	r.book.kernel.combine(estimates, estimates, r.book.rankTerms[children.firstBlock*BlockRowCount:], 1, r.getRankWeight())
+}
+
+func (r *router) getRankWeight() float32 {
+	if r.isAssigning {
+		return 0
+	}
+	return r.rankWeight
+}
+
+// scoreBestNodes scores the nodes with the best estimates until at least scoredCount are scored.
+func (r *router) scoreBestNodes(f *frontier, scoredCount int) {
+	r.indexes = r.book.kernel.appendSmallest(r.indexes[:0], f.estimates, scoredCount-len(f.scored))
+	r.scoreNodes(f)
+}
+
+// scoreUncertainGroups scores the groups whose estimates are too imprecise to exclude them from the round. An
+// estimate's error is proportional to the group's distance from the root, so it exceeds the differences among the
+// groups of a cluster that is far from the others. The best estimates are then underestimates, which shows that error.
+func (r *router) scoreUncertainGroups() {
+	f := &r.groups
+	if count := min(r.round.groupCount-len(f.accepted), len(f.waiting)); count > 0 {
+		limit := float64(GetSortKeyValue(uint32(f.waiting[count-1]>>32))) + 2*f.errorSum/float64(len(f.scored))
+		r.indexes = r.book.kernel.appendIndexesInRange(r.indexes[:0], f.estimates, negativeInfinity, float32(limit))
+		r.scoreNodes(f)
+	}
+}
+
+// acceptNodes accepts the best scored nodes until acceptedCount are accepted, and returns them, best first.
+func (f *frontier) acceptNodes(acceptedCount int) []scoredNode {
+	start := len(f.accepted)
+	count := min(acceptedCount-start, len(f.waiting))
+	for _, key := range f.waiting[:count] {
+		f.accepted = append(f.accepted, f.scored[uint32(key)])
+	}
+	f.waiting = slices.Delete(f.waiting, 0, count)
+	return f.accepted[start:]
+}
+
+// scoreNodes scores the nodes whose estimates are at r.indexes, and leaves f.waiting sorted.
+func (r *router) scoreNodes(f *frontier) {
+	if len(r.indexes) == 0 {
+		return
+	}
+	for _, row := range r.indexes {
+		index := f.blocks[row/BlockRowCount].index + row%BlockRowCount
+		TouchLines(cast.Slice[byte](r.book.nodes[index : index+1]))
+		TouchLines(cast.Slice[byte](r.book.getOffset(index)))
+	}
+	for _, row := range r.indexes {
+		block := f.blocks[row/BlockRowCount]
+		index := block.index + row%BlockRowCount
+		score := r.computeScore(index, block.score)
+		rank := float32(score) + float32(r.getRankWeight()*r.book.getRankTerm(index))
+		f.waiting, f.scored = append(f.waiting, uint64(GetSortKey(rank))<<32|uint64(len(f.scored))), append(f.scored, scoredNode{index, score})
+		f.errorSum += float64(rank) - float64(f.estimates[row])
+		f.estimates[row] = float32(math.NaN())
+	}
+	slices.Sort(f.waiting)
+}

@@ -1,0 +1,179 @@
+package ivf
+
+import (
+	"math"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+const (
+	// tableRange is the greatest sum of four signed components that a table represents, in standard deviations of a component.
+	tableRange = 7
+	// Under Dot, the best rows of a node are assumed to lie dotOptimism radii from its centroid in the query's direction.
+	dotOptimism = 0.25
+	// Under Cosine, the centroid of a wide node is near the origin, and so nearer to most queries than any of its rows.
+	// Its rank includes cosineRadiusWeight times its squared radius. That is harmful under L2, where norms can differ.
+	cosineRadiusWeight = 0.4
+)
+
+// table holds, for each four bits of a code, their 16 possible contributions to the code's dot product with one vector.
+type table struct {
+	entries []byte
+	step    float32
+	// weight is the multiple of a centroid from which the query's residual is taken. It is 1 for distanceObjective.
+	weight float32
+}
+
+// scorer computes the scores of nodes, and estimates those of entries, for one working vector.
+type scorer struct {
+	book      *Codebook
+	objective objective
+	// values is the vector. For dotObjective it is the query's direction less a multiple of the center.
+	values, scratch []float32
+	// rankWeight is the weight of getRankTerm in a query's order of the nodes.
+	rankWeight float32
+	rootScore  float64
+	// The collection's distance is distanceUnit*score + distanceOffset.
+	distanceUnit, distanceOffset float64
+
+	fixedValues []int16
+	// dotScale converts the dot product of fixedValues and an offset to a score.
+	dotScale float64
+
+	sharedTable, localTable table
+	// localNode is the node of localTable, or 0. localSquaredNorm is that of the vector's residual from it.
+	localNode        uint32
+	localSquaredNorm float64
+	terms            scanTerms
+}
+
+func (c *Codebook) newScorer(objective objective) *scorer {
+	tableSize := c.getCodeSize() * c.kernel.tableSizePerByte
+	return &scorer{
+		book: c, objective: objective, values: c.newVector(), scratch: c.newVector(), fixedValues: make([]int16, c.componentCount),
+		sharedTable: table{entries: make([]byte, tableSize), weight: 1}, localTable: table{entries: make([]byte, tableSize), weight: 1},
+	}
+}
+
+// setVector takes a vector that passes Space.Validate.
+func (s *scorer) setVector(input []float32) {
+	padVector(s.values, input)
+	if s.objective == dotObjective {
+		s.mapDotQuery()
+	} else {
+		s.mapRow()
+	}
+	s.prepareValues()
+}
+
+// setSampleRow takes a row in the working space.
+func (s *scorer) setSampleRow(row *sampleRow) {
+	clear(s.values)
+	row.addTo(s.values, 1)
+	s.prepareValues()
+}
+
+func (s *scorer) mapRow() {
+	s.book.kernel.normalizeRow(s.values, s.book.space.Metric)
+	unit := s.book.mapRow(s.values, s.scratch)
+	s.distanceUnit = float64(unit * unit * s.book.getDistanceScale())
+}
+
+func (s *scorer) mapDotQuery() {
+	book, norm := s.book, max(computeWideNorm(s.values), minUnit)
+	book.kernel.combine(s.values, s.values, s.values, float32(1/norm), 0)
+	book.rotateVector(s.values, s.scratch)
+	centerDot := float64(book.centerNorm * book.computeDot(s.values, book.axis))
+	// This is the least-squares weight for centroids at a distance of about 1 from the center.
+	s.sharedTable.weight = float32(centerDot / book.getTypicalSquaredNorm())
+	book.kernel.combine(s.values, s.values, book.axis, 1, -s.sharedTable.weight*float32(book.centerNorm))
+	book.scaleAlongAxis(s.values, 1/book.stretch)
+	s.distanceUnit = float64(norm * float64(book.unit))
+	s.distanceOffset = float64(-centerDot * s.distanceUnit)
+}
+
+// prepareValues derives the fixed-point values and the shared table.
+func (s *scorer) prepareValues() {
+	unit, squaredNorm := s.book.kernel.roundToFixedPoint(s.fixedValues, s.values)
+	if s.objective == dotObjective {
+		s.dotScale, s.rankWeight = -unit, float32(-dotOptimism*math.Sqrt(squaredNorm))
+	} else {
+		s.dotScale, s.rootScore = -2*unit, squaredNorm
+	}
+	if s.book.space.Metric == vector.Cosine {
+		s.rankWeight = cosineRadiusWeight
+	}
+	s.fillTable(&s.sharedTable, s.values, squaredNorm)
+	s.localNode = 0
+}
+
+func (s *scorer) fillTable(table *table, values []float32, squaredNorm float64) {
+	book := s.book
+	table.step = float32(book.getDeviation(squaredNorm) * float64(int(tableRange)<<(book.bitCount-1)) / tableMean)
+	planeSize := len(table.entries) / book.bitCount
+	for plane := range book.bitCount {
+		book.kernel.fillTable(table.entries[plane*planeSize:][:planeSize], values, float32(int(1)<<plane)/table.step)
+	}
+}
+
+// computeScore returns the score of the node at index, given that of its parent.
+func (s *scorer) computeScore(index uint32, parentScore float64) float64 {
+	node := &s.book.nodes[index]
+	dot := s.book.kernel.computeOffsetDot(s.fixedValues, s.book.getOffset(index))
+	return parentScore + float64(float64(s.sharedTable.weight)*node.biases[s.objective]) + float64(s.dotScale*float64(node.scale)*float64(dot))
+}
+
+// computePathScore returns the score of the node at index.
+func (s *scorer) computePathScore(index uint32) float64 {
+	if index == 0 {
+		return s.rootScore
+	}
+	return s.computeScore(index, s.computePathScore(s.book.nodes[index].parent))
+}
+
+func (s *scorer) convertScore(score float64) float32 {
+	return saturateFloat32(float64(score*s.distanceUnit) + s.distanceOffset)
+}
+
+// estimateBlocks writes base + unit*(the score of an entry less that of the node at index) for each entry of blocks.
+// base is unit times the node's score, plus any constant for dotObjective.
+func (s *scorer) estimateBlocks(index uint32, base float32, unit float64, blocks []byte, estimates []float32) {
+	book, table := s.book, &s.sharedTable
+	if book.nodes[index].isLocal {
+		table = s.getLocalTable(index)
+		if s.objective == distanceObjective {
+			// A score is a difference of terms that are much larger than this node's radius.
+			base = saturateFloat32(s.localSquaredNorm * unit)
+		}
+	}
+	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, saturateFloat32(unit), base}
+	book.kernel.scanBlocks(estimates[:len(blocks)/book.EntrySize()], blocks, table.entries, &s.terms)
+}
+
+func (s *scorer) getLocalTable(index uint32) *table {
+	if s.localNode != index {
+		s.book.computeCentroid(s.scratch, index)
+		if s.objective == dotObjective {
+			s.localTable.weight = s.subtractProjection(s.scratch)
+		} else {
+			s.book.kernel.combine(s.scratch, s.values, s.scratch, 1, -1)
+		}
+		s.localNode, s.localSquaredNorm = index, s.book.computeDot(s.scratch, s.scratch)
+		s.fillTable(&s.localTable, s.scratch, s.localSquaredNorm)
+	}
+	return &s.localTable
+}
+
+// subtractProjection replaces centroid with the query's residual from the nearest multiple of the centroid, taken
+// from the collection's origin, and returns that multiple.
+func (s *scorer) subtractProjection(centroid []float32) (weight float32) {
+	book := s.book
+	book.convertCentroid(centroid)
+	book.kernel.combine(centroid, centroid, book.axis, 1, float32(book.centerNorm/book.stretch))
+	centerPosition := float64(float64(s.sharedTable.weight) * book.centerNorm / book.stretch)
+	dot := book.computeDot(s.values, centroid) + float64(centerPosition*book.computeDot(book.axis, centroid))
+	weight = float32(dot / max(book.computeDot(centroid, centroid), minWorkingNorm))
+	book.kernel.combine(centroid, s.values, centroid, 1, -weight)
+	book.kernel.combine(centroid, centroid, book.axis, 1, float32(centerPosition))
+	return weight
+}

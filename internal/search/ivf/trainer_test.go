@@ -1,0 +1,55 @@
+package ivf
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+func newFilledTrainer(rows [][]float32, listCount int) *Trainer {
+	trainer := NewTrainer(vector.Space{Dimension: len(rows[0]), Metric: vector.L2}, listCount, 1)
+	for _, row := range rows {
+		trainer.AddRow(row)
+	}
+	return trainer
+}
+
+func TestListsAreBalanced(t *testing.T) {
+	for _, name := range []string{"unit", "separate clusters"} {
+		const listCount = 1500
+		rows := generateDistortedRows(32, 0, 20*listCount, distortions[name])
+		slices.SortFunc(rows, slices.Compare)
+		index := buildIndex(trainCodebook(t, vector.L2, rows, listCount), generateDistortedRows(32, len(rows), len(rows), distortions[name]))
+		require.InEpsilon(t, listCount, index.book.ListCount(), 0.02, name)
+		largest := slices.MaxFunc(index.rows, func(left, right []int) int { return len(left) - len(right) })
+		require.Less(t, len(largest), 4*len(rows)/listCount, name)
+	}
+}
+
+func TestDuplicatesTakeNoLists(t *testing.T) {
+	rows := generateRows(16, 0, 1000)
+	require.InDelta(t, 50, trainCodebook(t, vector.L2, append(slices.Repeat(rows[:1], 20_000), rows...), 50).ListCount(), 2)
+	require.Equal(t, 3, trainCodebook(t, vector.L2, slices.Repeat(rows[:3], 100), 50).ListCount())
+}
+
+func TestTrainingDoesNotDependOnWorkerCount(t *testing.T) {
+	rows := generateRows(16, 0, 5000)
+	expected, err := newFilledTrainer(rows, 200).Train(t.Context(), 1)
+	require.NoError(t, err)
+	actual, err := newFilledTrainer(rows, 200).Train(t.Context(), 5)
+	require.NoError(t, err)
+	require.Equal(t, expected.Encode(), actual.Encode())
+}
+
+func TestTrainFailsWithoutRowsOrAfterCancellation(t *testing.T) {
+	_, err := NewTrainer(vector.Space{Dimension: 2, Metric: vector.L2}, 10, 1).Train(t.Context(), 1)
+	require.ErrorContains(t, err, "0 rows")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = newFilledTrainer(generateRows(16, 0, 100), 10).Train(ctx, 2)
+	require.ErrorIs(t, err, context.Canceled)
+}

@@ -1,0 +1,86 @@
+package vector
+
+import (
+	"encoding/binary"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+)
+
+// sketchEncoder holds the padded vectors with which a block's rows are sketched.
+type sketchEncoder struct {
+	Space
+	centerIndex      int
+	center, residual []componentGroup
+	// The masks exclude the padding.
+	fullMask, prefixMask, suffixMask []componentGroup
+	levels                           []uint8
+}
+
+func (s Space) newSketchEncoder(centerIndex int) *sketchEncoder {
+	groupCount := (s.Dimension + componentGroupSize - 1) / componentGroupSize
+	newVector := func() []componentGroup { return make([]componentGroup, groupCount) }
+	stepCount, prefixStepCount := s.getSketchStepCount(), s.getPrefixStepCount()
+	newMask := func(startStep, endStep int) []componentGroup {
+		mask := cast.Slice[float32](newVector())
+		for offset := 0; offset < s.Dimension; offset += stepCount {
+			for index := offset + startStep; index < min(offset+endStep, s.Dimension); index++ {
+				mask[index] = 1
+			}
+		}
+		return cast.Slice[componentGroup](mask)
+	}
+	return &sketchEncoder{
+		Space: s, centerIndex: centerIndex, residual: newVector(),
+		center:   cast.Slice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, groupCount*componentGroupSize)),
+		fullMask: newMask(0, stepCount), prefixMask: newMask(0, prefixStepCount), suffixMask: newMask(prefixStepCount, stepCount),
+		levels: make([]uint8, stepCount*maxSketchStepSize+componentGroupSize),
+	}
+}
+
+// encodeSketches fills panels from vectors, whose first row starts a panel.
+func (e *sketchEncoder) encodeSketches(panels []sketchLine, vectors []float32) {
+	kernel, stepCount, levelStep, unit := activeSketchKernel, e.getSketchStepCount(), float32(e.getLevelStep()), float32(e.getDeficitUnit())
+	hasPrefix := e.getPrefixStepCount() > 0
+	for ; len(vectors) > 0; panels = panels[sketchHeaderLineCount+stepCount:] {
+		e.Centers.addSample(vectors[:e.Dimension])
+		header := cast.Pointer[sketchHeader](&panels[0])
+		*header = sketchHeader{sketchSummary: sketchSummary{norms: emptyNormRange, residualNorms: emptyNormRange, centerIndex: int32(e.centerIndex)}}
+		for row := range min(sketchRowCount, len(vectors)/e.Dimension) {
+			vectors = vectors[copy(cast.Slice[float32](e.residual)[:e.Dimension], vectors):]
+			clear(cast.Slice[float32](e.residual)[e.Dimension:])
+			norm, residualNorm := kernel.subtractCenter(e.residual, e.center)
+			scale, suffixNorm := 1/max(residualNorm, minSketchNorm), float32(0)
+			if hasPrefix {
+				suffixNorm = scale * kernel.computeNorm(e.residual, e.suffixMask)
+			}
+			kernel.quantize(e.residual, scale/levelStep, e.levels)
+			if norm >= minSketchNorm {
+				header.norms.includeNorm(norm)
+				header.residualNorms.includeNorm(residualNorm)
+				if hasPrefix {
+					header.includePrefix(levelStep*kernel.computeNorm(e.residual, e.prefixMask), suffixNorm)
+				}
+			}
+			column := uint(kernel.getColumn(row))
+			header.slacks[column%2][column/2] = int16(levelStep*kernel.computeNorm(e.residual, e.fullMask)/unit) + 1
+			packLevels(panels[sketchHeaderLineCount:][:stepCount], column, e.levels)
+		}
+	}
+}
+
+// packLevels packs eight steps at a time, so levels needs eight bytes of padding.
+func packLevels(steps []sketchLine, column uint, levels []uint8) {
+	stepCount := len(steps)
+	for column %= sketchRowCount; ; steps, levels = steps[8:], levels[8:] {
+		packed := binary.LittleEndian.Uint64(levels) | binary.LittleEndian.Uint64(levels[stepCount:])<<2 |
+			binary.LittleEndian.Uint64(levels[2*stepCount:])<<4 | binary.LittleEndian.Uint64(levels[3*stepCount:])<<6
+		if len(steps) < 8 {
+			for step := range steps {
+				steps[step][column], packed = uint8(packed), packed>>8
+			}
+			return
+		}
+		steps[0][column], steps[1][column], steps[2][column], steps[3][column] = uint8(packed), uint8(packed>>8), uint8(packed>>16), uint8(packed>>24)
+		steps[4][column], steps[5][column], steps[6][column], steps[7][column] = uint8(packed>>32), uint8(packed>>40), uint8(packed>>48), uint8(packed>>56)
+	}
+}

@@ -1,0 +1,96 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// WriteManifestCopy stores a copy of a committed manifest, or verifies the copy that exists.
+// The error for a damaged copy wraps manifest.ErrMalformed.
+func (s Shard) WriteManifestCopy(ctx context.Context, committed manifest.Manifest) error {
+	key := manifest.GetCopyKey(s.ID, committed.Version)
+	if err := objectstore.CreateFromBytes(ctx, s.Store, key, committed.Encode()); !errors.Is(err, objectstore.ErrExists) {
+		return err
+	}
+	stored, err := s.readManifestCopy(ctx, committed.Version)
+	if err == nil && !slices.Equal(stored.Segments, committed.Segments) {
+		err = fmt.Errorf("%w: %s differs from the committed version", manifest.ErrMalformed, key)
+	}
+	return err
+}
+
+func (s Shard) readManifestCopy(ctx context.Context, version uint64) (manifest.Manifest, error) {
+	key := manifest.GetCopyKey(s.ID, version)
+	data, err := objectstore.ReadAll(ctx, s.Store, key)
+	if err != nil {
+		return manifest.Manifest{}, err
+	}
+	stored, err := manifest.Decode(data)
+	if err != nil {
+		return manifest.Manifest{}, fmt.Errorf("%s: %w", key, err)
+	}
+	return stored, nil
+}
+
+// RecoverSegments returns, from the bucket alone, segments that tile the log through every position
+// that was ever committed: those of the highest manifest copy, then the chain of seals that reaches
+// furthest. If an object shows that later rows are missing, it returns those segments and ErrDamaged.
+func (s Shard) RecoverSegments(ctx context.Context) ([]manifest.Segment, error) {
+	listing, err := s.ListObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var base manifest.Manifest
+	if len(listing.CopyVersions) > 0 {
+		if base, err = s.readManifestCopy(ctx, slices.Max(listing.CopyVersions)); err != nil {
+			return nil, err
+		}
+	}
+	// A seal that starts below the checkpoint, like an output of an earlier epoch, is in base or is garbage.
+	candidates := slices.DeleteFunc(listing.Segments, func(id manifest.SegmentID) bool {
+		return id.End <= base.Checkpoint || id.IsSeal() && id.Start < base.Checkpoint || !id.IsSeal() && id.Epoch < base.Epoch
+	})
+	chain, end, err := s.findLongestChain(ctx, base.Checkpoint, candidates)
+	if err != nil {
+		return nil, err
+	}
+	segments := append(base.Segments, chain...)
+	for _, id := range candidates {
+		if id.End > end {
+			return segments, fmt.Errorf("%w: intact segments end at position %d, but %s is corrupt or follows a missing object", ErrDamaged, end, id.GetObjectKey(s.ID))
+		}
+	}
+	return segments, nil
+}
+
+// findLongestChain links candidates that hold every position of their range. That excludes a
+// compaction output that dropped rows, which is correct only beside the segments of its own manifest.
+func (s Shard) findLongestChain(ctx context.Context, start uint64, candidates []manifest.SegmentID) (chain []manifest.Segment, end uint64, err error) {
+	slices.SortStableFunc(candidates, func(left, right manifest.SegmentID) int { return cmp.Compare(left.Start, right.Start) })
+	segmentsByEnd := map[uint64]manifest.Segment{start: {}}
+	end = start
+	for _, id := range candidates {
+		if _, reachable := segmentsByEnd[id.Start]; !reachable {
+			continue
+		}
+		entry, err := s.VerifySeal(ctx, id)
+		if errors.Is(err, segment.ErrCorrupt) {
+			continue
+		} else if err != nil {
+			return nil, 0, err
+		}
+		segmentsByEnd[id.End], end = entry, max(end, id.End)
+	}
+	for position := end; position != start; position = segmentsByEnd[position].Start {
+		chain = append(chain, segmentsByEnd[position])
+	}
+	slices.Reverse(chain)
+	return chain, end, nil
+}

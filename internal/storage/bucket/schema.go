@@ -1,0 +1,87 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// GetSchemaKey returns the object key of a collection's schema.
+func GetSchemaKey(collectionID uint64) string {
+	return manifest.GetCollectionPrefix(collectionID) + "schema.json"
+}
+
+// Schema is the stored description of a collection.
+type Schema struct {
+	documentHeader
+	ID   uint64 `json:"id,string"`
+	Name string `json:"name"`
+	// Revision is a metadata revision at which the collection existed. It orders collections that reuse a name.
+	Revision          int64  `json:"revision"`
+	Dimension         uint32 `json:"dimension"`
+	Metric            string `json:"metric"`
+	ShardCount        uint32 `json:"shard_count"`
+	SealIntervalNanos int64  `json:"seal_interval_ns"`
+	// LogGroupCount is zero if the document lacks it, which selects the default in a restore.
+	LogGroupCount uint32 `json:"log_group_count"`
+}
+
+// WriteSchema stores the schema of a collection that existed at revision, unless it is already stored.
+func WriteSchema(ctx context.Context, store objectstore.Store, collection *metapb.Collection, revision int64) error {
+	if _, err := store.GetSize(ctx, GetSchemaKey(collection.Id)); !errors.Is(err, objectstore.ErrNotFound) {
+		return err
+	}
+	return createDocument(ctx, store, GetSchemaKey(collection.Id), Schema{
+		documentHeader: documentHeader{FormatVersion: formatVersion},
+		ID:             collection.Id, Name: collection.Name, Revision: revision,
+		Dimension: collection.Dimension, Metric: collection.Metric.String(),
+		ShardCount: collection.ShardCount, SealIntervalNanos: collection.SealIntervalNs, LogGroupCount: collection.LogGroupCount,
+	})
+}
+
+// ReadSchema returns objectstore.ErrNotFound for a collection whose deletion has begun.
+func ReadSchema(ctx context.Context, store objectstore.Store, collectionID uint64) (schema Schema, err error) {
+	err = readDocument(ctx, store, GetSchemaKey(collectionID), &schema)
+	if err == nil && (schema.ID != collectionID || schema.ShardCount < 1 || schema.ShardCount > limits.MaxShardCount) {
+		err = fmt.Errorf("%w: %s has id %d and shard_count %d, expected %d and 1 to %d",
+			ErrDamaged, GetSchemaKey(collectionID), schema.ID, schema.ShardCount, collectionID, limits.MaxShardCount)
+	}
+	return schema, err
+}
+
+// ListCollections returns, in ascending order, the IDs of the collections that have objects or checkpoint records.
+func ListCollections(ctx context.Context, store objectstore.Store) (collectionIDs []uint64, err error) {
+	for _, root := range []string{checkpointsPrefix, manifest.CollectionsPrefix} {
+		prefixes, err := store.List(ctx, root)
+		if err != nil {
+			return nil, err
+		}
+		for _, prefix := range prefixes {
+			if id, _ := strconv.ParseUint(path.Base(prefix), 16, 64); prefix == root+shard.FormatCollectionID(id)+"/" {
+				collectionIDs = append(collectionIDs, id)
+			}
+		}
+	}
+	slices.Sort(collectionIDs)
+	return slices.Compact(collectionIDs), nil
+}
+
+// DeleteCollection deletes the schema first, so that a restore never loads a partly deleted collection.
+func DeleteCollection(ctx context.Context, store objectstore.Store, collectionID uint64) error {
+	if err := store.Delete(ctx, GetSchemaKey(collectionID)); err != nil {
+		return err
+	}
+	if err := store.DeleteAll(ctx, manifest.GetCollectionPrefix(collectionID)); err != nil {
+		return err
+	}
+	return store.DeleteAll(ctx, GetCheckpointsPrefix(collectionID))
+}

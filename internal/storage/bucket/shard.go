@@ -1,0 +1,83 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// Shard accesses the objects of one shard.
+type Shard struct {
+	Store     objectstore.Store
+	ID        shard.ID
+	Dimension int
+	// FeatureVersion selects the format of new segments. Zero selects the first.
+	FeatureVersion feature.Version
+}
+
+// ListObjects returns the shard's segments and manifest copies.
+func (s Shard) ListObjects(ctx context.Context) (manifest.Listing, error) {
+	keys, err := s.Store.List(ctx, manifest.GetShardPrefix(s.ID))
+	return manifest.ParseListing(keys), err
+}
+
+// CreateSegment stores the rows that appendRows writes, with the semantics of objectstore.Store.Create.
+func (s Shard) CreateSegment(ctx context.Context, id manifest.SegmentID, appendRows func(*segment.Writer) error) (entry manifest.Segment, err error) {
+	err = s.Store.Create(ctx, id.GetObjectKey(s.ID), func(output io.Writer) (err error) {
+		writer := segment.NewWriter(output, segment.Header{Shard: s.ID, Dimension: s.Dimension, Start: id.Start, End: id.End}, s.FeatureVersion)
+		if err := appendRows(writer); err != nil {
+			return err
+		}
+		entry, err = writer.Close()
+		return err
+	})
+	entry.SegmentID = id
+	return entry, err
+}
+
+// OpenSegment returns a reader of the segment that entry describes. The reader uses ctx.
+func (s Shard) OpenSegment(ctx context.Context, entry manifest.Segment) (*segment.StreamReader, error) {
+	key := entry.GetObjectKey(s.ID)
+	reader, err := s.openObject(ctx, key, entry.Size)
+	if err != nil {
+		// A read past the end of a truncated object looks like an I/O error.
+		if size, sizeErr := s.Store.GetSize(ctx, key); sizeErr == nil && size != entry.Size {
+			err = fmt.Errorf("%w: size is %d bytes, expected %d", segment.ErrCorrupt, size, entry.Size)
+		}
+		return nil, err
+	}
+	return reader, reader.Verify(s.ID, s.Dimension, entry)
+}
+
+func (s Shard) openObject(ctx context.Context, key string, size int64) (*segment.StreamReader, error) {
+	return segment.NewStreamReader(func(buffer []byte, offset int64) error { return s.Store.ReadAt(ctx, key, buffer, offset) }, size)
+}
+
+// VerifySeal checks that a seal which no manifest describes is intact and holds every position of
+// its range. It returns a manifest entry with the checksum of the stored object.
+func (s Shard) VerifySeal(ctx context.Context, id manifest.SegmentID) (manifest.Segment, error) {
+	key := id.GetObjectKey(s.ID)
+	size, err := s.Store.GetSize(ctx, key)
+	if err != nil {
+		return manifest.Segment{}, err
+	}
+	entry := manifest.Segment{SegmentID: id, RowCount: int64(id.End - id.Start), Size: size}
+	reader, err := s.openObject(ctx, key, size)
+	if err == nil {
+		entry.Checksum = reader.Checksum
+		err = reader.Verify(s.ID, s.Dimension, entry)
+	}
+	if err == nil {
+		err = reader.VerifyFile()
+	}
+	if err != nil {
+		return manifest.Segment{}, fmt.Errorf("verify %s: %w", key, err)
+	}
+	return entry, nil
+}
