@@ -49,18 +49,23 @@ def set_failure(context: grpc.ServicerContext, failure: Failure) -> bytes:
 
 
 @contextlib.contextmanager
-def connect_to_gateway(**functions: Callable[[bytes, grpc.ServicerContext], bytes]) -> Iterator[veclog.Client]:
-    """Serve one function for each method name."""
+def run_gateway(**functions: Callable[[bytes, grpc.ServicerContext], bytes]) -> Iterator[str]:
+    """Serve one function for each method name, and yield the address."""
     functions.setdefault("DescribeCollection", lambda *_: api.Collection(id="1").SerializeToString())
     handlers: dict[str, Any] = {name: grpc.unary_unary_rpc_method_handler(value) for name, value in functions.items()}
     server = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("veclog.v1.Veclog", handlers)])
     port = server.add_insecure_port("127.0.0.1:0")
     server.start()
     try:
-        with veclog.Client(f"127.0.0.1:{port}") as client:
-            yield client
+        yield f"127.0.0.1:{port}"
     finally:
         server.stop(None)
+
+
+@contextlib.contextmanager
+def connect_to_gateway(**functions: Callable[[bytes, grpc.ServicerContext], bytes]) -> Iterator[veclog.Client]:
+    with run_gateway(**functions) as address, veclog.Client(address) as client:
+        yield client
 
 
 @contextlib.contextmanager
@@ -171,7 +176,7 @@ def test_unsent_rows_are_refused(is_listening: bool, was_connected: bool) -> Non
         if is_listening:
             silent_socket.listen()
         with veclog.Client(f"127.0.0.1:{silent_socket.getsockname()[1]}", timeout=2) as client:
-            client._transport._gateways[0].is_connected = was_connected
+            client._calls._transport._gateways[0].is_connected = was_connected
             with pytest.raises(veclog.UnavailableError) as raised:
                 client.delete("photos", KEYS)
     assert (raised.value.refused_rows, raised.value.unknown_rows) == ([0, 1, 2], [])

@@ -1,5 +1,6 @@
 """Python client of the veclog vector store."""
 
+from ._async_client import AsyncClient
 from ._client import Client
 from ._errors import (
     AccessDeniedError,
@@ -27,6 +28,7 @@ from ._types import (
 
 __all__ = [
     "AccessDeniedError",
+    "AsyncClient",
     "AttributeValue",
     "Attributes",
     "Client",

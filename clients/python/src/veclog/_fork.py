@@ -6,7 +6,6 @@ never do, and work only if gRPC had shut down. No API reports either (journal/py
 
 import contextlib
 import os
-import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
@@ -18,7 +17,7 @@ _SHUTDOWN_SECONDS = 0.5
 class _GrpcRuntime:
     def __init__(self) -> None:
         self._user_ids: set[int] = set()
-        self._calling_thread_ids: set[int] = set()
+        self._active_calls: set[object] = set()
         self._shutdown_end_time = 0.0
         self._is_usable = True
 
@@ -38,12 +37,12 @@ class _GrpcRuntime:
 
     @contextlib.contextmanager
     def track_call(self) -> Iterator[None]:
-        """Record that the current thread is inside gRPC."""
-        self._calling_thread_ids.add(threading.get_ident())
+        """Record that a call is in progress."""
+        self._active_calls.add(call := object())
         try:
             yield
         finally:
-            self._calling_thread_ids.discard(threading.get_ident())
+            self._active_calls.discard(call)
 
     def wait_for_shutdown(self) -> None:
         """Run in the parent before a fork."""
@@ -55,7 +54,7 @@ class _GrpcRuntime:
         if self._user_ids and self._is_usable:
             self._is_usable = False
             with contextlib.suppress(OSError):
-                self._is_usable = not self._calling_thread_ids and len(os.listdir("/proc/self/task")) > 1
+                self._is_usable = not self._active_calls and len(os.listdir("/proc/self/task")) > 1
 
 
 grpc_runtime = _GrpcRuntime()

@@ -1,9 +1,11 @@
 """The limit on the bytes of refused inserts that are being retried."""
 
-import collections
 import contextlib
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import Future
+
+from ._scheduler import Scheduler
 
 _WINDOW_BYTES = 16 << 20
 
@@ -14,42 +16,35 @@ class ResendWindow:
     Without it, resending a backlog takes the bandwidth that would drain it (journal/separate-machine-faults.md).
     """
 
-    def __init__(self) -> None:
-        self._changed = threading.Condition()
-        self._free_bytes = _WINDOW_BYTES
-        self._waiters: collections.deque[object] = collections.deque()
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._lock = threading.Lock()
+        # The byte count of each reservation, oldest first. Those that fit the window are granted.
+        self._reservations: dict[Future[None], int] = {}
 
     @contextlib.contextmanager
-    def open_reservation(self) -> Iterator[Callable[[int, float], bool]]:
+    def open_reservation(self) -> Iterator[Callable[[int, float], Awaitable[bool]]]:
         """Yield acquire(byte_count, timeout), which takes the bytes at most once and returns False on a timeout."""
-        held_bytes = 0
+        grant: Future[None] = Future()
 
-        def acquire(byte_count: int, timeout: float) -> bool:
-            nonlocal held_bytes
-            held_bytes = held_bytes or self._acquire_bytes(min(byte_count, _WINDOW_BYTES), timeout)
-            return held_bytes > 0
+        async def acquire(byte_count: int, timeout: float) -> bool:
+            with self._lock:
+                self._reservations.setdefault(grant, min(byte_count, _WINDOW_BYTES))
+                self._grant_reservations()
+            return await self._scheduler.wait_for_future(grant, timeout)
 
         try:
             yield acquire
         finally:
-            if held_bytes:
-                with self._changed:
-                    self._free_bytes += held_bytes
-                    self._changed.notify_all()
+            with self._lock:
+                self._reservations.pop(grant, None)
+                self._grant_reservations()
 
-    def _acquire_bytes(self, byte_count: int, timeout: float) -> int:
-        """Return byte_count, or 0 after timeout seconds."""
-        waiter = object()
-
-        def is_available() -> bool:
-            return self._waiters[0] is waiter and self._free_bytes >= byte_count
-
-        with self._changed:
-            self._waiters.append(waiter)
-            try:
-                acquired_bytes = byte_count if self._changed.wait_for(is_available, timeout) else 0
-            finally:
-                self._waiters.remove(waiter)
-                self._changed.notify_all()
-            self._free_bytes -= acquired_bytes
-        return acquired_bytes
+    def _grant_reservations(self) -> None:
+        free_bytes = _WINDOW_BYTES
+        for grant, byte_count in self._reservations.items():
+            free_bytes -= byte_count
+            if free_bytes < 0:
+                return
+            if not grant.done():
+                grant.set_result(None)

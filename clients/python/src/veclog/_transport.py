@@ -1,12 +1,11 @@
 """Connections, failover between gateways, and the retry loop."""
 
-import contextlib
 import ipaddress
 import itertools
 import os
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 import grpc
@@ -14,8 +13,8 @@ from google.protobuf.message import Message
 
 from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
 from ._fork import grpc_runtime
+from ._scheduler import Result, Scheduler
 
-Result = TypeVar("Result")
 Response = TypeVar("Response", bound=Message)
 EncodedFields = Sequence[bytes | memoryview]
 
@@ -56,29 +55,6 @@ def is_throughput_refusal(error: VeclogError) -> bool:
     return isinstance(error, OverloadedError) and error.retry_delay <= _MAX_BACKOFF_SECONDS
 
 
-def run_with_retries(
-    run_attempt: Callable[[], Result],
-    deadline: float,
-    wait_for_retry: Callable[[VeclogError, float], bool] | None = None,
-) -> Result:
-    """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is too near.
-
-    wait_for_retry receives the error and a timeout in seconds before each retry, and returns whether to make it.
-    """
-    backoff = _INITIAL_BACKOFF_SECONDS
-    while True:
-        try:
-            return run_attempt()
-        except VeclogError as error:
-            delay = max(backoff, error.retry_delay) * _jitter.uniform(1, 1.5)
-            if not error.retryable or time.monotonic() + delay + _MIN_ATTEMPT_SECONDS > deadline:
-                raise
-            time.sleep(delay)
-            if wait_for_retry and not wait_for_retry(error, deadline - _MIN_ATTEMPT_SECONDS - time.monotonic()):
-                raise
-        backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
-
-
 class _Gateway:
     def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
         self.address = address
@@ -105,10 +81,10 @@ class _Gateway:
             self._recovery_probe = None if _is_serving(probe) else self._start_probe()
         return self._recovery_probe is None
 
-    def check_health(self, deadline: float) -> bool | None:
+    async def check_health(self, scheduler: Scheduler, deadline: float) -> bool | None:
         """Send a probe and return whether the gateway is serving, or None if the monotonic deadline comes first."""
         start_time, probe = time.monotonic(), self._start_probe()
-        if not _wait_for_call(probe, deadline - start_time):
+        if not await scheduler.wait_for_future(probe, deadline - start_time):
             return None
         # A probe can time out in the queue behind calls that are making progress.
         return _is_serving(probe) or (probe.exception() is not None and self.response_time > start_time)
@@ -124,13 +100,6 @@ class _Gateway:
         return stub.future(request, timeout=timeout, metadata=metadata)
 
 
-def _wait_for_call(call: "grpc.Future[bytes]", timeout: float) -> bool:
-    """Return whether the call ends within timeout seconds."""
-    with contextlib.suppress(grpc.FutureTimeoutError):
-        call.exception(timeout)
-    return bool(call.done())
-
-
 def _is_serving(completed_probe: "grpc.Future[bytes]") -> bool:
     try:
         return bytes(completed_probe.result()) != _NOT_SERVING
@@ -141,7 +110,9 @@ def _is_serving(completed_probe: "grpc.Future[bytes]") -> bool:
 class Transport:
     """Spreads attempts over gateways, and abandons an attempt whose gateway fails a probe."""
 
-    def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, api_key: str) -> None:
+    def __init__(
+        self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, api_key: str, scheduler: Scheduler
+    ) -> None:
         if not addresses:
             raise ValueError("addresses is empty, expected at least one gateway address")
         for address in addresses:
@@ -150,6 +121,7 @@ class Transport:
                 raise ValueError(f"gateway address {address!r} is invalid, expected host:port")
             if api_key and credentials is None and not _is_loopback(address):
                 raise ValueError(f"an API key requires TLS for the non-loopback gateway address {address!r}")
+        self.scheduler = scheduler
         self._release_runtime = grpc_runtime.add_user(self)
         self._gateways = [_Gateway(address, credentials) for address in addresses]
         self._metadata = (("authorization", f"Bearer {api_key}"),) if api_key else ()
@@ -161,7 +133,7 @@ class Transport:
         if os.getpid() != self._process_id:
             raise RuntimeError("a Client cannot be used after fork; create one in each process")
 
-    def close(self, last_method: str, last_requests: Sequence[Message], timeout: float) -> None:
+    async def close(self, last_method: str, last_requests: Sequence[Message], timeout: float) -> None:
         """Send each request once, ignoring failures, and close the connections. A forked child leaves them open."""
         if os.getpid() != self._process_id or self._is_closed:
             return
@@ -172,17 +144,48 @@ class Transport:
             )
             for request in last_requests
         ]
-        for call in calls:
-            _wait_for_call(call, deadline - time.monotonic())
-        for gateway in self._gateways:
-            gateway.channel.close()
-        self._release_runtime()
+        try:
+            for call in calls:
+                await self.scheduler.wait_for_future(call, deadline - time.monotonic())
+        finally:
+            for gateway in self._gateways:
+                gateway.channel.close()
+            self._release_runtime()
 
-    def call_method(self, method: str, request: Message, response_class: type[Response], deadline: float) -> Response:
+    async def run_with_retries(
+        self,
+        run_attempt: Callable[[], Awaitable[Result]],
+        deadline: float,
+        wait_for_retry: Callable[[VeclogError, float], Awaitable[bool]] | None = None,
+    ) -> Result:
+        """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is near.
+
+        wait_for_retry receives the error and a timeout in seconds before each retry, and returns whether to make it.
+        """
+        backoff = _INITIAL_BACKOFF_SECONDS
+        while True:
+            try:
+                return await run_attempt()
+            except VeclogError as error:
+                delay = max(backoff, error.retry_delay) * _jitter.uniform(1, 1.5)
+                if not error.retryable or time.monotonic() + delay + _MIN_ATTEMPT_SECONDS > deadline:
+                    raise
+                await self.scheduler.sleep(delay)
+                if wait_for_retry and not await wait_for_retry(
+                    error, deadline - _MIN_ATTEMPT_SECONDS - time.monotonic()
+                ):
+                    raise
+            backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
+
+    async def call_method(
+        self, method: str, request: Message, response_class: type[Response], deadline: float
+    ) -> Response:
         """Call an idempotent method, with retries until the monotonic deadline."""
-        return run_with_retries(lambda: self.send_request(method, request, response_class, deadline), deadline)
+        return await self.run_with_retries(
+            lambda: self.send_request(method, request, response_class, deadline), deadline
+        )
 
-    def send_request(
+    async def send_request(
         self,
         method: str,
         request: Message,
@@ -194,23 +197,23 @@ class Transport:
         with grpc_runtime.track_call():
             gateway = self._pick_gateway()
             if not gateway.is_connected:
-                self._wait_for_connection(gateway, deadline)
+                await self._wait_for_connection(gateway, deadline)
             encoded = b"".join([request.SerializeToString(), *encoded_fields])
-            return response_class.FromString(self._run_call(gateway, _METHOD_PREFIX + method, encoded, deadline))
+            return response_class.FromString(await self._run_call(gateway, _METHOD_PREFIX + method, encoded, deadline))
 
-    def _wait_for_connection(self, gateway: _Gateway, deadline: float) -> None:
+    async def _wait_for_connection(self, gateway: _Gateway, deadline: float) -> None:
         """Connect with a probe, because a request that times out while gRPC connects cannot be known to be unsent."""
         try:
-            self._run_call(gateway, _HEALTH_METHOD, b"", deadline)
+            await self._run_call(gateway, _HEALTH_METHOD, b"", deadline)
         except VeclogError as error:
             if isinstance(error, UnavailableError):
                 error.is_unsent = True
                 raise
 
-    def _run_call(self, gateway: _Gateway, method: str, request: bytes, deadline: float) -> bytes:
+    async def _run_call(self, gateway: _Gateway, method: str, request: bytes, deadline: float) -> bytes:
         call = gateway.start_call(method, request, deadline - time.monotonic(), self._metadata)
         try:
-            response = self._wait_for_response(gateway, call, deadline)
+            response = await self._wait_for_response(gateway, call, deadline)
         except grpc.RpcError as cause:
             error = convert_error(cause)
             gateway.is_connected = not isinstance(error, UnavailableError)
@@ -226,22 +229,25 @@ class Transport:
         candidates = [gateway for gateway in self._gateways if gateway.is_usable()] or self._gateways
         return candidates[next(self._call_numbers) % len(candidates)]
 
-    def _wait_for_response(self, gateway: _Gateway, call: "grpc.Future[bytes]", deadline: float) -> bytes:
-        while not _wait_for_call(call, _PROBE_INTERVAL_SECONDS):
+    async def _wait_for_response(self, gateway: _Gateway, call: "grpc.Future[bytes]", deadline: float) -> bytes:
+        while not await self.scheduler.wait_for_future(call, _PROBE_INTERVAL_SECONDS):
             is_overdue = time.monotonic() > deadline + _DEADLINE_GRACE_SECONDS
-            if (is_overdue or self._should_fail_over(gateway, deadline)) and not call.done():
+            if (is_overdue or await self._should_fail_over(gateway, deadline)) and not call.done():
                 error = UnavailableError(f"gateway {gateway.address} does not respond")
                 error.retryable = True
                 raise error
         return bytes(call.result())
 
-    def _should_fail_over(self, gateway: _Gateway, deadline: float) -> bool:
+    async def _should_fail_over(self, gateway: _Gateway, deadline: float) -> bool:
         """Return whether gateway fails a probe and another passes one."""
         alternatives = [other for other in self._gateways if other is not gateway and other.is_usable()]
-        if not alternatives or gateway.check_health(deadline) is not False:
+        if not alternatives or await gateway.check_health(self.scheduler, deadline) is not False:
             return False
         gateway.mark_failed()
-        return any(other.check_health(deadline) for other in alternatives)
+        for other in alternatives:
+            if await other.check_health(self.scheduler, deadline):
+                return True
+        return False
 
 
 def _is_loopback(address: str) -> bool:

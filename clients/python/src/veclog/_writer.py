@@ -8,8 +8,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Awaitable, Callable, Iterator
 
 import numpy as np
 
@@ -18,7 +17,7 @@ from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, Ove
 from ._resend_window import ResendWindow
 from ._session import Session
 from ._token import Token, decode_token, encode_token
-from ._transport import EncodedFields, Transport, is_throughput_refusal, run_with_retries
+from ._transport import EncodedFields, Transport, is_throughput_refusal
 
 WriteRequest = api.InsertRequest | api.DeleteRequest
 
@@ -116,13 +115,13 @@ class Writer:
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
         self._producer = _Producer()
-        self._resend_window = ResendWindow()
+        self._resend_window = ResendWindow(transport.scheduler)
         self._ids_by_name: dict[str, str] = {}
         # The collections whose retry tables may hold the producer.
         self._written_names_by_id: dict[str, str] = {}
         _raise_malloc_thresholds()
 
-    def write_rows(
+    async def write_rows(
         self,
         collection: str,
         keys: list[str],
@@ -140,7 +139,7 @@ class Writer:
         outcome = _WriteOutcome(len(keys))
         errors: list[VeclogError] = []
 
-        def write_batch(collection_id: str, start: int) -> None:
+        async def write_batch(collection_id: str, start: int) -> None:
             if errors:
                 return
             rows = slice(start, start + rows_per_request)
@@ -149,29 +148,30 @@ class Writer:
                 request, encoded_fields = build_request(rows)
                 request.collection, request.expected_id = collection, collection_id
                 request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
-                self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
+                await self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
             except VeclogError as error:
                 error.message = _shift_row_index(error.message, start)
                 errors.append(error)
 
-        def write_batches(collection_id: str) -> None:
+        async def write_batches(collection_id: str) -> None:
             errors.clear()
             starts = range(0, len(keys), rows_per_request)
             # The last occurrence of a repeated key wins only if the requests are sequential.
             if len(starts) == 1 or len(set(keys)) < len(keys):
                 for start in starts:
-                    write_batch(collection_id, start)
+                    await write_batch(collection_id, start)
             else:
-                with ThreadPoolExecutor(_CONCURRENT_REQUEST_COUNT) as executor:
-                    list(executor.map(functools.partial(write_batch, collection_id), starts))
+                await self._transport.scheduler.run_concurrently(
+                    functools.partial(write_batch, collection_id), starts, _CONCURRENT_REQUEST_COUNT
+                )
             if errors:
                 raise errors[0]
 
         try:
             if expected_id:
-                write_batches(expected_id)
+                await write_batches(expected_id)
             else:
-                self._run_with_collection_id(collection, outcome, write_batches, deadline)
+                await self._run_with_collection_id(collection, outcome, write_batches, deadline)
         except VeclogError as error:
             raise outcome.annotate_error(error) from None
         finally:
@@ -190,47 +190,52 @@ class Writer:
         """Make the next write to the collection look up its ID."""
         self._ids_by_name.pop(name, None)
 
-    def _run_with_collection_id(
-        self, name: str, outcome: _WriteOutcome, write: Callable[[str], None], deadline: float
+    async def _run_with_collection_id(
+        self, name: str, outcome: _WriteOutcome, write: Callable[[str], Awaitable[None]], deadline: float
     ) -> None:
         """Call write with the collection's ID, so that a delayed or retried attempt cannot reach a successor.
 
         If the ID is outdated, the write moves to the successor only if no attempt can have written a row.
         """
         # Writes must continue without the meta nodes, so the first lookup accepts the gateway's cache.
-        collection_id = self._ids_by_name.get(name) or self._fetch_collection_id(name, deadline, allow_stale=True)
+        collection_id = self._ids_by_name.get(name) or await self._fetch_collection_id(name, deadline, allow_stale=True)
         while True:
             try:
-                return write(collection_id)
+                return await write(collection_id)
             except NotFoundError:
                 self.discard_collection_id(name)
                 if outcome.may_have_written():
                     raise
-                outdated_id, collection_id = collection_id, self._fetch_collection_id(name, deadline, allow_stale=False)
+                outdated_id, collection_id = (
+                    collection_id,
+                    await self._fetch_collection_id(name, deadline, allow_stale=False),
+                )
                 if collection_id == outdated_id:
                     raise
 
-    def _fetch_collection_id(self, name: str, deadline: float, *, allow_stale: bool) -> str:
+    async def _fetch_collection_id(self, name: str, deadline: float, *, allow_stale: bool) -> str:
         request = api.DescribeCollectionRequest(name=name, allow_stale=allow_stale)
-        collection_id = self._transport.call_method("DescribeCollection", request, api.Collection, deadline).id
+        collection_id = (await self._transport.call_method("DescribeCollection", request, api.Collection, deadline)).id
         self._ids_by_name[name] = collection_id
         return collection_id
 
-    def _send_with_retries(
+    async def _send_with_retries(
         self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome, timeout: float
     ) -> None:
         method = "Insert" if isinstance(request, api.InsertRequest) else "Delete"
         start_time, start_wall_time = time.monotonic(), time.time()
         deadline = start_time + timeout
 
-        def run_attempt() -> None:
+        async def run_attempt() -> None:
             if not request.request_id:
                 self._written_names_by_id[request.expected_id] = request.collection
                 # The monotonic clock stops while the machine is suspended, but the log's retry window does not.
                 age_seconds = max(time.monotonic() - start_time, time.time() - start_wall_time)
                 request.producer.CopyFrom(self._producer.build_header(sequence, age_seconds))
             try:
-                response = self._transport.send_request(method, request, api.WriteResponse, deadline, encoded_fields)
+                response = await self._transport.send_request(
+                    method, request, api.WriteResponse, deadline, encoded_fields
+                )
             except VeclogError as error:
                 outcome.add_failure(rows, error)
                 if not outcome.is_acknowledged(rows):
@@ -238,13 +243,15 @@ class Writer:
             else:
                 outcome.add_success(rows, response.position)
 
-        def wait_for_window(error: VeclogError, timeout: float) -> bool:
+        async def wait_for_window(error: VeclogError, timeout: float) -> bool:
             if method != "Insert" or not is_throughput_refusal(error):
                 return True
-            return acquire_window(request.ByteSize() + sum(memoryview(part).nbytes for part in encoded_fields), timeout)
+            return await acquire_window(
+                request.ByteSize() + sum(memoryview(part).nbytes for part in encoded_fields), timeout
+            )
 
         with self._producer.reserve_sequence() as sequence, self._resend_window.open_reservation() as acquire_window:
-            run_with_retries(run_attempt, deadline, wait_for_window)
+            await self._transport.run_with_retries(run_attempt, deadline, wait_for_window)
 
 
 def _shift_row_index(message: str, offset: int) -> str:

@@ -1,0 +1,322 @@
+"""The calls of the API, which Client also runs."""
+
+import itertools
+import os
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import Self, TypeVar
+
+import grpc
+import numpy as np
+from google.protobuf.message import Message
+from numpy.typing import ArrayLike
+
+from . import _conversion as conversion
+from . import veclog_pb2 as api
+from ._attributes import decode_attributes
+from ._errors import InvalidArgumentError, NotFoundError
+from ._scheduler import AsyncioScheduler, Scheduler
+from ._session import Session
+from ._transport import Response, Transport
+from ._types import Collection, Consistency, CountResult, GetResult, Index, Metric, SearchResult, Shard
+from ._writer import Writer
+
+ReadResponse = TypeVar("ReadResponse", api.SearchResponse, api.GetResponse, api.CountResponse)
+
+_MAX_REQUEST_ROW_COUNT = 10_000
+# Keeps a request below 64 MiB even if every row has the largest attributes.
+_MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES = 1000
+_MAX_REQUEST_COMPONENT_COUNT = 1 << 20
+_CLOSE_SECONDS = 1.0
+
+
+class AsyncClient:
+    """A Client for asyncio, with the same arguments, calls and guarantees. Tasks and event loops can share one.
+
+    The outcome of a canceled write is unknown: its rows may still commit.
+    """
+
+    _scheduler: Scheduler = AsyncioScheduler()
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str] = "127.0.0.1:7401",
+        *,
+        timeout: float = 30,
+        api_key: str | None = None,
+        tls: bool = False,
+        tls_ca: str | os.PathLike[str] | None = None,
+    ) -> None:
+        if not timeout > 0:
+            raise ValueError(f"timeout is {timeout}, expected a positive number of seconds")
+        if isinstance(addresses, str):
+            addresses = [address.strip() for address in addresses.split(",")]
+        credentials = None
+        if tls or tls_ca is not None:
+            credentials = grpc.ssl_channel_credentials(None if tls_ca is None else Path(tls_ca).read_bytes())
+        self._timeout = timeout
+        self._transport = Transport(addresses, credentials, (api_key or "").strip(), self._scheduler)
+        self._session = Session()
+        self._writer = Writer(self._transport, self._session, timeout)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Free this client's entries in the cluster's retry tables, within 1 s, and close the connections."""
+        await self._transport.close(
+            "CloseProducer", self._writer.build_close_requests(), min(self._timeout, _CLOSE_SECONDS)
+        )
+
+    async def create_collection(
+        self,
+        name: str,
+        *,
+        dimension: int,
+        metric: Metric,
+        shard_count: int | None = None,
+        seal_interval_seconds: float | None = None,
+    ) -> Collection:
+        """Create a collection and return once it is usable. Repeating an identical call succeeds."""
+        request = api.CreateCollectionRequest(name=name, dimension=dimension, metric=metric, shard_count=shard_count)
+        if seal_interval_seconds is not None:
+            request.seal_interval.FromTimedelta(timedelta(seconds=seal_interval_seconds))
+        return conversion.decode_collection(await self._call_method("CreateCollection", request, api.Collection))
+
+    async def list_collections(self) -> list[Collection]:
+        """Return all collections in name order."""
+        response = await self._call_method("ListCollections", api.ListCollectionsRequest(), api.ListCollectionsResponse)
+        return [conversion.decode_collection(message) for message in response.collections]
+
+    async def describe_collection(self, name: str) -> Collection:
+        """Return the schema of a collection."""
+        return conversion.decode_collection(await self._fetch_collection(name, self._start_call()))
+
+    async def drop_collection(self, name: str, *, expected_id: str | None = None) -> None:
+        """Delete a collection and all of its rows, or raise NotFoundError if its ID is not expected_id.
+
+        expected_id defaults to the current ID, so that a retry cannot drop a successor of the same name.
+        """
+        if expected_id == "":
+            raise InvalidArgumentError(f"expected_id is empty, expected the ID of collection {name!r}")
+        deadline, attempt_indexes = self._start_call(), itertools.count()
+        expected_id = expected_id or (await self._fetch_collection(name, deadline)).id
+        request = api.DropCollectionRequest(name=name, expected_id=expected_id)
+
+        async def run_attempt() -> None:
+            may_have_committed = next(attempt_indexes) > 0
+            try:
+                await self._transport.send_request("DropCollection", request, api.DropCollectionResponse, deadline)
+            except NotFoundError:
+                if not may_have_committed:
+                    raise
+
+        await self._transport.run_with_retries(run_attempt, deadline)
+        self._session.remove_collections(name, {int(request.expected_id, 16)})
+        self._writer.discard_collection_id(name)
+
+    async def create_index(self, collection: str, *, target_recall: float | None = None) -> Index:
+        """Add an approximate index, which trains by itself, and return at once. A repeat changes only target_recall.
+
+        target_recall is the share of the 10 nearest neighbors that a search should return on average, by default 0.95.
+        """
+        request = api.CreateIndexRequest(collection=collection, target_recall=target_recall)
+        return conversion.decode_index(await self._call_method("CreateIndex", request, api.Index))
+
+    async def describe_index(self, collection: str) -> Index:
+        """Return the state of a collection's index, or raise NotFoundError if it has none."""
+        request = api.DescribeIndexRequest(collection=collection)
+        return conversion.decode_index(await self._call_method("DescribeIndex", request, api.Index))
+
+    async def drop_index(self, collection: str) -> None:
+        """Remove a collection's index, which makes its searches exact. Dropping a missing index succeeds."""
+        await self._call_method("DropIndex", api.DropIndexRequest(collection=collection), api.DropIndexResponse)
+
+    async def insert(
+        self,
+        collection: str,
+        keys: Iterable[str],
+        vectors: ArrayLike,
+        attributes: Iterable[Mapping[str, object] | None] | None = None,
+        *,
+        request_id: str = "",
+        expected_id: str = "",
+    ) -> str:
+        """Insert or replace any number of rows, and return their position token once all are durable.
+
+        Without rows, it sends nothing and returns an empty token, which reads accept.
+
+        Args:
+            collection: The name of the collection.
+            keys: One string for each row. If a key repeats, its last row wins.
+            vectors: Real numbers with shape (row_count, dimension). They are stored as float32.
+            attributes: For each row, None or a mapping to strings, numbers, booleans, times, lists and mappings.
+            request_id: Lets a later call, from any process, resend the same rows safely for 5 minutes.
+            expected_id: If not empty, raise NotFoundError unless the collection has this ID.
+        """
+        if isinstance(keys, set | frozenset):
+            raise InvalidArgumentError("keys is a set, which has no order; expected a list in the order of vectors")
+        key_list = conversion.convert_strings("keys", keys)
+        matrix = conversion.convert_array("vectors", vectors, axis_count=2)
+        attribute_list = [] if attributes is None else list(attributes)
+        if len(matrix) != len(key_list):
+            raise InvalidArgumentError(f"vectors has {len(matrix)} rows, expected one for each of {len(key_list)} keys")
+        if attributes is not None and len(attribute_list) != len(key_list):
+            raise InvalidArgumentError(
+                f"attributes has {len(attribute_list)} elements, expected one for each of {len(key_list)} keys"
+            )
+        max_row_count = _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES if attribute_list else _MAX_REQUEST_ROW_COUNT
+        return await self._writer.write_rows(
+            collection,
+            key_list,
+            request_id,
+            expected_id,
+            min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // max(1, matrix.shape[1])),
+            lambda rows: (
+                conversion.build_insert_request(key_list[rows], attribute_list[rows]),
+                conversion.encode_packed_vectors(matrix[rows]),
+            ),
+        )
+
+    async def delete(self, collection: str, keys: Iterable[str], *, request_id: str = "", expected_id: str = "") -> str:
+        """Delete rows by key, with the guarantees of insert. Deleting a missing key succeeds."""
+        key_list = conversion.convert_strings("keys", keys)
+        return await self._writer.write_rows(
+            collection,
+            key_list,
+            request_id,
+            expected_id,
+            _MAX_REQUEST_ROW_COUNT,
+            lambda rows: (api.DeleteRequest(keys=key_list[rows]), ()),
+        )
+
+    async def flush(self, collection: str) -> str:
+        """Return a position token once every write acknowledged before the call is in object storage."""
+        response = await self._call_method("Flush", api.FlushRequest(collection=collection), api.FlushResponse)
+        self._session.add_position(collection, response.position)
+        return response.position
+
+    async def search(
+        self,
+        collection: str,
+        vector: ArrayLike | None = None,
+        *,
+        key: str | None = None,
+        top_k: int = 10,
+        filter: str | None = None,
+        max_distance: float | None = None,
+        exact: bool = False,
+        target_recall: float | None = None,
+        positions: Iterable[str] = (),
+        consistency: Consistency = "bounded",
+    ) -> SearchResult:
+        """Return the top_k nearest neighbors of vector, or of the stored row with key.
+
+        filter is a CEL expression over `attributes` and `key`, applied before top-k. max_distance is inclusive.
+        If the collection has an index, exact bypasses it and target_recall overrides its own.
+        """
+        request = api.SearchRequest(
+            collection=collection,
+            key=key,
+            top_k=top_k,
+            filter=filter,
+            max_distance=max_distance,
+            exact=exact,
+            target_recall=target_recall,
+            consistency=consistency,
+        )
+        if vector is not None:
+            request.MergeFromString(conversion.encode_query_vector(vector))
+        response = await self._run_read("Search", request, api.SearchResponse, positions)
+        return SearchResult(
+            keys=[hit.key for hit in response.hits],
+            distances=np.array([hit.distance for hit in response.hits], np.float32),
+            attributes=[decode_attributes(hit) for hit in response.hits],
+            position=response.position,
+            exact=response.exact,
+        )
+
+    async def get(
+        self,
+        collection: str,
+        keys: Iterable[str],
+        *,
+        positions: Iterable[str] = (),
+        consistency: Consistency = "bounded",
+    ) -> GetResult:
+        """Return the rows that exist among at most 10,000 keys, with their vectors as written."""
+        key_list = conversion.convert_strings("keys", keys)
+        request = api.GetRequest(collection=collection, keys=key_list, consistency=consistency)
+        response = await self._run_read("Get", request, api.GetResponse, positions) if key_list else api.GetResponse()
+        found_keys = [row.key for row in response.rows]
+        attributes = [decode_attributes(row) for row in response.rows]
+        return GetResult(found_keys, conversion.extract_vectors(response.rows), attributes, response.position)
+
+    async def count(
+        self, collection: str, *, positions: Iterable[str] = (), consistency: Consistency = "bounded"
+    ) -> CountResult:
+        """Return the number of live keys."""
+        request = api.CountRequest(collection=collection, consistency=consistency)
+        response = await self._run_read("Count", request, api.CountResponse, positions)
+        return CountResult(response.row_count, response.position)
+
+    async def list_shards(self, collection: str) -> list[Shard]:
+        """Return the placement and progress of every shard, in index order."""
+        response = await self._call_method(
+            "ListShards", api.ListShardsRequest(collection=collection), api.ListShardsResponse
+        )
+        return [
+            Shard(
+                index=shard.shard,
+                log_leader=shard.log_leader,
+                flush_node=shard.flush_node,
+                query_nodes=list(shard.query_nodes),
+                head=shard.head,
+                checkpoint=shard.checkpoint,
+                segment_count=shard.segment_count,
+            )
+            for shard in response.shards
+        ]
+
+    def _start_call(self) -> float:
+        """Return the monotonic deadline of a call that starts now."""
+        self._transport.check_process()
+        return time.monotonic() + self._timeout
+
+    async def _call_method(self, method: str, request: Message, response_class: type[Response]) -> Response:
+        return await self._transport.call_method(method, request, response_class, self._start_call())
+
+    async def _fetch_collection(self, name: str, deadline: float) -> api.Collection:
+        request = api.DescribeCollectionRequest(name=name)
+        return await self._transport.call_method("DescribeCollection", request, api.Collection, deadline)
+
+    async def _run_read(
+        self,
+        method: str,
+        request: api.SearchRequest | api.GetRequest | api.CountRequest,
+        response_class: type[ReadResponse],
+        positions: Iterable[str],
+    ) -> ReadResponse:
+        name, deadline = request.collection, self._start_call()
+        explicit_positions: list[str] = list(filter(None, conversion.convert_strings("positions", positions)))
+        while True:
+            session_positions: dict[int, str] = self._session.get_positions(name)
+            request.positions[:] = [*explicit_positions, *session_positions.values()]
+            try:
+                response = await self._transport.call_method(method, request, response_class, deadline)
+            except InvalidArgumentError:
+                if not session_positions:
+                    raise
+                # The session's IDs were all seen before this call, so none can be newer than the current one.
+                dropped_ids = session_positions.keys() - {int((await self._fetch_collection(name, deadline)).id, 16)}
+                if not dropped_ids:
+                    raise
+                self._session.remove_collections(name, dropped_ids)
+            else:
+                self._session.add_position(name, response.position)
+                return response

@@ -1,0 +1,82 @@
+"""The two ways to wait. All client logic is written once, as coroutines that wait only through a Scheduler."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, Protocol, TypeVar
+
+import grpc
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+ItemFunction = Callable[[Item], Coroutine[Any, Any, None]]
+
+
+class Scheduler(Protocol):
+    async def sleep(self, seconds: float) -> None: ...
+
+    async def wait_for_future(self, future: Future[Any], timeout: float) -> bool:
+        """Return whether a future of grpc or concurrent.futures completes within timeout seconds."""
+
+    async def run_concurrently(self, function: ItemFunction[Item], items: Sequence[Item], worker_count: int) -> None:
+        """Call function for the items in order, worker_count at a time. Raise an exception only after all ended."""
+
+
+class BlockingScheduler:
+    """Blocks the calling thread, so that its coroutines never suspend and need no event loop."""
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)
+
+    async def wait_for_future(self, future: Future[Any], timeout: float) -> bool:
+        with contextlib.suppress(grpc.FutureTimeoutError, TimeoutError):
+            future.exception(timeout)
+        return future.done()
+
+    async def run_concurrently(self, function: ItemFunction[Item], items: Sequence[Item], worker_count: int) -> None:
+        with ThreadPoolExecutor(worker_count) as executor:
+            list(executor.map(lambda item: run_coroutine(function(item)), items))
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    """Run a coroutine that waits only through a BlockingScheduler."""
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        result: Result = stop.value
+        return result
+    raise AssertionError(f"{coroutine} suspended, expected it to wait only through the scheduler")
+
+
+class AsyncioScheduler:
+    """Suspends the calling task of the running event loop."""
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    async def wait_for_future(self, future: Future[Any], timeout: float) -> bool:
+        loop, completion = asyncio.get_running_loop(), asyncio.Event()
+
+        def notify_loop(_: object) -> None:
+            # The future can complete after the timeout, when the loop is closed.
+            with contextlib.suppress(RuntimeError):
+                loop.call_soon_threadsafe(completion.set)
+
+        future.add_done_callback(notify_loop)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await completion.wait()
+        return future.done()
+
+    async def run_concurrently(self, function: ItemFunction[Item], items: Sequence[Item], worker_count: int) -> None:
+        remaining_items = iter(items)
+
+        async def run_worker() -> None:
+            for item in remaining_items:
+                await function(item)
+
+        for result in await asyncio.gather(*(run_worker() for _ in range(worker_count)), return_exceptions=True):
+            if result is not None:
+                raise result
