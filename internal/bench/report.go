@@ -42,14 +42,17 @@ type Report struct {
 	ServerCPUSeconds *float64 `json:"server_cpu_seconds"`
 	HandoffCount     *int     `json:"handoff_count"`
 	SealCount        *int     `json:"seal_count"`
+	SealedBytes      uint64   `json:"sealed_bytes,omitempty"`
+	CompactedBytes   uint64   `json:"compacted_bytes,omitempty"`
 	// StorageRequests counts the requests of all nodes to the object store, by operation.
 	StorageRequests     map[string]int       `json:"storage_requests,omitempty"`
 	ElectionCount       *int                 `json:"election_count"`
 	Roles               map[string]RoleUsage `json:"roles"`
 	GeneratorCPUSeconds float64              `json:"generator_cpu_seconds"`
-	// QueryBytesPerRow and PeakDiskBytes are measured only in a temporary cluster.
-	QueryBytesPerRow float64 `json:"query_bytes_per_row,omitempty"`
-	PeakDiskBytes    uint64  `json:"peak_disk_bytes,omitempty"`
+	// Machine, QueryBytesPerRow and PeakDiskBytes are measured only in a temporary cluster.
+	Machine          *MachineUsage `json:"machine,omitempty"`
+	QueryBytesPerRow float64       `json:"query_bytes_per_row,omitempty"`
+	PeakDiskBytes    uint64        `json:"peak_disk_bytes,omitempty"`
 
 	Trials          []TrialSummary `json:"trials,omitempty"`
 	CeilingRowsPerS float64        `json:"ceiling_rows_per_s,omitempty"`
@@ -114,7 +117,7 @@ func (r *trial) buildReport() *Report {
 		FindableLatency: FindableLatency(summarizeHistogram(g.findable.total)),
 		SearchLatency:   SearchLatency(summarizeHistogram(g.search.total)),
 		ApplyLatency:    ApplyLatency(r.monitor.getApplyLatency()),
-		Roles:           r.monitor.getRoleUsages(), samples: r.samples,
+		Roles:           r.monitor.getRoleUsages(), Machine: r.samples[len(r.samples)-1].Machine, samples: r.samples,
 		RefusalP99Ms: summarizeHistogram(g.refusal.total).P99, FaultCount: len(r.faults), Faults: attributeDelays(r.faults, r.samples),
 	}
 	scheduledSeconds := min(config.Duration.Seconds(), report.DurationSeconds)
@@ -124,6 +127,7 @@ func (r *trial) buildReport() *Report {
 		report.ServerCPUSeconds = new(r.monitor.getIncrease(cpuMetric))
 		report.HandoffCount = new(int(r.monitor.getIncrease(handoffMetric)))
 		report.SealCount = new(int(r.monitor.getIncrease(sealMetric)))
+		report.SealedBytes, report.CompactedBytes = uint64(r.monitor.getIncrease(sealedBytesMetric)), uint64(r.monitor.getIncrease(compactedBytesMetric))
 		report.MaxSegmentsPerShard, report.StorageRequests = r.monitor.maxSegmentCount, map[string]int{}
 		for _, operation := range []string{"get", "put", "list", "delete"} {
 			if count := int(r.monitor.getIncrease("veclog_objectstore_" + operation + "s_total")); count > 0 {
@@ -197,7 +201,9 @@ func (r *Report) writeResourceUse(table io.Writer) {
 	}
 	if len(r.StorageRequests) > 0 && *r.SealCount > 0 {
 		getRate := func(operation string) float64 { return float64(r.StorageRequests[operation]) / float64(*r.SealCount) }
-		fmt.Fprintf(table, "  object store\t%.2f GET, %.2f PUT, %.2f LIST and %.2f DELETE per seal\n", getRate("get"), getRate("put"), getRate("list"), getRate("delete"))
+		fmt.Fprintf(table, "  object store\t%.2f GET, %.2f PUT, %.2f LIST and %.2f DELETE per seal; seals %s, compaction %s\n",
+			getRate("get"), getRate("put"), getRate("list"), getRate("delete"),
+			formatByteRate(r.SealedBytes, r.DurationSeconds), formatByteRate(r.CompactedBytes, r.DurationSeconds))
 	}
 	for _, role := range roles {
 		usage, ok := r.Roles[role]
@@ -206,7 +212,8 @@ func (r *Report) writeResourceUse(table io.Writer) {
 		}
 		fmt.Fprintf(table, "  %s\t%.2f cores", role, usage.CPUSeconds/r.DurationSeconds)
 		if usage.PeakAnonymousBytes > 0 {
-			fmt.Fprintf(table, "; peak anonymous memory %s per node", humanize.IBytes(usage.PeakAnonymousBytes))
+			fmt.Fprintf(table, "; writes %s, reads %s; peak anonymous memory %s per node",
+				formatByteRate(usage.DiskWrittenBytes, r.DurationSeconds), formatByteRate(usage.DiskReadBytes, r.DurationSeconds), humanize.IBytes(usage.PeakAnonymousBytes))
 		}
 		fmt.Fprintln(table)
 	}
@@ -217,6 +224,12 @@ func (r *Report) writeResourceUse(table io.Writer) {
 		fmt.Fprintf(table, "peak disk use\t%s\n", humanize.IBytes(r.PeakDiskBytes))
 	}
 	fmt.Fprintf(table, "generator\t%.2f cores\n", r.GeneratorCPUSeconds/r.DurationSeconds)
+	if usage, seconds := r.Machine, r.DurationSeconds; usage != nil {
+		fmt.Fprintf(table, "machine\t%.1f cores busy, %.1f of them in the kernel; %.1f taken by the host\n",
+			usage.BusyCPUSeconds/seconds, usage.KernelCPUSeconds/seconds, usage.StolenCPUSeconds/seconds)
+		fmt.Fprintf(table, "  disk\twrites %s at a mean latency of %.1f ms; reads %s; discards %s\n", formatByteRate(usage.DiskWrittenBytes, seconds),
+			usage.getMeanWriteLatencyMs(), formatByteRate(usage.DiskReadBytes, seconds), formatByteRate(usage.DiskDiscardedBytes, seconds))
+	}
 }
 
 func formatOfferedRate(rate float64) string {

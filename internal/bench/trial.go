@@ -32,6 +32,7 @@ type Sample struct {
 	Findable Latency               `json:"findable"`
 	Search   Latency               `json:"search"`
 	Refusal  Latency               `json:"refusal"`
+	Machine  *MachineUsage         `json:"machine,omitempty"`
 	Nodes    map[string]NodeSample `json:"nodes,omitempty"`
 }
 
@@ -195,6 +196,7 @@ func (r *trial) takeSample(ctx context.Context) error {
 	sample := Sample{
 		ElapsedSeconds: time.Since(r.start).Seconds(), Counts: g.getCounts(),
 		Ack: g.ack.endInterval(), Findable: g.findable.endInterval(), Search: g.search.endInterval(), Refusal: g.refusal.endInterval(),
+		Machine: r.monitor.getMachineUsage(),
 	}
 	r.samples = append(r.samples, sample)
 	sample.Nodes = r.monitor.sampleNodes(ctx)
@@ -205,16 +207,20 @@ func (r *trial) takeSample(ctx context.Context) error {
 }
 
 func (r *trial) printProgress() {
-	current, previous := r.samples[len(r.samples)-1], Sample{}
+	current, previous := r.samples[len(r.samples)-1], Sample{Machine: &MachineUsage{}}
 	if len(r.samples) > 1 {
 		previous = r.samples[len(r.samples)-2]
 	} else {
-		fmt.Fprintln(r.progress, " time    rows/s  ack p99  findable max  searches/s  search p99  handoffs  refused  failed  violations")
+		fmt.Fprintln(r.progress, " time    rows/s  ack p99  findable max  searches/s  search p99  handoffs  refused  failed  violations  busy cores  disk MB/s  write latency")
 	}
 	seconds := current.ElapsedSeconds - previous.ElapsedSeconds
 	_, violationCount := r.session.GetViolations()
-	fmt.Fprintf(r.progress, "%4.0fs %9.0f %6.1fms %11.1fms %11.0f %9.1fms %9.0f %8d %7d %11d\n",
+	fmt.Fprintf(r.progress, "%4.0fs %9.0f %6.1fms %11.1fms %11.0f %9.1fms %9.0f %8d %7d %11d",
 		current.ElapsedSeconds, float64(current.AcknowledgedRowCount-previous.AcknowledgedRowCount)/seconds, current.Ack.P99, current.Findable.Max,
 		float64(current.CompletedSearchCount-previous.CompletedSearchCount)/seconds, current.Search.P99, r.monitor.getIncrease(handoffMetric),
 		current.RefusedRowCount, current.FailedWriteCount+current.FailedSearchCount+current.FindableMissCount, violationCount)
+	if usage := current.Machine.subtract(previous.Machine); usage != nil {
+		fmt.Fprintf(r.progress, " %11.1f %10.0f %12.1fms", usage.BusyCPUSeconds/seconds, float64(usage.DiskWrittenBytes)/1e6/seconds, usage.getMeanWriteLatencyMs())
+	}
+	fmt.Fprintln(r.progress)
 }
