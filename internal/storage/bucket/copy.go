@@ -2,30 +2,41 @@ package bucket
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
-// CopySegment writes the rows of a segment of source to s, with the same range and positions, and returns
-// the copy's manifest entry. It encodes them again, because a segment names its collection.
+// FirstEpoch is the owner epoch in which a copied shard's first manifest is committed. No flush node takes it, so none
+// reuses the name of a copied compaction output.
+const FirstEpoch = 1
+
+// CopySegment writes a segment of source to s, and returns the copy's manifest entry. Equal arguments give equal
+// bytes, so it keeps the object of an earlier call.
 func (s Shard) CopySegment(ctx context.Context, source Shard, entry manifest.Segment) (manifest.Segment, error) {
+	copied := entry
+	if !entry.IsSeal() && s.ID != source.ID {
+		copied.Epoch = FirstEpoch
+	}
 	reader, err := source.OpenSegment(ctx, entry)
-	if err != nil {
-		return manifest.Segment{}, err
-	}
-	if !entry.IsSeal() {
-		// The installation of the first manifest takes epoch 1, so no flush node can reuse this name.
-		entry.Epoch = 1
-	}
-	return s.CreateSegment(ctx, entry.SegmentID, func(writer *segment.Writer) error {
-		return reader.VisitBatches(func(batch *segment.Batch) error {
-			for row, position := range batch.Positions {
-				if err := writer.Append(position, batch.GetRow(row)); err != nil {
-					return err
-				}
+	if err == nil {
+		var isCopied bool
+		writeCopy := func(output io.Writer) (err error) {
+			copied.Checksum, err = reader.CopyTo(output, s.ID.Collection)
+			isCopied = err == nil
+			return err
+		}
+		if err = s.Store.Create(ctx, copied.GetObjectKey(s.ID), writeCopy); errors.Is(err, objectstore.ErrExists) {
+			if err = nil; !isCopied {
+				err = writeCopy(io.Discard)
 			}
-			return nil
-		})
-	})
+		}
+	}
+	if err != nil {
+		return manifest.Segment{}, fmt.Errorf("copy %s: %w", entry.GetObjectKey(source.ID), err)
+	}
+	return copied, nil
 }

@@ -33,6 +33,20 @@ type Schema struct {
 	SealIntervalNanos int64  `json:"seal_interval_ns"`
 	// LogGroupCount is zero if the document lacks it, which selects the default in a restore.
 	LogGroupCount uint32 `json:"log_group_count"`
+	// Definition is the whole encoded metapb.Collection, so a new field of that needs none here. The first release wrote none.
+	Definition []byte `json:"definition,omitempty"`
+}
+
+// GetCollection returns the collection that s describes.
+func (s Schema) GetCollection() (*metapb.Collection, error) {
+	collection := &metapb.Collection{
+		Id: s.ID, Name: s.Name, Dimension: s.Dimension, Metric: metapb.Metric(metapb.Metric_value[s.Metric]),
+		ShardCount: s.ShardCount, SealIntervalNs: s.SealIntervalNanos, LogGroupCount: s.LogGroupCount,
+	}
+	if err := collection.UnmarshalVT(s.Definition); err != nil {
+		return nil, fmt.Errorf("%w: definition in %s: %w", ErrDamaged, GetSchemaKey(s.ID), err)
+	}
+	return collection, nil
 }
 
 // WriteSchema stores the schema of a collection that existed at revision, unless it is already stored.
@@ -40,9 +54,13 @@ func WriteSchema(ctx context.Context, store objectstore.Store, collection *metap
 	if _, err := store.GetSize(ctx, GetSchemaKey(collection.Id)); !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
+	definition, err := collection.MarshalVT()
+	if err != nil {
+		return err
+	}
 	return createDocument(ctx, store, GetSchemaKey(collection.Id), Schema{
 		documentHeader: documentHeader{FormatVersion: formatVersion},
-		ID:             collection.Id, Name: collection.Name, Revision: revision,
+		ID:             collection.Id, Name: collection.Name, Revision: revision, Definition: definition,
 		Dimension: collection.Dimension, Metric: collection.Metric.String(),
 		ShardCount: collection.ShardCount, SealIntervalNanos: collection.SealIntervalNs, LogGroupCount: collection.LogGroupCount,
 	})
