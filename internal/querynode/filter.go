@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
@@ -48,7 +48,7 @@ func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, read
 }
 
 // attachToListQuery is attachToQuery for a search of the inverted lists.
-func (f *rowFilter) attachToListQuery(ctx context.Context, query *liveindex.Query) {
+func (f *rowFilter) attachToListQuery(ctx context.Context, query *postings.Query) {
 	query.Summaries = f.compiled.GetSelector().NewSummaryFilter()
 	query.Accept = func(row replica.StoredRow) bool { return f.matchFields(ctx, row.GetKey(), row.GetAttributes()) }
 }

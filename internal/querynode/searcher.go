@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -37,14 +38,14 @@ func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query 
 	if query.isExact || !s.index.IsServing() {
 		return s.exact.Search(ctx, shards, query)
 	}
-	listQuery := liveindex.Query{Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance}
+	listQuery := postings.Query{Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance}
 	if query.filter != nil {
 		query.filter.attachToListQuery(ctx, &listQuery)
 		s.index.WaitForSummaries(ctx, listQuery.Summaries)
 	}
 	var response *querypb.SearchResponse
 	var err error
-	searchLists := func() { response, err = s.searchLists(ctx, shards, query, &listQuery) }
+	searchLists := func() { response, err = s.searchLists(ctx, shards, query, listQuery) }
 	if waitErr := s.getScanner(query.filter).RunOnWorker(ctx, func() { s.threads.Run(searchLists) }); waitErr != nil {
 		return nil, status.FromContextError(waitErr).Err()
 	}
@@ -54,7 +55,7 @@ func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query 
 	return response, err
 }
 
-func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, query searchQuery, listQuery *liveindex.Query) (*querypb.SearchResponse, error) {
+func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, query searchQuery, listQuery postings.Query) (*querypb.SearchResponse, error) {
 	search, err := s.index.BeginSearch(query.targetRecall)
 	if err != nil {
 		return nil, err

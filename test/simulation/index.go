@@ -3,6 +3,7 @@ package simulation
 import (
 	"runtime"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -111,11 +112,7 @@ func (x *nodeIndex) startSweepStep() {
 	view, entryCount, isComplete := x.replica.AcquireView(), drawChoice(x.random, staticRowCount/4, 4*staticRowCount), make(chan bool, 1)
 	sweep, views := x.sweep, x.lists.buildViews(&view)
 	go func() {
-		isComplete <- sweep.RunStep(views, entryCount, func(count int, run func(int)) {
-			for index := range count {
-				run(index)
-			}
-		})
+		isComplete <- sweep.RunStep(views, entryCount, parallel.Workers{})
 	}()
 	x.finishSweepStep = func() {
 		if <-isComplete {

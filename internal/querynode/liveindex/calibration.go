@@ -3,6 +3,7 @@ package liveindex
 import (
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -26,7 +27,7 @@ func (g *generation) calibratePeriodically() {
 		if !c.isLeader.Load() || c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id {
 			continue
 		}
-		workerCount := getUrgentWorkerCount()
+		workers := getUrgentWorkers()
 		if metadata.Calibration.GetCodebookId() == g.id {
 			if nextTime.IsZero() {
 				nextTime = time.Now().Add(minCalibrationInterval)
@@ -34,20 +35,20 @@ func (g *generation) calibratePeriodically() {
 			if time.Now().Before(nextTime) || c.searchCount.Load() < calibrationQueryCount/8 {
 				continue
 			}
-			workerCount = getRoutineWorkerCount()
+			workers = getRoutineWorkers()
 		}
-		duration, err := g.calibrate(workerCount)
+		duration, err := g.calibrate(workers)
 		if err != nil && g.ctx.Err() == nil {
 			c.logger.Warn("cannot measure the recall of the index", "error", err)
 			wait.Sleep(g.ctx, max(calibrationRetryDelay, duration))
 		}
-		coreTime := float64(duration) * float64(workerCount)
+		coreTime := float64(duration) * float64(workers.Count)
 		nextTime = time.Now().Add(max(minCalibrationInterval, time.Duration(coreTime/calibrationCPUShare/float64(processors.GetComputeWorkerCount()))))
 	}
 }
 
 // calibrate measures and publishes the recall, and returns how long the measurement took.
-func (g *generation) calibrate(workerCount int) (time.Duration, error) {
+func (g *generation) calibrate(workers parallel.Workers) (time.Duration, error) {
 	c := g.collection
 	if err := c.calibrationSlot.Acquire(g.ctx, 1); err != nil {
 		return 0, err
@@ -55,7 +56,7 @@ func (g *generation) calibrate(workerCount int) (time.Duration, error) {
 	defer c.calibrationSlot.Release(1)
 	start, imbalance, rowCount := time.Now(), g.computeLiveImbalance(), c.estimateRowCount()
 	c.searchCount.Store(0)
-	measured, err := measureRecall(g, workerCount)
+	measured, err := measureRecall(g, workers)
 	duration := time.Since(start)
 	if err != nil {
 		return duration, err

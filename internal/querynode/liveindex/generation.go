@@ -79,7 +79,7 @@ func (g *generation) addMissingShards() {
 	c := g.collection
 	for {
 		if missing := g.listMissingShards(c.listShards()); len(missing) > 0 {
-			err := runParallel(getUrgentWorkerCount(), len(missing), func(index int) error {
+			err := getUrgentWorkers().RunEach(g.ctx, len(missing), func(index int) error {
 				if err := c.buildSlots.Acquire(g.ctx, 1); err != nil {
 					return err
 				}
@@ -128,10 +128,10 @@ func (g *generation) hasTooManyDeadEntries() bool {
 }
 
 func (g *generation) sweepLists() {
-	sweep, workerCount := g.lists.StartSweep(), getRoutineWorkerCount()
+	sweep, workers := g.lists.StartSweep(), getRoutineWorkers()
 	for isComplete := false; !isComplete && g.ctx.Err() == nil; {
 		views := g.acquireViews()
-		isComplete = sweep.RunStep(views.slots, workerCount*sweepStepEntryCount, newForEach(workerCount))
+		isComplete = sweep.RunStep(views.slots, workers.Count*sweepStepEntryCount, workers)
 		views.release()
 		g.updateSummaries()
 	}

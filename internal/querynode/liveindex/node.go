@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -57,39 +57,19 @@ func (n *Node) shouldReadFiles() bool {
 
 // NewNode registers the metrics of config.
 func NewNode(config Config) *Node {
-	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkerCount())), calibrationSlot: semaphore.NewWeighted(1)}
+	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count)), calibrationSlot: semaphore.NewWeighted(1)}
 	n.metrics = newMetrics(n)
 	return n
 }
 
-// getUrgentWorkerCount is the parallelism of background work that searches are waiting for.
-func getUrgentWorkerCount() int { return max(1, processors.GetComputeWorkerCount()/4) }
-
-// getRoutineWorkerCount is the parallelism of background work that recurs under a steady load.
-func getRoutineWorkerCount() int { return max(1, processors.GetComputeWorkerCount()/12) }
-
-// runParallel calls run for each index below count, on workerCount goroutines, until one call fails.
-func runParallel(workerCount, count int, run func(index int) error) error {
-	var workers errgroup.Group
-	var nextIndex atomic.Int64
-	for range min(workerCount, count) {
-		workers.Go(func() error {
-			for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
-				if err := run(int(index)); err != nil {
-					nextIndex.Store(int64(count))
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return workers.Wait()
+// getUrgentWorkers returns the workers of background work that searches are waiting for.
+func getUrgentWorkers() parallel.Workers {
+	return processors.NewLowPriorityWorkers(max(1, processors.GetComputeWorkerCount()/4))
 }
 
-func newForEach(workerCount int) postings.ForEach {
-	return func(count int, run func(index int)) {
-		_ = runParallel(workerCount, count, func(index int) error { run(index); return nil })
-	}
+// getRoutineWorkers returns the workers of background work that recurs under a steady load.
+func getRoutineWorkers() parallel.Workers {
+	return processors.NewLowPriorityWorkers(max(1, processors.GetComputeWorkerCount()/12))
 }
 
 func (n *Node) sumGenerations(getValue func(*generation) int64) (sum int64) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -47,38 +48,36 @@ type sampleQuery struct {
 
 // recallMeasurement compares searches of the lists with exact searches.
 //
-// The exact scan can take minutes, and holding views for that long would pin the growing rows. It therefore reads one
-// shard at a time. The comparison then considers, on both sides, the rows that it has read and that are still live.
+// The exact scan can take minutes, and holding views for that long would pin the growing rows. Each worker therefore
+// reads one shard at a time. The comparison then considers, on both sides, the rows that it has read and that are still live.
 type recallMeasurement struct {
 	*generation
+	// mutex guards the following fields until every shard is scanned.
+	mutex   sync.Mutex
 	queries []sampleQuery
 	// scannedPositions is keyed by shard index.
 	scannedPositions map[uint32]uint64
 }
 
-func measureRecall(g *generation, workerCount int) (recallCurve, error) {
+func measureRecall(g *generation, workers parallel.Workers) (recallCurve, error) {
 	m := recallMeasurement{generation: g, scannedPositions: map[uint32]uint64{}}
 	shards := g.collection.listShards()
 	for _, values := range g.collection.queries.takeQueries() {
 		m.queries = append(m.queries, sampleQuery{vector: values})
 	}
 	m.addStoredQueries()
-	scanner := vector.NewScanner(workerCount)
-	for _, s := range shards {
-		if err := m.scanShard(scanner, s); err != nil {
-			return recallCurve{}, err
-		}
+	if err := workers.RunEach(g.ctx, len(shards), func(index int) error { return m.scanShard(shards[index]) }); err != nil {
+		return recallCurve{}, err
 	}
 	if len(m.scannedPositions) == 0 {
 		return recallCurve{}, errNoShards
 	}
 
-	var mutex sync.Mutex
 	missCounts, expectedSum := make([]int, len(measuredProbeFactors)), 0
-	err := runParallel(workerCount, len(m.queries), func(index int) error {
+	err := workers.RunEach(g.ctx, len(m.queries), func(index int) error {
 		queryMissCounts, expectedCount, err := m.countMisses(&m.queries[index])
-		mutex.Lock()
-		defer mutex.Unlock()
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
 		expectedSum += expectedCount
 		for factorIndex, count := range queryMissCounts {
 			missCounts[factorIndex] += count
@@ -108,7 +107,7 @@ func (m *recallMeasurement) addStoredQueries() {
 }
 
 // scanShard merges the shard's nearest rows into the neighbors of each query.
-func (m *recallMeasurement) scanShard(scanner *vector.Scanner, s *Shard) error {
+func (m *recallMeasurement) scanShard(s *Shard) error {
 	view, isLoaded := s.acquireView()
 	if !isLoaded {
 		return nil
@@ -117,16 +116,21 @@ func (m *recallMeasurement) scanShard(scanner *vector.Scanner, s *Shard) error {
 	var sources replica.SourceList
 	sources.Reset([]replica.View{view})
 	queries := make([]vector.Query, len(m.queries))
+	m.mutex.Lock()
 	for index, query := range m.queries {
 		queries[index] = vector.Query{Vector: query.vector, TopK: neighborCount}
 		if len(query.neighbors) == neighborCount {
 			queries[index].MaxDistance = new(query.neighbors[neighborCount-1].distance)
 		}
 	}
-	results, err := scanner.Search(m.ctx, m.collection.space, queries, sources.Sources)
+	m.mutex.Unlock()
+	// A scanner with one worker runs on its caller, which has a low priority.
+	results, err := vector.NewScanner(1).Search(m.ctx, m.collection.space, queries, sources.Sources)
 	if err != nil {
 		return err
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	for index, hits := range results {
 		query := &m.queries[index]
 		for _, hit := range hits {

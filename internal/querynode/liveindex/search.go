@@ -8,7 +8,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
 // ErrNeedsExactSearch means that the lists cannot answer a search, or not as cheaply as a scan.
@@ -21,16 +20,6 @@ const (
 	minFilteredRowCount = 32768
 	filteredRowsPerHit  = 16
 )
-
-// Query is a search that allows an approximate answer.
-type Query struct {
-	Vector      []float32
-	TopK        int
-	MaxDistance *float32
-	// Accept is nil, or the filter. Summaries is nil, or excludes only rows that Accept rejects.
-	Accept    func(replica.StoredRow) bool
-	Summaries *attributeindex.SummaryFilter
-}
 
 // Search is one use of the lists. It must begin before its views are acquired.
 type Search struct {
@@ -72,15 +61,14 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 	}
 }
 
-// FindHits returns a result that is valid until End, or ErrNeedsExactSearch.
-func (s *Search) FindHits(ctx context.Context, query *Query) (result postings.Result, err error) {
+// FindHits returns a result that is valid until End, or ErrNeedsExactSearch. It chooses the ProbeFactor and
+// MaxFilteredRowCount of query.
+func (s *Search) FindHits(ctx context.Context, query postings.Query) (result postings.Result, err error) {
 	c := s.generation.collection
 	if s.isCovered {
-		result, err = s.searcher.Search(ctx, s.searcher.views, &postings.Query{
-			Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance, ProbeFactor: s.probeFactor,
-			Accept: query.Accept, Summaries: query.Summaries,
-			MaxFilteredRowCount: max(int(s.liveRowCount/filterCostRatio), minFilteredRowCount+filteredRowsPerHit*query.TopK),
-		})
+		query.ProbeFactor = s.probeFactor
+		query.MaxFilteredRowCount = max(int(s.liveRowCount/filterCostRatio), minFilteredRowCount+filteredRowsPerHit*query.TopK)
+		result, err = s.searcher.Search(ctx, s.searcher.views, &query)
 	}
 	if !s.isCovered || errors.Is(err, postings.ErrFilterTooSelective) {
 		c.metrics.exactFallbacks.Inc()

@@ -58,7 +58,7 @@ func (g *generation) updateSummaries() {
 	}
 	keys, version := c.summaries.listKeys()
 	if !slices.Equal(keys, g.summaryKeys) {
-		g.lists.SetSummaryKeys(keys, newForEach(getUrgentWorkerCount()))
+		g.lists.SetSummaryKeys(keys, getUrgentWorkers())
 		for _, key := range keys {
 			if !slices.Contains(g.summaryKeys, key) {
 				g.fillSummaries(key)
@@ -91,7 +91,7 @@ func (g *generation) fillSummaries(key attributeindex.SummaryKey) {
 				rowCount += batch[nextSlot].View.LiveRowCount()
 			}
 		}
-		g.lists.FillSummaries(key, batch, newForEach(getUrgentWorkerCount()))
+		g.lists.FillSummaries(key, batch, getUrgentWorkers())
 		views.release()
 		isComplete = nextSlot >= len(batch)
 	}

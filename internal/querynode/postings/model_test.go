@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -148,12 +149,6 @@ func (m *model) acquireViews() (views []replica.View, slots postings.Views) {
 	return views, slots
 }
 
-func runSerially(count int, run func(int)) {
-	for index := range count {
-		run(index)
-	}
-}
-
 // acquireBackgroundViews omits one view half of the time, as for a shard that is being rebuilt.
 func (m *model) acquireBackgroundViews() (views []replica.View, slots postings.Views) {
 	if views, slots = m.acquireViews(); m.random.IntN(2) == 0 {
@@ -168,7 +163,7 @@ func (m *model) runSweepStep() {
 	}
 	views, slots := m.acquireBackgroundViews()
 	defer replica.ReleaseAll(views)
-	if m.sweep.RunStep(slots, 2000, runSerially) {
+	if m.sweep.RunStep(slots, 2000, parallel.Workers{}) {
 		m.sweep = nil
 	}
 }
@@ -183,11 +178,11 @@ func (m *model) changeSummaries() {
 			}
 		}
 	}
-	m.lists.SetSummaryKeys(keys, runSerially)
+	m.lists.SetSummaryKeys(keys, parallel.Workers{})
 	for _, key := range keys {
 		views, slots := m.acquireBackgroundViews()
 		m.writeRows(m.random.IntN(modelShardCount))
-		m.lists.FillSummaries(key, slots, runSerially)
+		m.lists.FillSummaries(key, slots, parallel.Workers{})
 		replica.ReleaseAll(views)
 	}
 }
@@ -309,7 +304,7 @@ func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
 		}
 		m.reloadShard(&m.shards[0])
 		views, slots := m.acquireViews()
-		for sweep := m.lists.StartSweep(); !sweep.RunStep(slots, 1000, runSerially); {
+		for sweep := m.lists.StartSweep(); !sweep.RunStep(slots, 1000, parallel.Workers{}); {
 		}
 		require.Equal(t, views[0].LiveRowCount()+views[1].LiveRowCount()+views[2].LiveRowCount(), m.lists.GetEntryCount())
 		replica.ReleaseAll(views)
@@ -333,7 +328,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 		}
 		views, slots := m.acquireViews()
 		defer replica.ReleaseAll(views)
-		go m.lists.StartSweep().RunStep(slots, 1<<30, runSerially)
+		go m.lists.StartSweep().RunStep(slots, 1<<30, parallel.Workers{})
 		synctest.Wait()
 		actual, _ := m.searchLists(m.lists, oldSlots, query)
 		require.Equal(t, expected, actual)
@@ -358,12 +353,12 @@ func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
 		require.NoError(t, err)
 		return result.ScannedRowCount
 	}
-	m.lists.SetSummaryKeys(query.Summaries.Keys(), runSerially)
+	m.lists.SetSummaryKeys(query.Summaries.Keys(), parallel.Workers{})
 	require.GreaterOrEqual(t, int64(countScannedRows()), m.lists.GetEntryCount())
-	m.lists.FillSummaries(query.Summaries.Keys()[0], slots, runSerially)
+	m.lists.FillSummaries(query.Summaries.Keys()[0], slots, parallel.Workers{})
 	require.Zero(t, countScannedRows())
 	require.Positive(t, m.lists.GetSummaryByteCount())
-	m.lists.SetSummaryKeys(nil, runSerially)
+	m.lists.SetSummaryKeys(nil, parallel.Workers{})
 	require.Zero(t, m.lists.GetSummaryByteCount())
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
@@ -14,13 +15,10 @@ const (
 	deadSummary = 1
 )
 
-// ForEach calls run once for each index below count, in any order and possibly in parallel.
-type ForEach func(count int, run func(index int))
-
 // SetSummaryKeys gives every list columns for exactly keys, which must not change afterwards. A new column gets the
 // summaries of the rows that are added from now on. FillSummaries computes the others.
-func (l *Lists) SetSummaryKeys(keys []attributeindex.SummaryKey, forEach ForEach) {
-	forEach(len(l.lists), func(index int) {
+func (l *Lists) SetSummaryKeys(keys []attributeindex.SummaryKey, workers parallel.Workers) {
+	workers.ForEach(len(l.lists), func(index int) {
 		l.replaceSummaries(&l.lists[index], keys, func(current *listState, key attributeindex.SummaryKey) []uint64 {
 			if column := current.findSummaries(key); column != nil {
 				return column
@@ -56,16 +54,16 @@ func (l *Lists) countSummaries(state *listState, sign int) {
 //
 // Reading rows in the order of the lists takes about ten cache misses each. They are therefore read in stored order
 // into a hash table, which takes up to 48 bytes a row during the call.
-func (l *Lists) FillSummaries(key attributeindex.SummaryKey, views Views, forEach ForEach) {
+func (l *Lists) FillSummaries(key attributeindex.SummaryKey, views Views, workers parallel.Workers) {
 	tables := make([]summaryTable, len(views))
-	forEach(len(views), func(slot int) {
+	workers.ForEach(len(views), func(slot int) {
 		if views[slot].View != nil {
 			tables[slot] = buildSummaryTable(key, views[slot].View)
 		}
 	})
 	// A search that began earlier may hold a view in which a row is still live.
 	l.readers.waitForReaders()
-	forEach(len(l.lists), func(index int) {
+	workers.ForEach(len(l.lists), func(index int) {
 		previous := l.lists[index].state.Load()
 		rowCount := int(previous.rowCount.Load())
 		filled := make([]uint64, rowCount, len(previous.pages)*pageRowCount)

@@ -3,6 +3,7 @@ package postings
 import (
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
@@ -61,7 +62,7 @@ func (l *Lists) StartSweep() *Sweep {
 
 // RunStep rewrites the next lists, with about entryCount entries together, and reports whether the pass is complete.
 // No view that a search acquires after views may be older.
-func (s *Sweep) RunStep(views Views, entryCount int, forEach ForEach) (isComplete bool) {
+func (s *Sweep) RunStep(views Views, entryCount int, workers parallel.Workers) (isComplete bool) {
 	l, firstList := s.lists, s.nextList
 	for ; s.nextList < len(l.lists) && entryCount > 0; s.nextList++ {
 		entryCount -= int(l.lists[s.nextList].state.Load().rowCount.Load())
@@ -69,7 +70,7 @@ func (s *Sweep) RunStep(views Views, entryCount int, forEach ForEach) (isComplet
 	// A search that began earlier may hold a view in which a row is still live.
 	l.readers.waitForReaders()
 	replacedPages := make([][]page, s.nextList-firstList)
-	forEach(len(replacedPages), func(index int) { replacedPages[index] = s.rewriteList(&l.lists[firstList+index], views) })
+	workers.ForEach(len(replacedPages), func(index int) { replacedPages[index] = s.rewriteList(&l.lists[firstList+index], views) })
 	l.readers.waitForReaders()
 	l.arena.freeAll(slices.Concat(replacedPages...))
 	if s.nextList < len(l.lists) {

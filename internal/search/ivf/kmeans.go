@@ -5,11 +5,8 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 )
 
 const (
@@ -39,43 +36,14 @@ type cluster struct {
 
 // clustering runs k-means below one parent.
 type clustering struct {
-	parent      []float32
-	clusters    []cluster
-	workerCount int
-}
-
-// runBatches calls work for consecutive ranges of the indexes below count, on up to workerCount goroutines.
-// A single worker is the caller. Several run at a low priority, because a training is background work.
-func runBatches(ctx context.Context, workerCount, count, batchSize int, work func(start, end int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	var nextBatch atomic.Int64
-	runWorker := func() error {
-		for ctx.Err() == nil {
-			start := int(nextBatch.Add(1)-1) * batchSize
-			if start >= count {
-				return nil
-			}
-			if err := work(start, min(start+batchSize, count)); err != nil {
-				return err
-			}
-		}
-		return ctx.Err()
-	}
-	if workerCount = min(workerCount, (count+batchSize-1)/batchSize); workerCount <= 1 {
-		return cmp.Or(runWorker(), group.Wait())
-	}
-	for range workerCount {
-		group.Go(func() error {
-			processors.LowerThreadPriority()
-			return runWorker()
-		})
-	}
-	return group.Wait()
+	parent   []float32
+	clusters []cluster
+	workers  parallel.Workers
 }
 
 // trainClusters returns up to count clusters of rows, which are in random order. None is empty.
-func trainClusters(ctx context.Context, workerCount int, parent []float32, rows []member, count int) (*clustering, error) {
-	c := &clustering{parent, make([]cluster, min(count, len(rows))), workerCount}
+func trainClusters(ctx context.Context, workers parallel.Workers, parent []float32, rows []member, count int) (*clustering, error) {
+	c := &clustering{parent, make([]cluster, min(count, len(rows))), workers}
 	centroid := make([]float32, len(parent))
 	for index := range c.clusters {
 		clear(centroid)
@@ -106,9 +74,9 @@ func (c *clustering) dropEmptyClusters() {
 type nearestFinder func(row member) (nearest int, squaredDistance float64)
 
 // assignMembers replaces the members of clusters, and keeps the order of the rows.
-func assignMembers(ctx context.Context, workerCount int, clusters []*cluster, rows []member, newFinder func() nearestFinder) error {
+func assignMembers(ctx context.Context, workers parallel.Workers, clusters []*cluster, rows []member, newFinder func() nearestFinder) error {
 	nearest, distances := make([]int, len(rows)), make([]float64, len(rows))
-	err := runBatches(ctx, workerCount, len(rows), 2048, func(start, end int) error {
+	err := workers.RunBatches(ctx, len(rows), 2048, func(start, end int) error {
 		findNearest := newFinder()
 		for index := start; index < end; index++ {
 			nearest[index], distances[index] = findNearest(rows[index])
@@ -133,11 +101,11 @@ func (c *clustering) appendClusters(clusters []*cluster) []*cluster {
 }
 
 func (c *clustering) assignRows(ctx context.Context, rows []member) error {
-	return assignMembers(ctx, c.workerCount, c.appendClusters(nil), rows, func() nearestFinder { return c.findNearest })
+	return assignMembers(ctx, c.workers, c.appendClusters(nil), rows, func() nearestFinder { return c.findNearest })
 }
 
 func (c *clustering) updateCentroids(ctx context.Context) error {
-	return runBatches(ctx, c.workerCount, len(c.clusters), 16, func(start, end int) error {
+	return c.workers.RunBatches(ctx, len(c.clusters), 16, func(start, end int) error {
 		for index := start; index < end; index++ {
 			c.clusters[index].updateCentroid(c.parent)
 		}

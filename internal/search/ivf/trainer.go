@@ -9,6 +9,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -75,15 +77,15 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	if sample.storePendingRows(); len(sample.rows) == 0 {
 		return nil, errors.New("cannot train a codebook on a sample of 0 rows")
 	}
-	workerCount = max(workerCount, 1)
+	workers := processors.NewLowPriorityWorkers(workerCount)
 	order := rand.New(rand.NewPCG(t.seed, 1)).Perm(len(sample.rows))
 	transform := t.fitTransform(&sample, order[:min(len(order), centerRowCount)])
-	rows, err := mapSample(ctx, workerCount, &transform, &sample, order)
+	rows, err := mapSample(ctx, workers, &transform, &sample, order)
 	if err != nil {
 		return nil, err
 	}
 	groupCount := chooseGroupCount(t.listCount)
-	groups, err := trainClusters(ctx, workerCount, sample.newVector(), rows[:min(len(rows), groupCount*rowsPerGroup)], groupCount)
+	groups, err := trainClusters(ctx, workers, sample.newVector(), rows[:min(len(rows), groupCount*rowsPerGroup)], groupCount)
 	if err != nil {
 		return nil, err
 	}
@@ -92,10 +94,10 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	}
 	groups.dropEmptyClusters()
 	lists := make([]*clustering, len(groups.clusters))
-	err = runBatches(ctx, workerCount, len(lists), 1, func(index, _ int) (err error) {
+	err = workers.RunEach(ctx, len(lists), func(index int) (err error) {
 		group := &groups.clusters[index]
 		listCount := max(1, (len(group.members)*t.listCount+len(rows)/2)/len(rows))
-		lists[index], err = trainClusters(ctx, 1, group.getCentroid(groups.parent), group.members, listCount)
+		lists[index], err = trainClusters(ctx, parallel.Workers{}, group.getCentroid(groups.parent), group.members, listCount)
 		return err
 	})
 	if err != nil {
@@ -103,7 +105,7 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	}
 	levels := append([]*clustering{groups}, lists...)
 	for range refinementCount {
-		if err := refineLists(ctx, workerCount, assembleCodebook(transform, levels), lists, rows); err != nil {
+		if err := refineLists(ctx, workers, assembleCodebook(transform, levels), lists, rows); err != nil {
 			return nil, err
 		}
 	}
@@ -111,12 +113,12 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 }
 
 // refineLists runs one iteration of k-means across the borders of the groups. book is assembled from lists.
-func refineLists(ctx context.Context, workerCount int, book *Codebook, lists []*clustering, rows []member) error {
+func refineLists(ctx context.Context, workers parallel.Workers, book *Codebook, lists []*clustering, rows []member) error {
 	var clusters []*cluster
 	for _, children := range lists {
 		clusters = children.appendClusters(clusters)
 	}
-	err := assignMembers(ctx, workerCount, clusters, rows, func() nearestFinder {
+	err := assignMembers(ctx, workers, clusters, rows, func() nearestFinder {
 		router := router{scorer: book.newScorer(distanceObjective), isAssigning: true}
 		return func(row member) (int, float64) {
 			router.setSampleRow(row.sampleRow)
@@ -128,7 +130,7 @@ func refineLists(ctx context.Context, workerCount int, book *Codebook, lists []*
 	if err != nil {
 		return err
 	}
-	return runBatches(ctx, workerCount, len(lists), 1, func(index, _ int) error { return lists[index].updateCentroids(ctx) })
+	return workers.RunEach(ctx, len(lists), func(index int) error { return lists[index].updateCentroids(ctx) })
 }
 
 // fitTransform uses a median and a quantile of the rows at indexes, which outliers cannot move.
@@ -154,8 +156,8 @@ func (t *Trainer) fitTransform(sample *sample, indexes []int) transform {
 }
 
 // mapSample moves the sample to the working space, and returns its rows in the given order as members of the root.
-func mapSample(ctx context.Context, workerCount int, transform *transform, sample *sample, order []int) ([]member, error) {
-	err := runBatches(ctx, workerCount, len(sample.rows), chunkRowCount, func(start, end int) error {
+func mapSample(ctx context.Context, workers parallel.Workers, transform *transform, sample *sample, order []int) ([]member, error) {
+	err := workers.RunBatches(ctx, len(sample.rows), chunkRowCount, func(start, end int) error {
 		values, scratch := sample.newVector(), sample.newVector()
 		for index := start; index < end; index++ {
 			sample.readRow(values, index)

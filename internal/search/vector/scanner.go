@@ -3,11 +3,12 @@ package vector
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 )
 
 // stageSet is a set of the scan's optimizations, which tests and benchmarks disable for comparison.
@@ -99,7 +100,7 @@ func (s *Scanner) scanTiles(ctx context.Context, shared *scan) {
 	// scanning ends when the last tile is taken, which releases the workers that wait for a slot.
 	scanning, stop := context.WithCancel(ctx)
 	defer stop()
-	runWorkers(min(cap(s.workerSlots), len(shared.tiles)), func() {
+	parallel.Workers{Count: min(cap(s.workerSlots), len(shared.tiles))}.Run(func() {
 		worker := newWorker(shared)
 		for scanning.Err() == nil {
 			select {
@@ -137,20 +138,5 @@ func (s *Scanner) VisitResults(results [][]Hit, visit func(index int)) {
 	for _, hits := range results {
 		hitCount += len(hits)
 	}
-	var visitedCount atomic.Int64
-	runWorkers(min(cap(s.workerSlots), len(results), hitCount/hitsPerWorker), func() {
-		for index := int(visitedCount.Add(1)) - 1; index < len(results); index = int(visitedCount.Add(1)) - 1 {
-			visit(index)
-		}
-	})
-}
-
-// runWorkers calls work on this goroutine and on count-1 others, and waits for all calls.
-func runWorkers(count int, work func()) {
-	var group sync.WaitGroup
-	for range count - 1 {
-		group.Go(work)
-	}
-	work()
-	group.Wait()
+	parallel.Workers{Count: min(cap(s.workerSlots), hitCount/hitsPerWorker)}.ForEach(len(results), visit)
 }

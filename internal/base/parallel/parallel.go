@@ -1,0 +1,67 @@
+// Package parallel distributes indexed work over a bounded number of goroutines.
+package parallel
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Workers describes the goroutines of one call. The zero value runs the work on the caller.
+type Workers struct {
+	Count int
+	// Prepare, if not nil, is the first call of each new goroutine. The caller then takes no part in the work.
+	Prepare func()
+}
+
+// Run calls work once on each worker, and waits for all calls.
+func (w Workers) Run(work func()) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	if w.Prepare != nil {
+		for range max(w.Count, 1) {
+			group.Go(func() {
+				w.Prepare()
+				work()
+			})
+		}
+		return
+	}
+	for range w.Count - 1 {
+		group.Go(work)
+	}
+	work()
+}
+
+// RunBatches calls work for consecutive ranges of the indexes below count, until a call fails or ctx ends.
+func (w Workers) RunBatches(ctx context.Context, count, batchSize int, work func(start, end int) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var nextBatch atomic.Int64
+	w.Count = min(w.Count, (count+batchSize-1)/batchSize)
+	w.Run(func() {
+		for ctx.Err() == nil {
+			start := int(nextBatch.Add(1)-1) * batchSize
+			if start >= count {
+				return
+			}
+			if err := work(start, min(start+batchSize, count)); err != nil {
+				cancel(err)
+			}
+		}
+	})
+	return context.Cause(ctx)
+}
+
+// RunEach is RunBatches with one index in each batch.
+func (w Workers) RunEach(ctx context.Context, count int, work func(index int) error) error {
+	return w.RunBatches(ctx, count, 1, func(index, _ int) error { return work(index) })
+}
+
+// ForEach is RunEach for work that cannot fail and must not be interrupted.
+func (w Workers) ForEach(count int, work func(index int)) {
+	_ = w.RunEach(context.Background(), count, func(index int) error { // Neither the context nor a call has an error.
+		work(index)
+		return nil
+	})
+}
