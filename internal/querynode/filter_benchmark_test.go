@@ -53,7 +53,7 @@ func drawBenchmarkRow(b *testing.B, random *rand.Rand) record.Row {
 
 // buildBenchmarkSources returns the chunks of 256 shards. Large chunks have as many rows as sealed batches do, and checksums too.
 func buildBenchmarkSources(b *testing.B, random *rand.Rand, chunkSize int) *replica.SourceList {
-	config := (&dependencies{memory: newMemoryBudget(0, 0)}).getReplicaConfig(benchmarkSpace, benchmarkSchema.ShardCount)
+	config := (&dependencies{memory: newMemoryBudget(0, 0)}).getReplicaConfig(benchmarkSpace, benchmarkSchema)
 	config.MinChunkSize, config.MaxChunkSize = chunkSize, chunkSize
 	views := make([]replica.View, benchmarkSchema.ShardCount)
 	for shardIndex := range views {

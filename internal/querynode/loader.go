@@ -169,7 +169,7 @@ func (l *shardLoader) rebuildReplica(ctx context.Context) error {
 	// A rebuild can take seconds, so it runs on the detached replica and not under the shard's mutex.
 	detached := l.shard.swapReplica(nil)
 	if detached == nil {
-		config := l.getReplicaConfig(l.getSpace(), l.schema.ShardCount)
+		config := l.getReplicaConfig(l.getSpace(), l.schema)
 		config.ReportDamage = l.reportDamage
 		detached = replica.New(config)
 	}

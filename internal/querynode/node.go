@@ -5,7 +5,6 @@ package querynode
 
 import (
 	"context"
-	"hash/maphash"
 	"log/slog"
 	"path/filepath"
 	"runtime/debug"
@@ -120,15 +119,13 @@ const (
 	maxConcurrentReloads  = 2
 )
 
-func (d *dependencies) getReplicaConfig(space vector.Space, shardCount uint32) replica.Config {
-	// A random seed keeps clients from choosing keys that collide.
-	seed := maphash.MakeSeed()
+func (d *dependencies) getReplicaConfig(space vector.Space, schema *metapb.Collection) replica.Config {
 	return replica.Config{
 		Space:        space,
 		Allocator:    &d.memory.allocator,
-		HashKey:      func(key []byte) uint64 { return maphash.Bytes(seed, key) },
+		HashKey:      func(key []byte) uint64 { return hashKey(schema.Id, key) },
 		MinChunkSize: minChunkSize,
-		MaxChunkSize: d.memory.getMaxChunkSize(shardCount),
+		MaxChunkSize: d.memory.getMaxChunkSize(schema.ShardCount),
 	}
 }
 

@@ -15,7 +15,7 @@ func (n *queryNode) registerService(server *grpc.Server) {
 	description := querypb.Query_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
 	for index, method := range description.Methods {
-		if method.MethodName == "Search" || method.MethodName == "Get" {
+		if method.MethodName == "Search" || method.MethodName == "Get" || method.MethodName == "Scan" {
 			description.Methods[index].Handler = n.responses.WrapHandler(method.Handler)
 		}
 	}

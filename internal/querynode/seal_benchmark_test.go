@@ -44,7 +44,7 @@ func measureSealLoad(b *testing.B, dimension int, source string) {
 	require.NoError(b, err)
 	require.NoError(b, objectstore.CreateFromBytes(b.Context(), objects, entry.GetObjectKey(log.ShardID), data))
 
-	config := (&dependencies{memory: newMemoryBudget(8<<30, 768<<20)}).getReplicaConfig(newSpace(&metapb.Collection{Dimension: uint32(dimension), Metric: metapb.Metric_METRIC_L2}), 256)
+	config := (&dependencies{memory: newMemoryBudget(8<<30, 768<<20)}).getReplicaConfig(newSpace(&metapb.Collection{Dimension: uint32(dimension), Metric: metapb.Metric_METRIC_L2}), &metapb.Collection{ShardCount: 256})
 	growing := replica.New(config)
 	defer growing.Close()
 	require.NoError(b, growing.Apply(1, log.GetRecordAfter(0)))

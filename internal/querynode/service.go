@@ -94,7 +94,7 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
 			if areRowsIntact(view, positions) {
 				addCoverage(response.Coverage, served, view.Applied())
-				responseSize += copyRows(response, view, positions, responseLimit-responseSize)
+				responseSize += copyRows(response, view, positions, request.OmitVectors, responseLimit-responseSize)
 			}
 			view.Release()
 		}
@@ -112,11 +112,14 @@ func areRowsIntact(view replica.View, positions []uint64) bool {
 }
 
 // copyRows appends the rows at the nonzero positions and returns their size. It stops once that exceeds maxSize.
-func copyRows(response *querypb.GetResponse, view replica.View, positions []uint64, maxSize int) (size int) {
+func copyRows(response *querypb.GetResponse, view replica.View, positions []uint64, omitVectors bool, maxSize int) (size int) {
 	for _, position := range positions {
 		if position != 0 && size <= maxSize {
 			stored := view.GetRow(position)
-			row := &querypb.Row{Key: string(stored.Key), Vector: slices.Clone(stored.Vector), Attributes: bytes.Clone(stored.Attributes)}
+			row := &querypb.Row{Key: string(stored.Key), Attributes: bytes.Clone(stored.Attributes)}
+			if !omitVectors {
+				row.Vector = slices.Clone(stored.Vector)
+			}
 			response.Rows = append(response.Rows, row)
 			size += row.SizeVT()
 		}
@@ -133,6 +136,9 @@ func (n *queryNode) Count(ctx context.Context, request *querypb.CountRequest) (*
 	_, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
+	}
+	if request.Filter != "" && len(shards) > 0 {
+		return n.countMatches(ctx, shards, request.Filter)
 	}
 	response := &querypb.CountResponse{Coverage: newCoverage(len(shards))}
 	for _, served := range shards {

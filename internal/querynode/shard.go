@@ -186,19 +186,26 @@ func (s *servedShard) observeHead(head uint64, requestTime time.Duration) {
 
 // acquireView returns the current view, and for each of keys its position in that view or 0.
 func (s *servedShard) acquireView(keys []string) (view replica.View, positions []uint64, isReadable bool) {
+	positions = make([]uint64, len(keys))
+	view, isReadable = s.acquireViewWith(func(r *replica.Replica) {
+		for index, key := range keys {
+			positions[index] = r.FindPosition([]byte(key))
+		}
+	})
+	return view, positions, isReadable
+}
+
+// acquireViewWith returns the current view, and calls readIndex while the replica's key index belongs to that view.
+func (s *servedShard) acquireViewWith(readIndex func(*replica.Replica)) (view replica.View, isReadable bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isReadable() {
-		return replica.View{}, nil, false
+		return replica.View{}, false
 	}
-	positions = make([]uint64, len(keys))
-	for index, key := range keys {
-		positions[index] = s.replica.FindPosition([]byte(key))
+	if readIndex(s.replica); s.isDamaged.Load() {
+		return replica.View{}, false
 	}
-	if s.isDamaged.Load() {
-		return replica.View{}, nil, false
-	}
-	return s.replica.AcquireView(), positions, true
+	return s.replica.AcquireView(), true
 }
 
 func (s *servedShard) getStatistics() (statistics replica.Statistics) {

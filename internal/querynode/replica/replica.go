@@ -28,7 +28,7 @@ type Allocator interface {
 type Config struct {
 	Space     vector.Space
 	Allocator Allocator
-	// HashKey affects only speed. It must be independent of the hash that routes keys to shards.
+	// HashKey determines the scan order. It must be independent of the hash that routes keys to shards.
 	HashKey func(key []byte) uint64
 	// Chunk sizes adapt to the write rate between these bounds, rounded up to powers of two.
 	MinChunkSize, MaxChunkSize int

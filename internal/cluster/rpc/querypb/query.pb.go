@@ -605,6 +605,7 @@ type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
 	Keys          []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	OmitVectors   bool                   `protobuf:"varint,3,opt,name=omit_vectors,json=omitVectors,proto3" json:"omit_vectors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +652,13 @@ func (x *GetRequest) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *GetRequest) GetOmitVectors() bool {
+	if x != nil {
+		return x.OmitVectors
+	}
+	return false
 }
 
 type Row struct {
@@ -765,16 +773,283 @@ func (x *GetResponse) GetRows() []*Row {
 	return nil
 }
 
-type CountRequest struct {
+// ScanCursor is a point in the order of rows by shard, then by replica.GetScanOrder, then by key. It denotes
+// the rows after it. No key is empty, so an empty key precedes all rows of its order.
+type ScanCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Selection     *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Order         uint64                 `protobuf:"varint,2,opt,name=order,proto3" json:"order,omitempty"`
+	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanCursor) Reset() {
+	*x = ScanCursor{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanCursor) ProtoMessage() {}
+
+func (x *ScanCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanCursor.ProtoReflect.Descriptor instead.
+func (*ScanCursor) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ScanCursor) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ScanCursor) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *ScanCursor) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type ScanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// reserved_response_size ends the response early, instead of failing it.
+	Selection *Selection `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	// Where the scan of start.shard resumes. All other shards are read from their beginning.
+	Start  *ScanCursor `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	Filter string      `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The most rows of all shards together.
+	Limit          uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	IncludeVector  bool   `protobuf:"varint,5,opt,name=include_vector,json=includeVector,proto3" json:"include_vector,omitempty"`
+	OmitAttributes bool   `protobuf:"varint,6,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ScanRequest) Reset() {
+	*x = ScanRequest{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRequest) ProtoMessage() {}
+
+func (x *ScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
+func (*ScanRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ScanRequest) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetStart() *ScanCursor {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetIncludeVector() bool {
+	if x != nil {
+		return x.IncludeVector
+	}
+	return false
+}
+
+func (x *ScanRequest) GetOmitAttributes() bool {
+	if x != nil {
+		return x.OmitAttributes
+	}
+	return false
+}
+
+// ShardPage holds the matching rows of one shard from its start through next.
+type ShardPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// orders[i] is the scan order of rows[i].
+	Rows   []*Row   `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Orders []uint64 `protobuf:"varint,2,rep,packed,name=orders,proto3" json:"orders,omitempty"`
+	// The beginning of the following shard if this one is complete. It advances at least for the lowest covered shard.
+	Next          *ScanCursor `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardPage) Reset() {
+	*x = ShardPage{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardPage) ProtoMessage() {}
+
+func (x *ShardPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardPage.ProtoReflect.Descriptor instead.
+func (*ShardPage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ShardPage) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ShardPage) GetOrders() []uint64 {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *ShardPage) GetNext() *ScanCursor {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type ScanResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// pages[i] belongs to coverage.shards[i].
+	Coverage      *Coverage    `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Pages         []*ShardPage `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanResponse) Reset() {
+	*x = ScanResponse{}
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanResponse) ProtoMessage() {}
+
+func (x *ScanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
+func (*ScanResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ScanResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetPages() []*ShardPage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+type CountRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Selection *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	// It needs feature version 2, because an older node would ignore it.
+	Filter        string `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +1061,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +1074,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CountRequest) GetSelection() *Selection {
@@ -807,6 +1082,13 @@ func (x *CountRequest) GetSelection() *Selection {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *CountRequest) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
 }
 
 type CountResponse struct {
@@ -820,7 +1102,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1114,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1127,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CountResponse) GetCoverage() *Coverage {
@@ -872,7 +1154,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1166,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1179,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetStatusRequest) GetCollectionId() uint64 {
@@ -931,7 +1213,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1225,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1238,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardStatus) GetCollectionId() uint64 {
@@ -1048,7 +1330,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1342,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[16]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1355,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStatusResponse) GetShards() []*ShardStatus {
@@ -1112,7 +1394,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1406,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[17]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1419,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IndexStatus) GetCollectionId() uint64 {
@@ -1178,7 +1460,7 @@ type LocateKeyRequest struct {
 
 func (x *LocateKeyRequest) Reset() {
 	*x = LocateKeyRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1472,7 @@ func (x *LocateKeyRequest) String() string {
 func (*LocateKeyRequest) ProtoMessage() {}
 
 func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[18]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1485,7 @@ func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
 func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateKeyRequest) GetCollectionId() uint64 {
@@ -1236,7 +1518,7 @@ type LocateKeyResponse struct {
 
 func (x *LocateKeyResponse) Reset() {
 	*x = LocateKeyResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1530,7 @@ func (x *LocateKeyResponse) String() string {
 func (*LocateKeyResponse) ProtoMessage() {}
 
 func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[19]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1543,7 @@ func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
 func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateKeyResponse) GetStatus() *ShardStatus {
@@ -1301,7 +1583,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1595,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[20]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1608,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportShardRequest) GetSelection() *Selection {
@@ -1347,7 +1629,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1641,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[21]
+	mi := &file_internal_cluster_rpc_querypb_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1654,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportShardResponse) GetAppliedPosition() uint64 {
@@ -1437,11 +1719,12 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\fR\amessage\"E\n" +
 	"\rSearchResults\x124\n" +
-	"\aresults\x18\x01 \x03(\v2\x1a.veclog.query.SearchResultR\aresults\"W\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.veclog.query.SearchResultR\aresults\"z\n" +
 	"\n" +
 	"GetRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"O\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12!\n" +
+	"\fomit_vectors\x18\x03 \x01(\bR\vomitVectors\"O\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x1e\n" +
@@ -1450,9 +1733,29 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"attributes\"h\n" +
 	"\vGetResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
-	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows\"E\n" +
+	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows\"J\n" +
+	"\n" +
+	"ScanCursor\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xf2\x01\n" +
+	"\vScanRequest\x125\n" +
+	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12.\n" +
+	"\x05start\x18\x02 \x01(\v2\x18.veclog.query.ScanCursorR\x05start\x12\x16\n" +
+	"\x06filter\x18\x03 \x01(\tR\x06filter\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
+	"\x0einclude_vector\x18\x05 \x01(\bR\rincludeVector\x12'\n" +
+	"\x0fomit_attributes\x18\x06 \x01(\bR\x0eomitAttributes\"x\n" +
+	"\tShardPage\x12%\n" +
+	"\x04rows\x18\x01 \x03(\v2\x11.veclog.query.RowR\x04rows\x12\x16\n" +
+	"\x06orders\x18\x02 \x03(\x04R\x06orders\x12,\n" +
+	"\x04next\x18\x03 \x01(\v2\x18.veclog.query.ScanCursorR\x04next\"q\n" +
+	"\fScanResponse\x122\n" +
+	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12-\n" +
+	"\x05pages\x18\x02 \x03(\v2\x17.veclog.query.ShardPageR\x05pages\"]\n" +
 	"\fCountRequest\x125\n" +
-	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"`\n" +
+	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
+	"\x06filter\x18\x02 \x01(\tR\x06filter\"`\n" +
 	"\rCountResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\"7\n" +
@@ -1499,12 +1802,13 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\"g\n" +
 	"\x13ExportShardResponse\x12)\n" +
 	"\x10applied_position\x18\x01 \x01(\x04R\x0fappliedPosition\x12%\n" +
-	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows2\x8a\x04\n" +
+	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows2\xc9\x04\n" +
 	"\x05Query\x12C\n" +
 	"\x06Search\x12\x1b.veclog.query.SearchRequest\x1a\x1c.veclog.query.SearchResponse\x12L\n" +
 	"\x0eStreamSearches\x12\x19.veclog.query.SearchCalls\x1a\x1b.veclog.query.SearchResults(\x010\x01\x12:\n" +
 	"\x03Get\x12\x18.veclog.query.GetRequest\x1a\x19.veclog.query.GetResponse\x12@\n" +
-	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12T\n" +
+	"\x05Count\x12\x1a.veclog.query.CountRequest\x1a\x1b.veclog.query.CountResponse\x12=\n" +
+	"\x04Scan\x12\x19.veclog.query.ScanRequest\x1a\x1a.veclog.query.ScanResponse\x12T\n" +
 	"\vExportShard\x12 .veclog.query.ExportShardRequest\x1a!.veclog.query.ExportShardResponse0\x01\x12L\n" +
 	"\tGetStatus\x12\x1e.veclog.query.GetStatusRequest\x1a\x1f.veclog.query.GetStatusResponse\x12L\n" +
 	"\tLocateKey\x12\x1e.veclog.query.LocateKeyRequest\x1a\x1f.veclog.query.LocateKeyResponseBAZ?github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypbb\x06proto3"
@@ -1521,7 +1825,7 @@ func file_internal_cluster_rpc_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_querypb_query_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_rpc_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(*Selection)(nil),           // 0: veclog.query.Selection
 	(*Coverage)(nil),            // 1: veclog.query.Coverage
@@ -1535,16 +1839,20 @@ var file_internal_cluster_rpc_querypb_query_proto_goTypes = []any{
 	(*GetRequest)(nil),          // 9: veclog.query.GetRequest
 	(*Row)(nil),                 // 10: veclog.query.Row
 	(*GetResponse)(nil),         // 11: veclog.query.GetResponse
-	(*CountRequest)(nil),        // 12: veclog.query.CountRequest
-	(*CountResponse)(nil),       // 13: veclog.query.CountResponse
-	(*GetStatusRequest)(nil),    // 14: veclog.query.GetStatusRequest
-	(*ShardStatus)(nil),         // 15: veclog.query.ShardStatus
-	(*GetStatusResponse)(nil),   // 16: veclog.query.GetStatusResponse
-	(*IndexStatus)(nil),         // 17: veclog.query.IndexStatus
-	(*LocateKeyRequest)(nil),    // 18: veclog.query.LocateKeyRequest
-	(*LocateKeyResponse)(nil),   // 19: veclog.query.LocateKeyResponse
-	(*ExportShardRequest)(nil),  // 20: veclog.query.ExportShardRequest
-	(*ExportShardResponse)(nil), // 21: veclog.query.ExportShardResponse
+	(*ScanCursor)(nil),          // 12: veclog.query.ScanCursor
+	(*ScanRequest)(nil),         // 13: veclog.query.ScanRequest
+	(*ShardPage)(nil),           // 14: veclog.query.ShardPage
+	(*ScanResponse)(nil),        // 15: veclog.query.ScanResponse
+	(*CountRequest)(nil),        // 16: veclog.query.CountRequest
+	(*CountResponse)(nil),       // 17: veclog.query.CountResponse
+	(*GetStatusRequest)(nil),    // 18: veclog.query.GetStatusRequest
+	(*ShardStatus)(nil),         // 19: veclog.query.ShardStatus
+	(*GetStatusResponse)(nil),   // 20: veclog.query.GetStatusResponse
+	(*IndexStatus)(nil),         // 21: veclog.query.IndexStatus
+	(*LocateKeyRequest)(nil),    // 22: veclog.query.LocateKeyRequest
+	(*LocateKeyResponse)(nil),   // 23: veclog.query.LocateKeyResponse
+	(*ExportShardRequest)(nil),  // 24: veclog.query.ExportShardRequest
+	(*ExportShardResponse)(nil), // 25: veclog.query.ExportShardResponse
 }
 var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	0,  // 0: veclog.query.SearchRequest.selection:type_name -> veclog.query.Selection
@@ -1557,32 +1865,40 @@ var file_internal_cluster_rpc_querypb_query_proto_depIdxs = []int32{
 	0,  // 7: veclog.query.GetRequest.selection:type_name -> veclog.query.Selection
 	1,  // 8: veclog.query.GetResponse.coverage:type_name -> veclog.query.Coverage
 	10, // 9: veclog.query.GetResponse.rows:type_name -> veclog.query.Row
-	0,  // 10: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
-	1,  // 11: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
-	15, // 12: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
-	17, // 13: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
-	15, // 14: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
-	0,  // 15: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
-	10, // 16: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
-	2,  // 17: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
-	6,  // 18: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
-	9,  // 19: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
-	12, // 20: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
-	20, // 21: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
-	14, // 22: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
-	18, // 23: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
-	4,  // 24: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
-	8,  // 25: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
-	11, // 26: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
-	13, // 27: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
-	21, // 28: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
-	16, // 29: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
-	19, // 30: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
-	24, // [24:31] is the sub-list for method output_type
-	17, // [17:24] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	0,  // 10: veclog.query.ScanRequest.selection:type_name -> veclog.query.Selection
+	12, // 11: veclog.query.ScanRequest.start:type_name -> veclog.query.ScanCursor
+	10, // 12: veclog.query.ShardPage.rows:type_name -> veclog.query.Row
+	12, // 13: veclog.query.ShardPage.next:type_name -> veclog.query.ScanCursor
+	1,  // 14: veclog.query.ScanResponse.coverage:type_name -> veclog.query.Coverage
+	14, // 15: veclog.query.ScanResponse.pages:type_name -> veclog.query.ShardPage
+	0,  // 16: veclog.query.CountRequest.selection:type_name -> veclog.query.Selection
+	1,  // 17: veclog.query.CountResponse.coverage:type_name -> veclog.query.Coverage
+	19, // 18: veclog.query.GetStatusResponse.shards:type_name -> veclog.query.ShardStatus
+	21, // 19: veclog.query.GetStatusResponse.indexes:type_name -> veclog.query.IndexStatus
+	19, // 20: veclog.query.LocateKeyResponse.status:type_name -> veclog.query.ShardStatus
+	0,  // 21: veclog.query.ExportShardRequest.selection:type_name -> veclog.query.Selection
+	10, // 22: veclog.query.ExportShardResponse.rows:type_name -> veclog.query.Row
+	2,  // 23: veclog.query.Query.Search:input_type -> veclog.query.SearchRequest
+	6,  // 24: veclog.query.Query.StreamSearches:input_type -> veclog.query.SearchCalls
+	9,  // 25: veclog.query.Query.Get:input_type -> veclog.query.GetRequest
+	16, // 26: veclog.query.Query.Count:input_type -> veclog.query.CountRequest
+	13, // 27: veclog.query.Query.Scan:input_type -> veclog.query.ScanRequest
+	24, // 28: veclog.query.Query.ExportShard:input_type -> veclog.query.ExportShardRequest
+	18, // 29: veclog.query.Query.GetStatus:input_type -> veclog.query.GetStatusRequest
+	22, // 30: veclog.query.Query.LocateKey:input_type -> veclog.query.LocateKeyRequest
+	4,  // 31: veclog.query.Query.Search:output_type -> veclog.query.SearchResponse
+	8,  // 32: veclog.query.Query.StreamSearches:output_type -> veclog.query.SearchResults
+	11, // 33: veclog.query.Query.Get:output_type -> veclog.query.GetResponse
+	17, // 34: veclog.query.Query.Count:output_type -> veclog.query.CountResponse
+	15, // 35: veclog.query.Query.Scan:output_type -> veclog.query.ScanResponse
+	25, // 36: veclog.query.Query.ExportShard:output_type -> veclog.query.ExportShardResponse
+	20, // 37: veclog.query.Query.GetStatus:output_type -> veclog.query.GetStatusResponse
+	23, // 38: veclog.query.Query.LocateKey:output_type -> veclog.query.LocateKeyResponse
+	31, // [31:39] is the sub-list for method output_type
+	23, // [23:31] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_querypb_query_proto_init() }
@@ -1597,7 +1913,7 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_querypb_query_proto_rawDesc), len(file_internal_cluster_rpc_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Query_StreamSearches_FullMethodName = "/veclog.query.Query/StreamSearches"
 	Query_Get_FullMethodName            = "/veclog.query.Query/Get"
 	Query_Count_FullMethodName          = "/veclog.query.Query/Count"
+	Query_Scan_FullMethodName           = "/veclog.query.Query/Scan"
 	Query_ExportShard_FullMethodName    = "/veclog.query.Query/ExportShard"
 	Query_GetStatus_FullMethodName      = "/veclog.query.Query/GetStatus"
 	Query_LocateKey_FullMethodName      = "/veclog.query.Query/LocateKey"
@@ -39,6 +40,8 @@ type QueryClient interface {
 	StreamSearches(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SearchCalls, SearchResults], error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Returns the next rows of the selected shards in the order of ScanCursor. It needs feature version 2.
+	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
 	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
 	// Describes the shards that the node holds, without waiting for any.
@@ -98,6 +101,16 @@ func (c *queryClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *queryClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanResponse)
+	err := c.cc.Invoke(ctx, Query_Scan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *queryClient) ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Query_ServiceDesc.Streams[1], Query_ExportShard_FullMethodName, cOpts...)
@@ -148,6 +161,8 @@ type QueryServer interface {
 	StreamSearches(grpc.BidiStreamingServer[SearchCalls, SearchResults]) error
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Returns the next rows of the selected shards in the order of ScanCursor. It needs feature version 2.
+	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Streams the live rows of the one selected shard, or fails with UNAVAILABLE if no view qualifies.
 	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
 	// Describes the shards that the node holds, without waiting for any.
@@ -175,6 +190,9 @@ func (UnimplementedQueryServer) Get(context.Context, *GetRequest) (*GetResponse,
 }
 func (UnimplementedQueryServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedQueryServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
 }
 func (UnimplementedQueryServer) ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method ExportShard not implemented")
@@ -267,6 +285,24 @@ func _Query_Count_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Query_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(QueryServer).Scan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Query_Scan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(QueryServer).Scan(ctx, req.(*ScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Query_ExportShard_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ExportShardRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -332,6 +368,10 @@ var Query_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _Query_Count_Handler,
+		},
+		{
+			MethodName: "Scan",
+			Handler:    _Query_Scan_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -1,0 +1,111 @@
+package querynode
+
+import (
+	"context"
+	"iter"
+	"math"
+	"math/bits"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+// rangeRowCount bounds the time for which a count holds one of the workers that it shares with searches.
+const rangeRowCount = 4 * vector.MaxTileRowCount
+
+// rowRange is the rows [start, end) of one source, within one aligned block of rangeRowCount rows.
+type rowRange struct{ source, start, end int }
+
+func (s *scanInput) iterateRanges() iter.Seq[rowRange] {
+	return func(yield func(rowRange) bool) {
+		for index, source := range s.sources.Sources {
+			for start := source.Start; start < source.End; {
+				end := min(start-start%rangeRowCount+rangeRowCount, source.End)
+				if !yield(rowRange{index, start, end}) {
+					return
+				}
+				start = end
+			}
+		}
+	}
+}
+
+// iterateCandidates yields the rows of rows that the attribute indexes do not exclude, superseded ones included.
+func (s *scanInput) iterateCandidates(rows rowRange, filter *rowFilter, cache *attributeindex.Cache) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		firstRow := rows.start - rows.start%vector.PanelRowCount
+		masks := make([]uint32, (rows.end-firstRow+vector.PanelRowCount-1)/vector.PanelRowCount, rangeRowCount/vector.PanelRowCount)
+		for index := range masks {
+			masks[index] = math.MaxUint32
+		}
+		if selector := filter.compiled.GetSelector(); selector != nil {
+			s.attributes.FilterMasks(cache, selector, rows.source, firstRow, masks)
+		}
+		for index, mask := range masks {
+			for ; mask != 0; mask &= mask - 1 {
+				row := firstRow + index*vector.PanelRowCount + bits.TrailingZeros32(mask)
+				if row >= rows.start && row < rows.end && !yield(row) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// isLiveMatch reads the attributes first, which verifies the stored position on which visibility depends.
+func (s *scanInput) isLiveMatch(ctx context.Context, filter *rowFilter, source, row int) bool {
+	attributes := s.attributes.GetAttributes(source, row)
+	return s.sources.Rows[source].IsVisible(row) && filter.matchFields(ctx, s.attributes.GetKey(source, row), attributes)
+}
+
+// checkFilterResult returns the error that invalidates the results of filter, which may be nil.
+func checkFilterResult(ctx context.Context, filter *rowFilter) error {
+	if ctx.Err() != nil {
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	if err := filter.getError(); err != nil {
+		return status.Errorf(codes.InvalidArgument, "filter: %v", err)
+	}
+	return nil
+}
+
+// countMatches counts the live rows that match expression in shards, which must not be empty.
+func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, expression string) (*querypb.CountResponse, error) {
+	filter, err := compileRowFilter(expression)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "filter: %v", err)
+	}
+	input, coverage := acquireScanInput(shards)
+	defer n.startRelease(input)
+	input.attributes.Reset(&input.sources)
+	var total atomic.Uint64
+	countRange := func(rows rowRange) {
+		var count uint64
+		for row := range input.iterateCandidates(rows, filter, n.memory.attributeIndexes) {
+			if input.isLiveMatch(ctx, filter, rows.source, row) {
+				count++
+			}
+		}
+		total.Add(count)
+	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for rows := range input.iterateRanges() {
+		if ctx.Err() != nil {
+			break
+		}
+		workers.Go(func() error { return n.getScanner(filter).RunOnWorker(ctx, func() { countRange(rows) }) })
+	}
+	_ = workers.Wait() // It can only be the error of ctx, which checkFilterResult returns.
+	if err := checkFilterResult(ctx, filter); err != nil {
+		return nil, err
+	}
+	return &querypb.CountResponse{Coverage: coverage, RowCount: total.Load()}, checkDamage(input.views)
+}

@@ -1,0 +1,217 @@
+package querynode
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+)
+
+const (
+	// maxScanDuration is the time after which a call that has made progress returns, even without rows.
+	maxScanDuration = 200 * time.Millisecond
+	// maxScanSlotCount bounds the time for which one step holds a shard's mutex, and then a worker.
+	maxScanSlotCount = 4096
+)
+
+var errShardUnreadable = errors.New("the shard's replica was discarded during the scan")
+
+// hashKey orders scans, whose cursors move between nodes and releases, so it must never change. The seed
+// makes it independent of the hash that routes keys, and of the order in which another collection is scanned.
+func hashKey(collectionID uint64, key []byte) uint64 {
+	var digest xxhash.Digest
+	digest.ResetWithSeed(collectionID)
+	_, _ = digest.Write(key) // Never fails.
+	return digest.Sum64()
+}
+
+// orderedRow is a live row whose fields are verified.
+type orderedRow struct {
+	replica.StoredRow
+	order uint64
+}
+
+// rowScan is the state of one Scan call.
+type rowScan struct {
+	node    *queryNode
+	request *querypb.ScanRequest
+	// filter is nil if every row matches.
+	filter                           *rowFilter
+	deadline                         time.Duration
+	remainingRowCount, remainingSize int
+	verifier                         replica.RowVerifier
+}
+
+// Scan implements querypb.QueryServer.
+func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*querypb.ScanResponse, error) {
+	if err := n.admitRead(); err != nil {
+		return nil, err
+	}
+	defer n.finishRead()
+	_, shards, err := n.selectShards(ctx, request.Selection)
+	if err != nil {
+		return nil, err
+	}
+	scan := rowScan{
+		node: n, request: request, deadline: n.readClock() + maxScanDuration,
+		remainingRowCount: max(int(request.Limit), 1), remainingSize: getResponseLimit(request.Selection),
+	}
+	if scan.filter, err = compileRowFilter(request.Filter); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "filter: %v", err)
+	}
+	response := &querypb.ScanResponse{Coverage: newCoverage(len(shards))}
+	slices.SortFunc(shards, func(left, right *servedShard) int { return cmp.Compare(left.id.Index, right.id.Index) })
+	for index, served := range shards {
+		page := &querypb.ShardPage{Next: &querypb.ScanCursor{Shard: served.id.Index}}
+		if request.Start.GetShard() == served.id.Index && request.Start != nil {
+			page.Next = request.Start.CloneVT()
+		}
+		if index == 0 || scan.canContinue() {
+			if err := scan.readShard(ctx, served, page); err != nil {
+				return nil, cmp.Or(checkFilterResult(ctx, scan.filter), status.Error(codes.Unavailable, err.Error()))
+			}
+		}
+		// The mutex makes the position at least that of every view that the call has read.
+		addCoverage(response.Coverage, served, max(served.getReplicaApplied(), served.applied.Load()))
+		response.Pages = append(response.Pages, page)
+	}
+	return response, checkFilterResult(ctx, scan.filter)
+}
+
+func (s *rowScan) isFull() bool { return s.remainingRowCount <= 0 || s.remainingSize <= 0 }
+
+func (s *rowScan) canContinue() bool {
+	return !s.isFull() && s.filter.getError() == nil && s.node.readClock() < s.deadline
+}
+
+// readShard advances page.Next by at least one step. Each step reads a range of scan orders from its own view.
+func (s *rowScan) readShard(ctx context.Context, served *servedShard, page *querypb.ShardPage) error {
+	runStep := func(step func() error) (err error) {
+		waitErr := s.node.getScanner(s.filter).RunOnWorker(ctx, func() { err = step() })
+		return cmp.Or(waitErr, err)
+	}
+	if s.filter != nil && s.filter.compiled.GetSelector() != nil {
+		isSelective := false
+		err := runStep(func() (err error) {
+			isSelective, err = s.readCandidates(ctx, served, page)
+			return err
+		})
+		if err != nil || isSelective {
+			return err
+		}
+	}
+	for slotCount := 2 * s.remainingRowCount; ; slotCount *= 2 {
+		slotCount = min(slotCount, maxScanSlotCount)
+		err := runStep(func() error { return s.readIndexRange(ctx, served, page, slotCount) })
+		if err != nil || page.Next.Shard != served.id.Index || !s.canContinue() {
+			return err
+		}
+	}
+}
+
+// readIndexRange reads the rows of the next slotCount slots of the key index.
+func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page *querypb.ShardPage, slotCount int) error {
+	var entries []replica.ScanEntry
+	var end uint64
+	view, isReadable := served.acquireViewWith(func(r *replica.Replica) {
+		entries, end = r.AppendScanRange(make([]replica.ScanEntry, 0, slotCount), page.Next.Order, slotCount)
+	})
+	if !isReadable {
+		return errShardUnreadable
+	}
+	defer view.Release()
+	var matches []orderedRow
+	for _, entry := range entries {
+		row, isLive := view.FindLiveRow(entry.Position)
+		if !isLive {
+			return cmp.Or(s.verifier.VerifyPosition(view, entry.Position), fmt.Errorf("indexed position %d is not live", entry.Position))
+		}
+		if err := s.verifier.VerifyFields(row); err != nil {
+			return err
+		}
+		if s.filter == nil || s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
+			matches = append(matches, orderedRow{row, entry.Order})
+		}
+	}
+	return s.appendMatches(page, matches, end)
+}
+
+// readCandidates reads the rest of the shard through its attribute indexes, unless they leave too many candidates.
+// Every page evaluates all m candidates, so the limit on m keeps the m*m/limit evaluations of a whole scan linear in the rows.
+func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page *querypb.ShardPage) (isSelective bool, err error) {
+	input, _ := acquireScanInput([]*servedShard{served})
+	defer s.node.startRelease(input)
+	if len(input.views) == 0 {
+		return false, errShardUnreadable
+	}
+	input.attributes.Reset(&input.sources)
+	maxCandidateCount := int(2 * math.Sqrt(float64(s.request.Limit)*float64(input.views[0].LiveRowCount())))
+	type candidate struct{ source, row int32 }
+	var candidates []candidate
+	for rows := range input.iterateRanges() {
+		for row := range input.iterateCandidates(rows, s.filter, s.node.memory.attributeIndexes) {
+			if candidates = append(candidates, candidate{int32(rows.source), int32(row)}); len(candidates) > maxCandidateCount {
+				return false, nil
+			}
+		}
+	}
+	var matches []orderedRow
+	for _, c := range candidates {
+		source, row := int(c.source), int(c.row)
+		order := replica.GetScanOrder(hashKey(served.id.Collection, input.attributes.GetKey(source, row)))
+		if order >= page.Next.Order && input.isLiveMatch(ctx, s.filter, source, row) {
+			matches = append(matches, orderedRow{input.sources.Rows[source].GetStoredRow(row), order})
+		}
+	}
+	if err := input.views[0].GetDamage(); err != nil {
+		return false, err
+	}
+	return true, s.appendMatches(page, matches, replica.EndScanOrder)
+}
+
+// appendMatches takes all matching rows with scan orders from that of page.Next to before end, and copies those that fit.
+func (s *rowScan) appendMatches(page *querypb.ShardPage, matches []orderedRow, end uint64) error {
+	slices.SortFunc(matches, func(left, right orderedRow) int {
+		if left.order != right.order {
+			return cmp.Compare(left.order, right.order)
+		}
+		return bytes.Compare(left.GetKey(), right.GetKey())
+	})
+	next := page.Next
+	for _, match := range matches {
+		if match.order == next.Order && string(match.GetKey()) <= next.Key {
+			continue
+		}
+		if s.isFull() {
+			return nil
+		}
+		row := &querypb.Row{Key: string(match.GetKey())}
+		if !s.request.OmitAttributes {
+			row.Attributes = bytes.Clone(match.GetAttributes())
+		}
+		if s.request.IncludeVector {
+			if err := s.verifier.VerifyRow(match.StoredRow); err != nil {
+				return err
+			}
+			row.Vector = slices.Clone(match.GetVector())
+		}
+		page.Rows, page.Orders = append(page.Rows, row), append(page.Orders, match.order)
+		next.Order, next.Key = match.order, row.Key
+		s.remainingRowCount, s.remainingSize = s.remainingRowCount-1, s.remainingSize-row.SizeVT()
+	}
+	if next.Order, next.Key = end, ""; end >= replica.EndScanOrder {
+		next.Shard, next.Order = next.Shard+1, 0
+	}
+	return nil
+}
