@@ -25,9 +25,16 @@ const (
 
 // lru.New fails only for a size below 1.
 var (
-	smallFilters, _ = lru.New[string, *Filter](256)
-	largeFilters, _ = lru.New[string, *Filter](8)
+	smallFilters, _ = lru.New[source, *Filter](256)
+	largeFilters, _ = lru.New[source, *Filter](8)
 )
+
+// source is the input of a compilation.
+type source struct {
+	expression string
+	// declaresNew makes the variable new available.
+	declaresNew bool
+}
 
 // Filter is a compiled expression. It is safe for concurrent use.
 type Filter struct {
@@ -39,7 +46,12 @@ type Filter struct {
 }
 
 // Compile returns the filter of expression, from a cache if it was compiled recently.
-func Compile(expression string) (*Filter, error) {
+func Compile(expression string) (*Filter, error) { return compileCached(expression, false) }
+
+// CompileCondition is Compile for the condition of an insert or update, which can also read the written attributes as new.
+func CompileCondition(expression string) (*Filter, error) { return compileCached(expression, true) }
+
+func compileCached(expression string, declaresNew bool) (*Filter, error) {
 	if len(expression) > MaxSize {
 		return nil, fmt.Errorf("expression of %d bytes exceeds the limit of %d", len(expression), MaxSize)
 	}
@@ -47,7 +59,7 @@ func Compile(expression string) (*Filter, error) {
 	if len(expression) > maxSmallSize {
 		cache = largeFilters
 	}
-	if cached, exists := cache.Get(expression); exists {
+	if cached, exists := cache.Get(source{expression, declaresNew}); exists {
 		return cached, nil
 	}
 	if !utf8.ValidString(expression) {
@@ -55,15 +67,15 @@ func Compile(expression string) (*Filter, error) {
 	}
 	// The cache must not retain the request buffer that expression may alias.
 	expression = strings.Clone(expression)
-	compiled, err := compileUncached(expression)
+	compiled, err := compileUncached(expression, declaresNew)
 	if err != nil {
 		return nil, fmt.Errorf("expression %.80q: %w", expression, err)
 	}
-	cache.Add(expression, compiled)
+	cache.Add(source{expression, declaresNew}, compiled)
 	return compiled, nil
 }
 
-func compileUncached(expression string) (*Filter, error) {
+func compileUncached(expression string, declaresNew bool) (*Filter, error) {
 	parsed, err := parseExpression(expression)
 	if err != nil {
 		return nil, err
@@ -78,7 +90,7 @@ func compileUncached(expression string) (*Filter, error) {
 		compiled.selector = nil
 	}
 	if p.needsInterpreter {
-		if compiled.program, err = compileProgram(parsed); err != nil {
+		if compiled.program, err = compileProgram(parsed, declaresNew); err != nil {
 			return nil, err
 		}
 		compiled.readsKey = compiled.program.readsKey
@@ -101,8 +113,13 @@ func (f *Filter) ReadsKey() bool { return f.readsKey }
 // Match reports whether the expression yields true for a row's key and encoded attributes. An evaluation error, such
 // as a missing attribute, is not a match. Match fails only if it cannot tell, as when the cost limit is exceeded.
 func (f *Filter) Match(key, encodedAttributes []byte) (bool, error) {
+	return f.MatchWrite(key, encodedAttributes, nil)
+}
+
+// MatchWrite is Match with newAttributes as the value of the variable new.
+func (f *Filter) MatchWrite(key, encodedAttributes, newAttributes []byte) (bool, error) {
 	if result := f.evaluate(key, encodedAttributes); result != outcomeUndecided {
 		return result == outcomeTrue, nil
 	}
-	return f.program.evaluate(key, encodedAttributes)
+	return f.program.evaluate(key, encodedAttributes, newAttributes)
 }

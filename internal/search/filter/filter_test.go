@@ -48,7 +48,7 @@ func compileInterpreted(expression string) (*program, error) {
 	if err != nil {
 		return nil, err
 	}
-	return compileProgram(parsed)
+	return compileProgram(parsed, false)
 }
 
 func TestDirectFiltersDoNotAllocate(t *testing.T) {
@@ -175,7 +175,7 @@ func FuzzCompile(f *testing.F) {
 		}
 		interpreted, err := compileInterpreted(expression)
 		require.NoError(t, err)
-		if expected, err := interpreted.evaluate(photoKey, data); err == nil {
+		if expected, err := interpreted.evaluate(photoKey, data, nil); err == nil {
 			actual, err := compiled.Match(photoKey, data)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
@@ -197,7 +197,7 @@ func BenchmarkMatch(b *testing.B) {
 		})
 		b.Run(name+"/cel", func(b *testing.B) {
 			for b.Loop() {
-				_, _ = interpreted.evaluate(photoKey, data)
+				_, _ = interpreted.evaluate(photoKey, data, nil)
 			}
 		})
 	}

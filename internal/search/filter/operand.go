@@ -14,6 +14,7 @@ import (
 const (
 	attributesVariable = "attributes"
 	keyVariable        = "key"
+	newVariable        = "new"
 )
 
 // operand is the key or an attribute, as a direct test reads it.

@@ -31,14 +31,23 @@ var getEnvironment = sync.OnceValues(func() (*cel.Env, error) {
 	)
 })
 
+var getConditionEnvironment = sync.OnceValues(func() (*cel.Env, error) {
+	environment, err := getEnvironment()
+	if err != nil {
+		return nil, err
+	}
+	return environment.Extend(cel.Variable(newVariable, cel.MapType(cel.StringType, cel.DynType)))
+})
+
 // program evaluates an expression in cel-go's interpreter, with the operators of operators.go.
 type program struct {
 	interpreter cel.Program
 	readsKey    bool
+	declaresNew bool
 }
 
 // compileProgram modifies parsed.
-func compileProgram(parsed parsedExpression) (*program, error) {
+func compileProgram(parsed parsedExpression, declaresNew bool) (*program, error) {
 	constantSets, err := rewriteTree(parsed.tree)
 	if err != nil {
 		return nil, err
@@ -51,6 +60,9 @@ func compileProgram(parsed parsedExpression) (*program, error) {
 		return nil, err
 	}
 	environment, err := getEnvironment()
+	if declaresNew {
+		environment, err = getConditionEnvironment()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +71,7 @@ func compileProgram(parsed parsedExpression) (*program, error) {
 		return nil, err
 	}
 	replacer := operatorReplacer{checked: checked.NativeRep(), constantSets: constantSets, patterns: patterns}
-	compiled := &program{readsKey: len(ast.MatchDescendants(ast.NavigateAST(parsed.tree), isKeyVariable)) > 0}
+	compiled := &program{declaresNew: declaresNew, readsKey: len(ast.MatchDescendants(ast.NavigateAST(parsed.tree), isKeyVariable)) > 0}
 	compiled.interpreter, err = environment.Program(checked, append(buildLimitOptions(patterns), cel.CustomDecoratorV2(replacer.replaceOperator))...)
 	return compiled, err
 }
@@ -91,16 +103,23 @@ func isIntegerArithmeticOnAttribute(expression ast.NavigableExpr) bool {
 	case operators.Add, operators.Subtract, operators.Multiply, operators.Divide, operators.Modulo:
 		operands := expression.Children()
 		return slices.ContainsFunc(operands, func(operand ast.NavigableExpr) bool { return operand.Type().Kind() == types.IntKind }) &&
-			slices.ContainsFunc(operands, func(operand ast.NavigableExpr) bool { return getAttributePath(operand) != nil })
+			slices.ContainsFunc(operands, isStoredOrNewAttribute)
 	default:
 		return false
 	}
 }
 
-func (p *program) evaluate(key, encodedAttributes []byte) (bool, error) {
-	result, _, err := p.interpreter.Eval(map[string]any{
-		keyVariable: types.String(key), attributesVariable: convertToCEL(attributes.GetRoot(encodedAttributes)),
-	})
+func isStoredOrNewAttribute(expression ast.NavigableExpr) bool {
+	root, path := splitPath(expression)
+	return path != nil && (root.AsIdent() == attributesVariable || root.AsIdent() == newVariable)
+}
+
+func (p *program) evaluate(key, encodedAttributes, newAttributes []byte) (bool, error) {
+	variables := map[string]any{keyVariable: types.String(key), attributesVariable: convertToCEL(attributes.GetRoot(encodedAttributes))}
+	if p.declaresNew {
+		variables[newVariable] = convertToCEL(attributes.GetRoot(newAttributes))
+	}
+	result, _, err := p.interpreter.Eval(variables)
 	if _, isOverLimit := errors.AsType[interpreter.EvalCancelledError](err); isOverLimit {
 		return false, errTooExpensive
 	}

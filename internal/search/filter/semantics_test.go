@@ -125,7 +125,7 @@ func TestDirectTestsAgreeWithInterpreter(t *testing.T) {
 			}
 			for index, row := range rows {
 				key, data := []byte(testKeys[index%len(testKeys)]), encodeMap(t, row)
-				expected, err := reference.evaluate(key, data)
+				expected, err := reference.evaluate(key, data, nil)
 				require.NoError(t, err)
 				if !compiled.ReadsKey() {
 					key = nil
@@ -198,7 +198,7 @@ func TestValueSemantics(t *testing.T) {
 			require.NoError(t, err)
 			interpreted, err := compileInterpreted(expression)
 			require.NoError(t, err)
-			for _, match := range []func(key, data []byte) (bool, error){compiled.Match, interpreted.evaluate} {
+			for _, match := range []func(key, data []byte) (bool, error){compiled.Match, func(key, data []byte) (bool, error) { return interpreted.evaluate(key, data, nil) }} {
 				actual, err := match(photoKey, data)
 				require.NoError(t, err)
 				require.Equal(t, isMatch, actual, expression)
