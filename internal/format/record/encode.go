@@ -8,7 +8,7 @@ import (
 
 // EncodedSize returns the size of a record that holds only w. Each further write adds less than its own EncodedSize.
 func (w *Write) EncodedSize() int {
-	size := headerSize + writeHeaderSize
+	size := headerSize + writeHeaderSize + w.Condition.getEncodedSize()
 	for index := range w.Rows {
 		row := &w.Rows[index]
 		size += rowHeaderSize + len(row.Key) + len(row.Attributes) + len(row.Vector)
@@ -36,6 +36,9 @@ func Append(buffer []byte, dimension int, writes []Write) []byte {
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Key...) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Attributes...) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Vector...) })
+	for index := range writes {
+		buffer = appendCondition(buffer, writes[index].Condition)
+	}
 	return buffer
 }
 
@@ -54,7 +57,11 @@ func appendWriteHeader(buffer []byte, write *Write) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, write.LowestPendingSequence)
 	buffer = binary.LittleEndian.AppendUint64(buffer, write.PayloadHash)
 	buffer = binary.LittleEndian.AppendUint32(buffer, write.RetryAgeMillis)
-	return binary.LittleEndian.AppendUint32(buffer, uint32(len(write.Rows)))
+	rowCountField := uint32(len(write.Rows))
+	if write.Condition != nil {
+		rowCountField |= conditionFlag
+	}
+	return binary.LittleEndian.AppendUint32(buffer, rowCountField)
 }
 
 func appendRowHeader(buffer []byte, dimension int, row *Row) []byte {
@@ -99,7 +106,7 @@ func (r Record) decodeWrites() []Write {
 	writes := make([]Write, r.WriteCount())
 	for index := range writes {
 		header, rowCount := r.GetWrite(index)
-		writes[index], rows = Write{header, rows[:rowCount]}, rows[rowCount:]
+		writes[index], rows = Write{header, rows[:rowCount], r.GetCondition(index)}, rows[rowCount:]
 	}
 	return writes
 }

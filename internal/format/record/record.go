@@ -58,6 +58,8 @@ type Row struct {
 type Write struct {
 	WriteHeader
 	Rows []Row
+	// Condition is nil for a plain write. With it, a write without rows has skipped them all.
+	Condition *Condition
 }
 
 // Record is a validated view of encoded bytes. Rows alias those bytes.
@@ -65,6 +67,8 @@ type Record struct {
 	data                                    []byte
 	keysStart, attributesStart, vectorStart int
 	hasClaims                               bool
+	// conditions is indexed by write, or nil if no write has one.
+	conditions []*Condition
 }
 
 // Decode validates data without copying it.
@@ -80,10 +84,11 @@ func Decode(data []byte) (Record, error) {
 	if r.WriteCount() == 0 || r.keysStart > len(data) {
 		return Record{}, fmt.Errorf("%w: %d writes and %d rows in %d bytes", ErrMalformed, r.WriteCount(), r.RowCount(), len(data))
 	}
-	writtenRowCount := 0
+	writtenRowCount, hasConditions := 0, false
 	for index := range r.WriteCount() {
 		rowCount := r.getWriteRowCount(index)
 		r.hasClaims = r.hasClaims || rowCount == 0
+		hasConditions = hasConditions || r.getRowCountField(index)&conditionFlag != 0
 		writtenRowCount += rowCount
 	}
 	if writtenRowCount != r.RowCount() {
@@ -103,7 +108,11 @@ func Decode(data []byte) (Record, error) {
 	}
 	r.attributesStart = r.keysStart + keyBytes
 	r.vectorStart = r.attributesStart + attributeBytes
-	if size := r.vectorStart + insertCount*4*r.Dimension(); size != len(data) {
+	if size := r.vectorStart + insertCount*4*r.Dimension(); hasConditions {
+		if err := r.decodeConditions(size); err != nil {
+			return Record{}, err
+		}
+	} else if size != len(data) {
 		return Record{}, fmt.Errorf("%w: size is %d bytes, expected %d", ErrMalformed, len(data), size)
 	}
 	return r, nil
@@ -125,12 +134,22 @@ func (r Record) WriteCount() int { return int(binary.LittleEndian.Uint32(r.data[
 func (r Record) RowCount() int { return int(binary.LittleEndian.Uint32(r.data[8:])) }
 
 // GetVectorSize returns the bytes of the vectors of all inserts.
-func (r Record) GetVectorSize() int { return len(r.data) - r.vectorStart }
+func (r Record) GetVectorSize() int {
+	size := len(r.data) - r.vectorStart
+	for _, condition := range r.conditions {
+		size -= condition.getEncodedSize()
+	}
+	return size
+}
 
 func (r Record) rowHeadersStart() int { return headerSize + r.WriteCount()*writeHeaderSize }
 
+func (r Record) getRowCountField(index int) uint32 {
+	return binary.LittleEndian.Uint32(r.data[headerSize+index*writeHeaderSize+44:])
+}
+
 func (r Record) getWriteRowCount(index int) int {
-	return int(binary.LittleEndian.Uint32(r.data[headerSize+index*writeHeaderSize+44:]))
+	return int(r.getRowCountField(index) &^ conditionFlag)
 }
 
 // GetWrite returns the header and row count of the write at index. Its rows follow those of the earlier writes.

@@ -18,8 +18,18 @@ func drawWrites(t *rapid.T, dimension int) []Write {
 		return row
 	})
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Write {
-		return Write{rapid.Make[WriteHeader]().Draw(t, "header"), rapid.SliceOfN(rowGenerator, 1, 5).Draw(t, "rows")}
+		return Write{rapid.Make[WriteHeader]().Draw(t, "header"), rapid.SliceOfN(rowGenerator, 1, 5).Draw(t, "rows"), drawCondition(t)}
 	}), 1, 5).Draw(t, "writes")
+}
+
+func drawCondition(t *rapid.T) *Condition {
+	return rapid.Ptr(rapid.Custom(func(t *rapid.T) Condition {
+		return Condition{
+			ReadPosition: rapid.Uint64().Draw(t, "read_position"), ReserveKeys: rapid.Bool().Draw(t, "reserve_keys"),
+			SkippedRows:      rapid.SliceOfN(rapid.Byte(), 1, 3).Draw(t, "skipped_rows"),
+			SkippedKeyHashes: rapid.SliceOfN(rapid.Uint64(), 1, 3).Draw(t, "skipped_key_hashes"),
+		}
+	}), true).Draw(t, "condition")
 }
 
 func TestRoundTrip(t *testing.T) {
@@ -51,7 +61,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Append(nil, 1, []Write{{Rows: []Row{
 		{Key: []byte("a"), Attributes: []byte{1}, Vector: make([]byte, 4)},
 		{Key: []byte("b"), Deleted: true},
-	}}}))
+	}}, {Condition: &Condition{SkippedRows: RowSet{1}, SkippedKeyHashes: []uint64{2}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := Decode(data)
 		if err != nil {

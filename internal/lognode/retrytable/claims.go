@@ -14,6 +14,11 @@ const (
 	committedClaimPosition = 0
 )
 
+// IsClaimPosition reports whether a position that Lookup returned for a Duplicate belongs to a write without rows.
+func IsClaimPosition(position uint64) bool {
+	return position == proposedClaimPosition || position == committedClaimPosition
+}
+
 // LookupClaim is Lookup for a claim.
 func (t *Table) LookupClaim(header *record.WriteHeader) (Outcome, uint64) {
 	stored, outcome := t.requests.lookup(header.Producer)
@@ -28,10 +33,10 @@ func (t *Table) HasClaim(id record.ProducerID) bool {
 
 // ProposeClaim records a leader's claim, which CommitClaim or RollBack must follow.
 func (t *Table) ProposeClaim(header *record.WriteHeader, now time.Duration) {
-	t.requests.insert(header.Producer, result{payloadHash: header.PayloadHash, position: proposedClaimPosition}, now)
+	t.storeResult(header, proposedClaimPosition, now)
 }
 
 // CommitClaim records an applied claim, which replaces any earlier one of its ID.
 func (t *Table) CommitClaim(header *record.WriteHeader, now time.Duration) {
-	t.requests.insert(header.Producer, result{payloadHash: header.PayloadHash, position: committedClaimPosition}, now)
+	t.storeResult(header, committedClaimPosition, now)
 }

@@ -37,6 +37,11 @@ func (t *Table) Encode(maxPosition uint64) []byte {
 		}
 		setEntryCount(buffer, entriesStart)
 	}
+	// Only conditional writes, which need feature version 2, add this section.
+	for _, entry := range t.skips.getEntriesThrough(maxPosition) {
+		buffer = appendIntegers(append(buffer, entry.producer[:]...), entry.sequence, entry.position, uint64(len(entry.rows)))
+		buffer = append(buffer, entry.rows...)
+	}
 	return buffer
 }
 
@@ -69,7 +74,13 @@ func Decode(data []byte) (*Table, error) {
 	for range d.readCount(40) {
 		d.readProducer(&table.producers)
 	}
-	if d.failed || len(d.remaining) != 0 {
+	for len(d.remaining) > 0 && !d.failed {
+		entry := skipEntry{producer: d.readID(), sequence: d.readInteger(), position: d.readInteger()}
+		size := d.readCount(1)
+		entry.rows, d.remaining = d.remaining[:size], d.remaining[size:]
+		table.skips.append(entry)
+	}
+	if d.failed {
 		return nil, fmt.Errorf("malformed retry table of %d bytes", len(data))
 	}
 	return table, nil

@@ -90,11 +90,16 @@ func (t *producerTable) storeState(id record.ProducerID, state producerState) {
 	t.states[id] = state
 }
 
+// addEntry replaces any entry of the same sequence, which is that of a proposed write without rows.
 func (t *producerTable) addEntry(state *producerState, entry producerEntry) {
+	index, found := findSequence(t.getEntries(state), entry.sequence)
+	if found {
+		t.getEntries(state)[index] = entry
+		return
+	}
 	if state.end == state.blockEnd {
 		t.moveEntries(state)
 	}
-	index, _ := findSequence(t.getEntries(state), entry.sequence)
 	state.end++
 	entries := t.getEntries(state)
 	copy(entries[index+1:], entries[index:])

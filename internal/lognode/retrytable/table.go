@@ -1,5 +1,5 @@
 // Package retrytable records the positions of one shard's recent writes, so that a retry returns the
-// original position instead of writing again. Its entries hold no pointers, so the garbage collector
+// original position instead of writing again. Its ordinary entries hold no pointers, so the garbage collector
 // does not scan them.
 package retrytable
 
@@ -41,20 +41,24 @@ type Table struct {
 	lastPosition uint64
 	requests     requestTable
 	producers    producerTable
+	skips        skipTable
 }
 
 // Lookup classifies an attempt, and returns the original position for a Duplicate.
 func (t *Table) Lookup(header *record.WriteHeader) (Outcome, uint64) {
-	if header.Sequence != 0 {
-		stored, outcome := t.producers.lookup(header)
-		return classifyAttempt(header, stored, outcome)
-	}
-	stored, outcome := t.requests.lookup(header.Producer)
-	if stored.payloadHash != header.PayloadHash {
+	stored, outcome := t.lookupID(header)
+	if header.Sequence == 0 && stored.payloadHash != header.PayloadHash {
 		// The request holds the claim of its ID, so any stored write belongs to an expired claim.
 		stored, outcome = result{}, Absent
 	}
 	return classifyAttempt(header, stored, outcome)
+}
+
+func (t *Table) lookupID(header *record.WriteHeader) (result, Outcome) {
+	if header.Sequence != 0 {
+		return t.producers.lookup(header)
+	}
+	return t.requests.lookup(header.Producer)
 }
 
 func classifyAttempt(header *record.WriteHeader, stored result, outcome Outcome) (Outcome, uint64) {
@@ -75,6 +79,10 @@ func (t *Table) Insert(header *record.WriteHeader, position uint64, now time.Dur
 		return
 	}
 	t.lastPosition = position
+	t.storeResult(header, position, now)
+}
+
+func (t *Table) storeResult(header *record.WriteHeader, position uint64, now time.Duration) {
 	stored := result{payloadHash: header.PayloadHash, position: position}
 	if header.Sequence == 0 {
 		t.requests.insert(header.Producer, stored, now)
@@ -93,6 +101,7 @@ func (t *Table) SkipTo(position uint64) { t.lastPosition = max(t.lastPosition, p
 // after appliedPosition before it uses the table again.
 func (t *Table) RollBack(header *record.WriteHeader, appliedPosition uint64) {
 	t.lastPosition = appliedPosition
+	t.skips.removeAfter(appliedPosition)
 	if header.Sequence == 0 {
 		t.requests.remove(header.Producer)
 	} else {
@@ -110,6 +119,7 @@ func (t *Table) UnblocksProducer(header *record.WriteHeader) bool {
 func (t *Table) Expire(now time.Duration) {
 	t.requests.expire(now - limits.RetryWindow)
 	t.producers.expire(now - limits.RetryWindow)
+	t.sweepSkips(now)
 }
 
 // HasProducer reports whether the table holds state of a producer with sequence numbers.
@@ -118,7 +128,7 @@ func (t *Table) HasProducer(id record.ProducerID) bool { return t.producers.cont
 // RemoveProducer frees a producer's entries. The caller must refuse its later attempts.
 func (t *Table) RemoveProducer(id record.ProducerID) { t.producers.removeProducer(id) }
 
-// Len returns the number of entries: one for each stored write and two for each producer.
+// Len returns the number of entries: one for each stored write, two for each producer, and two or more for each set of skipped rows.
 func (t *Table) Len() int {
-	return t.requests.entryCount + t.producers.entryCount + 2*len(t.producers.states)
+	return t.requests.entryCount + t.producers.entryCount + 2*len(t.producers.states) + t.skips.weight
 }

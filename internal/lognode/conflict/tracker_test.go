@@ -1,0 +1,83 @@
+package conflict
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+)
+
+func makeWrite(sequence uint64, age time.Duration, condition *record.Condition, keyHashes ...uint64) Write {
+	return Write{&record.WriteHeader{Sequence: sequence, RetryAgeMillis: uint32(age.Milliseconds())}, condition, keyHashes}
+}
+
+func TestNoWriteAfterTheReadIsMissed(t *testing.T) {
+	counts := map[Decision]int{}
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var now time.Duration
+		var lastPosition uint64
+		lastWrites := map[uint64]uint64{}
+		maxKeyCount := 1 + random.IntN(12)
+		tracker := New(0, maxKeyCount, now)
+		for range 500 {
+			now += time.Duration(random.IntN(100)) * time.Millisecond
+			if choice := random.IntN(50); choice == 0 || choice < 5 && tracker.Expire(lastPosition, now) {
+				tracker = New(lastPosition, maxKeyCount, now)
+			}
+			write := makeWrite(random.Uint64N(4), time.Duration(random.IntN(300))*time.Millisecond, nil)
+			for range random.IntN(3) {
+				write.KeyHashes = append(write.KeyHashes, 1+random.Uint64N(20))
+			}
+			if random.IntN(3) > 0 {
+				write.Condition = &record.Condition{
+					ReadPosition: lastPosition - min(lastPosition, random.Uint64N(12)), ReserveKeys: random.IntN(2) == 0, SkippedKeyHashes: []uint64{1 + random.Uint64N(20)},
+				}
+			}
+			decision, _ := tracker.Check(write, lastPosition, now)
+			if counts[decision]++; decision != Accepted {
+				require.False(t, decision == Stale && write.Condition.ReadPosition == lastPosition, "seed %d: a current read was rejected", seed)
+				continue
+			}
+			for hash := range write.visitKeys {
+				require.False(t, write.Condition != nil && lastWrites[hash] > write.Condition.ReadPosition, "seed %d: key %d was rewritten", seed, hash)
+			}
+			tracker.RecordWrite(write, lastPosition, now)
+			for _, hash := range write.KeyHashes {
+				lastPosition++
+				lastWrites[hash] = lastPosition
+			}
+			require.LessOrEqual(t, len(tracker.current.positions)+len(tracker.previous.positions), 2*maxKeyCount)
+		}
+	}
+	require.Len(t, counts, 3)
+}
+
+func TestReservationLetsTheOldestWriteSucceed(t *testing.T) {
+	const hotKey = 7
+	now, tracker := time.Minute, New(10, 2, 0)
+	requireDecision := func(expected Decision, write Write, lastPosition uint64) {
+		t.Helper()
+		actual, _ := tracker.Check(write, lastPosition, now)
+		require.Equal(t, expected, actual)
+		if actual == Accepted {
+			tracker.RecordWrite(write, lastPosition, now)
+		}
+	}
+	requireDecision(Stale, makeWrite(1, time.Second, &record.Condition{ReadPosition: 9, ReserveKeys: true}, hotKey), 10)
+	requireDecision(Reserved, makeWrite(2, 0, nil, hotKey), 10)
+	requireDecision(Reserved, makeWrite(3, 0, &record.Condition{ReadPosition: 10}, hotKey), 10)
+	// Other keys proceed, and push the read position out of the tracked range.
+	requireDecision(Accepted, makeWrite(4, 0, nil, 1, 2, 3, 4, 5, 6), 10)
+	requireDecision(Accepted, makeWrite(1, time.Second, &record.Condition{ReadPosition: 10}, hotKey), 16)
+	requireDecision(Accepted, makeWrite(2, 0, nil, hotKey), 17)
+
+	requireDecision(Stale, makeWrite(3, 0, &record.Condition{ReadPosition: 10, ReserveKeys: true}, hotKey), 18)
+	requireDecision(Accepted, makeWrite(5, time.Second, nil, hotKey), 18)
+	requireDecision(Stale, makeWrite(3, 0, &record.Condition{ReadPosition: 18, ReserveKeys: true}, hotKey), 19)
+	now += reservationTimeout
+	requireDecision(Accepted, makeWrite(6, 0, nil, hotKey), 19)
+}
