@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
-	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
@@ -30,16 +29,16 @@ import (
 // smallLimit is far below the size of the large requests and responses of these tests.
 const smallLimit = 4 << 20
 
-func (g *testGateway) getUsedBytes(method string) int64 {
-	return g.service.methods[method].pool.getUsedBytes()
+func (g *testGateway) GetUsedBytes(method string) int64 {
+	return g.service.Methods[method].Pool.GetUsedBytes()
 }
 
 func (g *testGateway) waitUntilOverLimit(method string) {
-	require.Eventually(g.t, func() bool { return g.getUsedBytes(method) > smallLimit }, time.Minute, time.Millisecond)
+	require.Eventually(g.t, func() bool { return g.GetUsedBytes(method) > smallLimit }, time.Minute, time.Millisecond)
 }
 
 func (g *testGateway) waitUntilReleased(method string) {
-	require.Eventually(g.t, func() bool { return g.getUsedBytes(method) == 0 }, time.Minute, time.Millisecond)
+	require.Eventually(g.t, func() bool { return g.GetUsedBytes(method) == 0 }, time.Minute, time.Millisecond)
 }
 
 // insertRowsWithAttribute returns a request for all the rows that it inserted.
@@ -50,7 +49,7 @@ func (g *testGateway) insertRowsWithAttribute(rowCount int, value any) *veclogv1
 	for _, row := range insert.Rows {
 		row.Attributes, get.Keys = object, append(get.Keys, row.Key)
 	}
-	_, err = g.service.Insert(g.t.Context(), insert)
+	_, err = g.service.serveCall(g.t.Context(), "Insert", insert)
 	require.NoError(g.t, err)
 	return get
 }
@@ -58,7 +57,7 @@ func (g *testGateway) insertRowsWithAttribute(rowCount int, value any) *veclogv1
 // requireReadsAndDeletes makes small calls over each transport, without retries.
 func (g *testGateway) requireReadsAndDeletes() {
 	t, ctx := g.t, g.t.Context()
-	// A body above smallBodySize is reserved while it arrives.
+	// A body above admission.SmallBodySize is reserved while it arrives.
 	absentKeys := slices.Repeat([]string{strings.Repeat("k", 500)}, 100)
 	for path, body := range map[string]any{
 		"search": map[string]any{"vector": []int{0, 0}}, "count": struct{}{}, "get": map[string]any{"keys": absentKeys}, "delete": map[string]any{"keys": absentKeys},
@@ -168,35 +167,10 @@ func TestLargeInsertIsAdmittedBesideSmallOnes(t *testing.T) {
 	gateway.openWriteStream(&veclogv1.StreamedWrite{InsertRequest: encodeProtobuf(t, &veclogv1.InsertRequest{
 		Collection: "items", Rows: []*veclogv1.Row{{Key: "held", Vector: []float32{1, 2}}},
 	})})
-	require.Eventually(t, func() bool { return gateway.getUsedBytes("Insert") > 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return gateway.GetUsedBytes("Insert") > 0 }, time.Minute, time.Millisecond)
 	for _, transport := range []string{"http", "grpc", "stream"} {
 		require.Equal(t, codes.OK, gateway.prepareInsert(transport, "large", 600)(), transport)
 	}
-}
-
-func TestPoolBoundsAndReleasesItsBytes(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		const limit = 1 << 20
-		pool, reservations := &memoryPool{limit: limit}, make([]reservation, 8)
-		for index := range reservations {
-			reservations[index].pool = pool
-		}
-		for range 100 {
-			chosen := &reservations[rapid.IntRange(0, len(reservations)-1).Draw(t, "index")]
-			size := rapid.IntRange(0, 2*limit).Draw(t, "size")
-			canFit := pool.oversizedBytes.Load() == 0 || chosen.isOversized || 2*int64(size) <= limit-pool.sharedBytes.Load()
-			if err := chosen.growTo(size); err != nil || rapid.Bool().Draw(t, "isFinished") {
-				require.False(t, canFit && err != nil)
-				chosen.release()
-			}
-			var totalSize, maxSize int64
-			for _, other := range reservations {
-				totalSize, maxSize = totalSize+other.size, max(maxSize, other.size)
-			}
-			require.Equal(t, totalSize, pool.getUsedBytes())
-			require.LessOrEqual(t, totalSize, limit+maxSize)
-		}
-	})
 }
 
 func TestResponseMemoryDoesNotDependOnTheShapeOfAttributes(t *testing.T) {
@@ -229,7 +203,7 @@ func TestLargeGRPCResponseArrivesWhole(t *testing.T) {
 		for _, keyCount := range []int{1, 2, 5, 300} {
 			response, err := gateway.client.Get(t.Context(), &veclogv1.GetRequest{Collection: "items", Keys: request.Keys[:keyCount]}, options...)
 			require.NoError(t, err)
-			require.Zero(t, gateway.getUsedBytes("Get"), "the client's next call finds the memory free")
+			require.Zero(t, gateway.GetUsedBytes("Get"), "the client's next call finds the memory free")
 			require.Len(t, response.Rows, keyCount)
 			for index, row := range response.Rows {
 				require.Equal(t, request.Keys[index], row.Key)

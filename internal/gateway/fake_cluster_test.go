@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -36,6 +37,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -43,6 +47,10 @@ const testShardCount = 8
 
 // fakeCluster stands in for the meta, log, query and flush nodes around one real gateway.
 type fakeCluster struct {
+	// A call of any method that the fake lacks panics.
+	backend.Catalog
+	backend.Store
+
 	streamedWriteCount atomic.Int64
 
 	mutex sync.Mutex
@@ -271,7 +279,7 @@ func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response 
 type testGateway struct {
 	*fakeCluster
 	t          testing.TB
-	service    *service
+	service    *testService
 	connection *grpc.ClientConn
 	client     veclogv1.VeclogClient
 	baseURL    string
@@ -292,13 +300,35 @@ func newFakeCluster() *fakeCluster {
 	return &fakeCluster{cached: snapshot, latest: snapshot, logs: map[shard.ID][]record.Row{}, checkpoints: map[uint32]manifest.Manifest{}}
 }
 
-func newTestService(cluster *fakeCluster, maxInFlightBytes int64) *service {
-	return newService(dependencies{
-		catalog: cluster, store: cluster, log: cluster, logger: slog.New(slog.DiscardHandler),
-		connect: func(nodeName string) (grpc.ClientConnInterface, error) {
-			return fakeConnection{cluster: cluster, nodeName: nodeName}, nil
+// testService is a service that can be called without a transport.
+type testService struct {
+	*service.Service
+	*backend.Cluster
+}
+
+func newTestService(fake *fakeCluster, maxInFlightBytes int64) *testService {
+	return newRestartedService(fake, maxInFlightBytes, time.Time{})
+}
+
+func newRestartedService(fake *fakeCluster, maxInFlightBytes int64, strongReadDeadline time.Time) *testService {
+	factory := promauto.With(prometheus.NewRegistry())
+	cluster := &backend.Cluster{
+		Catalog: fake, Store: fake, Log: fake, Logger: slog.New(slog.DiscardHandler),
+		Collections: backend.NewCollectionCache(fake), Metrics: backend.NewMetrics(factory),
+		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
+			return fakeConnection{cluster: fake, nodeName: nodeName}, nil
 		},
-	}, promauto.With(prometheus.NewRegistry()), maxInFlightBytes)
+	}
+	return &testService{service.New(cluster, fanout.NewReader(cluster, nil, strongReadDeadline), factory, maxInFlightBytes), cluster}
+}
+
+func (s *testService) serveCall(ctx context.Context, methodName string, message proto.Message) (service.Response, error) {
+	method := s.Methods[methodName]
+	ctx, reservation := method.Pool.AttachReservation(ctx)
+	defer reservation.Release()
+	request := method.NewRequest()
+	proto.Merge(request.ProtoReflect().Interface(), message)
+	return method.Serve(ctx, request)
 }
 
 func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
@@ -308,8 +338,7 @@ func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
 func startGatewayWithTimeouts(t testing.TB, maxInFlightBytes int64, timeouts transfer.Timeouts) *testGateway {
 	cluster := newFakeCluster()
 	api := newTestService(cluster, maxInFlightBytes)
-	api.transferTimeouts = timeouts
-	servers, err := newPublicServers(api, []string{"listed.example"}, security.Policy{})
+	servers, err := newPublicServers(api.Service, []string{"listed.example"}, security.Policy{}, timeouts)
 	require.NoError(t, err)
 	grpcListener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -333,8 +362,8 @@ func startGatewayWithTimeouts(t testing.TB, maxInFlightBytes int64, timeouts tra
 	return gateway
 }
 
-func createTestCollection(t testing.TB, api *service) {
-	_, err := api.CreateCollection(t.Context(), &veclogv1.CreateCollectionRequest{
+func createTestCollection(t testing.TB, api *testService) {
+	_, err := api.serveCall(t.Context(), "CreateCollection", &veclogv1.CreateCollectionRequest{
 		Name: "items", Dimension: 2, Metric: "l2", ShardCount: proto.Uint32(testShardCount),
 	})
 	require.NoError(t, err)

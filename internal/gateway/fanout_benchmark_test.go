@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -15,6 +17,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
 )
 
 // emptyNode covers every selected shard at its minimum position, and has no rows.
@@ -31,7 +35,7 @@ func BenchmarkIndexSearchFanOut(b *testing.B) {
 	for _, pairCount := range []int{1, 16} {
 		b.Run(fmt.Sprint("pairs=", pairCount), func(b *testing.B) {
 			cluster := newFakeCluster()
-			schema, err := cluster.CreateCollection(b.Context(), &metapb.Collection{Name: "items", ShardCount: shardCount})
+			schema, err := cluster.CreateCollection(b.Context(), &metapb.Collection{Name: "items", Dimension: 1, ShardCount: shardCount})
 			require.NoError(b, err)
 			cluster.updateCatalog(func(next *metastore.Snapshot) {
 				next.Indexes = map[uint64]*metapb.Index{schema.Id: {Codebook: &metapb.Codebook{}}}
@@ -40,15 +44,12 @@ func BenchmarkIndexSearchFanOut(b *testing.B) {
 				}
 			})
 			api := newTestService(cluster, defaultMaxInFlightBytes)
-			api.callGoroutines = goroutinepool.New(b.Context())
-			api.connect = func(string) (grpc.ClientConnInterface, error) { return emptyNode{}, nil }
-			request := &veclogv1.SearchRequest{Collection: "items", Positions: []string{token.FromPositions(schema.Id, slices.Repeat([]uint64{40000}, shardCount)).Encode()}}
+			api.Service = service.New(api.Cluster, fanout.NewReader(api.Cluster, goroutinepool.New(b.Context()), time.Time{}), promauto.With(nil), defaultMaxInFlightBytes)
+			api.Connect = func(string) (grpc.ClientConnInterface, error) { return emptyNode{}, nil }
+			request := &veclogv1.SearchRequest{Collection: "items", Vector: []float32{1}, Positions: []string{token.FromPositions(schema.Id, slices.Repeat([]uint64{40000}, shardCount)).Encode()}}
 			b.ReportAllocs()
 			for b.Loop() {
-				plan, err := api.planRead(b.Context(), request)
-				if err == nil {
-					_, err = api.findBestHits(b.Context(), plan, &responseReservation{}, &querypb.SearchRequest{TopK: 10})
-				}
+				_, err := api.serveCall(b.Context(), "Search", request)
 				require.NoError(b, err)
 			}
 		})

@@ -1,5 +1,8 @@
 // Package gateway serves the public API over gRPC and HTTP/JSON. It validates requests, routes writes to the
 // shard logs, and fans reads out to query nodes. It has no durable state.
+//
+// A request enters through grpcapi or httpapi, which use admission, decode and encode, and runs in service. That
+// package reads through fanout and status, and reaches the cluster through backend.
 package gateway
 
 import (
@@ -21,7 +24,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/searchstream"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/grpcapi"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/httpapi"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
 )
 
 const (
@@ -29,7 +38,7 @@ const (
 	inFlightMemoryDivisor   = 16
 	defaultMaxInFlightBytes = 512 << 20
 	// shutdownTimeout lets a request with the default timeout finish.
-	shutdownTimeout = defaultTimeout + time.Second
+	shutdownTimeout = service.DefaultTimeout + time.Second
 )
 
 // Config holds the settings of a gateway.
@@ -75,27 +84,27 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	defer log.Close()
 	maxInFlightBytes := cmp.Or(config.MaxInFlightBytes, min(runtime.MemoryLimit/inFlightMemoryDivisor, defaultMaxInFlightBytes))
 	var searchStreams searchstream.Pool
-	api := newService(dependencies{
-		catalog: runtime.Catalog, store: runtime.Meta, drainer: runtime.Catalog, indexes: runtime.Catalog, log: log, logger: runtime.Logger,
-		nodeName: runtime.Name, restores: runtime.Meta, features: runtime.Catalog,
-		connect: func(nodeName string) (grpc.ClientConnInterface, error) {
+	cluster := &backend.Cluster{
+		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Logger: runtime.Logger,
+		Collections: backend.NewCollectionCache(runtime.Catalog), Metrics: backend.NewMetrics(runtime.Metrics),
+		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
 			return searchStreams.WrapConnection(connection), err
 		},
-	}, runtime.Metrics, int64(maxInFlightBytes))
-	api.callGoroutines = goroutinepool.New(ctx)
-	api.strongReadDeadline = time.Now().Add(maxStaleness)
-	servers, err := newPublicServers(api, config.HTTPAllowedHosts, runtime.Security)
+	}
+	reader := fanout.NewReader(cluster, goroutinepool.New(ctx), time.Now().Add(fanout.MaxStaleness))
+	api := service.New(cluster, reader, runtime.Metrics, int64(maxInFlightBytes))
+	servers, err := newPublicServers(api, config.HTTPAllowedHosts, runtime.Security, transfer.DefaultTimeouts)
 	if err != nil {
 		return err
 	}
-	runtime.AddHealthReporter(api.reportOutcomes)
+	runtime.AddHealthReporter(api.ReportOutcomes)
 	runtime.ReportUnreachableNodes(metapb.RoleLog, metapb.RoleQuery, metapb.RoleFlush)
 	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{catalog: runtime.Catalog})
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
-	go api.monitorIsolation(ctx, servers.health)
+	go monitorIsolation(ctx, cluster, servers.health)
 	runtime.Logger.Info("serving the public API", "grpc_address", grpcListener.Addr(), "http_address", httpListener.Addr())
 	defer context.AfterFunc(ctx, func() { runtime.SetReady(false) })()
 	return servers.serve(ctx, grpcListener, httpListener)
@@ -109,14 +118,13 @@ type publicServers struct {
 	draining chan<- struct{}
 }
 
-func newPublicServers(api *service, allowedHosts []string, policy security.Policy) (*publicServers, error) {
-	handler, err := newAPIHandler(api, authorizeHTTPRoutes(policy))
+func newPublicServers(api *service.Service, allowedHosts []string, policy security.Policy, timeouts transfer.Timeouts) (*publicServers, error) {
+	httpServer, err := httpapi.NewServer(api, policy, timeouts, allowedHosts)
 	if err != nil {
 		return nil, err
 	}
-	healthServer := health.NewServer()
-	httpServer := newHTTPServer(limitTransferTime(api.transferTimeouts, protectOrigin(addStaticRoutes(requireAPIKey(policy, handler)), allowedHosts)))
-	return &publicServers{newGRPCServer(api, healthServer, authorizeGRPCCalls(policy), authorizeStreamMessages(policy)), httpServer, healthServer, api.draining}, nil
+	healthServer, draining := health.NewServer(), make(chan struct{})
+	return &publicServers{grpcapi.NewServer(api, healthServer, policy, timeouts, draining), httpServer, healthServer, draining}, nil
 }
 
 // serve blocks until ctx ends or a listener fails, and then until the requests in flight have finished.

@@ -17,23 +17,23 @@ import (
 func TestGRPCRequestsCountAgainstTheLimitWhileTheyArrive(t *testing.T) {
 	const limit = 8 << 20
 	gateway := startGateway(t, limit)
-	_, occupant := gateway.service.attachReservation(t.Context(), "Get")
+	_, occupant := gateway.service.Methods["Get"].Pool.AttachReservation(t.Context())
 	for _, options := range [][]grpc.CallOption{nil, {grpc.UseCompressor(gzip.Name)}} {
 		sendKey := func(keySize int) *status.Status {
 			_, err := gateway.client.Get(t.Context(), &veclogv1.GetRequest{Collection: "items", Keys: []string{strings.Repeat("k", keySize)}}, options...)
 			return status.Convert(err)
 		}
-		require.NoError(t, occupant.growTo(limit))
+		require.NoError(t, occupant.GrowTo(limit))
 		require.NoError(t, sendKey(1).Err())
 		refusal := sendKey(limit)
 		require.Equal(t, codes.ResourceExhausted, refusal.Code())
 		require.Len(t, refusal.Details(), 2, "a retryable refusal has ErrorDetail and RetryInfo")
-		occupant.release()
+		occupant.Release()
 
 		require.Contains(t, sendKey(limit).Message(), "keys[0]", "a lone request is decoded whatever the limit")
 		oversized := sendKey(2*limits.MaxMessageSize + 1)
 		require.Equal(t, codes.InvalidArgument, oversized.Code())
 		require.Contains(t, oversized.Message(), "64 MiB")
-		require.Zero(t, gateway.getUsedBytes("Get"))
+		require.Zero(t, gateway.GetUsedBytes("Get"))
 	}
 }

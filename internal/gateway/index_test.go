@@ -5,9 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
 func TestSearchIsExactUnlessANodeUsedItsIndex(t *testing.T) {
@@ -15,31 +12,4 @@ func TestSearchIsExactUnlessANodeUsedItsIndex(t *testing.T) {
 	for options, isExact := range map[string]bool{`"exact": false`: true, `"target_recall": 0.5`: false, `"target_recall": 0.5, "exact": true`: true} {
 		require.Equal(t, isExact, gateway.postJSON("/items/search", `{"vector": [0, 0], `+options+`}`, http.StatusOK)["exact"], options)
 	}
-}
-
-func TestIndexStateFollowsTheBuild(t *testing.T) {
-	first, second := &metapb.Codebook{Id: 1}, &metapb.Codebook{Id: 2}
-	request, calibration := &metapb.TrainingRequest{}, &metapb.Calibration{CodebookId: 1}
-	built, halfBuilt := &querypb.IndexStatus{CodebookId: 1, Progress: 1}, &querypb.IndexStatus{Progress: 0.5}
-	for name, test := range map[string]struct {
-		index            *metapb.Index
-		statuses         []*querypb.IndexStatus
-		expectedState    string
-		expectedProgress float64
-	}{
-		"too few rows":        {&metapb.Index{}, nil, "untrained", 0},
-		"training":            {&metapb.Index{TrainingRequest: request}, nil, "building", 0},
-		"backfill":            {&metapb.Index{TrainingRequest: request, NextCodebook: first, BackfillProgress: 0.5}, nil, "building", 0.45},
-		"lists":               {&metapb.Index{Codebook: first, Calibration: calibration}, []*querypb.IndexStatus{built, halfBuilt}, "building", 0.8875},
-		"calibration":         {&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, built}, "building", 0.95},
-		"ready":               {&metapb.Index{Codebook: first, Calibration: calibration}, []*querypb.IndexStatus{built, built}, "ready", 1},
-		"no node answers":     {&metapb.Index{Codebook: first, Calibration: calibration}, nil, "building", 0.7},
-		"retraining":          {&metapb.Index{Codebook: first, Calibration: calibration, TrainingRequest: request}, []*querypb.IndexStatus{built}, "building", 0},
-		"earlier calibration": {&metapb.Index{Codebook: second, Calibration: calibration}, []*querypb.IndexStatus{{CodebookId: 2, Progress: 1}}, "building", 0.95},
-	} {
-		actual := summarizeIndex(test.index, test.statuses)
-		require.Equal(t, test.expectedState, actual.State, name)
-		require.InDelta(t, test.expectedProgress, actual.Progress, 1e-9, name)
-	}
-	require.Equal(t, "no memory", summarizeIndex(&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, {Error: "no memory"}, built}).Error)
 }

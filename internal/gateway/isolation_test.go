@@ -15,7 +15,7 @@ import (
 func TestHealthFollowsIsolation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, healthServer := newFakeCluster(), health.NewServer()
-		go newTestService(cluster, defaultMaxInFlightBytes).monitorIsolation(t.Context(), healthServer)
+		go monitorIsolation(t.Context(), newTestService(cluster, defaultMaxInFlightBytes).Cluster, healthServer)
 		isServingWithout := func(unreachable ...string) bool {
 			cluster.setFaults(fakeFaults{interceptCall: func(ctx context.Context, nodeName string, _ any) error {
 				if slices.Contains(unreachable, nodeName) {

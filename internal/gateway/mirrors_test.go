@@ -5,20 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 )
 
 // searchRecorder counts the search calls of a collection with a codebook, by node.
@@ -51,13 +51,11 @@ func (r *searchRecorder) runSearches(clientCount int, isExact bool) time.Duratio
 	var clients sync.WaitGroup
 	for index := range clientCount {
 		clients.Go(func() {
-			plan, err := r.service.planRead(r.t.Context(), &veclogv1.SearchRequest{Collection: "items"})
-			require.NoError(r.t, err)
 			for range 200 {
 				startTime := time.Now()
-				result, err := r.service.findBestHits(r.t.Context(), plan, &responseReservation{}, &querypb.SearchRequest{Vector: []float32{0, 0}, TopK: 1, Exact: isExact})
+				response, err := r.service.serveCall(r.t.Context(), "Search", &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1), Exact: isExact})
 				require.NoError(r.t, err)
-				require.Len(r.t, result.hits, 1)
+				require.Positive(r.t, response.(*encode.Rows).MemorySize, "the response has a hit")
 				durations[index] = max(durations[index], time.Since(startTime))
 			}
 		})
@@ -104,58 +102,6 @@ func TestIndexSearchCombinesMirrorsThatLagOnDifferentShards(t *testing.T) {
 		recorder := newSearchRecorder(fixture, func(context.Context, string) error { return nil })
 		fixture.faults.isStale = func(nodeName string, shardIndex uint32) bool { return nodeName == fmt.Sprint("query-", shardIndex) }
 		require.Zero(t, recorder.runSearches(1, false), "no attempt is delayed")
-		require.EqualValues(t, 200, testutil.ToFloat64(fixture.service.metrics.readRedirects))
-	})
-}
-
-func TestOnlySearchesOfServedPositionsAreTentative(t *testing.T) {
-	plan := &readPlan{collection: newCollection(&metapb.Collection{ShardCount: 2}), tokenPositions: []uint64{0, 5}}
-	require.False(t, plan.requiresOnlyServedPositions())
-	plan.advanceServedPosition(1, 5)
-	require.True(t, plan.requiresOnlyServedPositions())
-	plan.isStrong = true
-	require.False(t, plan.requiresOnlyServedPositions())
-}
-
-func TestChooseMirrorsScansFewShards(t *testing.T) {
-	// Each word is a shard, and each letter one of its replicas.
-	for placement, expectedShardCount := range map[string]int{"ab ba cd cd": 4, "ab ac": 2, "ab bc ca": 4, "abc cba def": 3} {
-		var replicas [][]string
-		for word := range strings.FieldsSeq(placement) {
-			replicas = append(replicas, strings.Split(word, ""))
-		}
-		for range 100 {
-			nodes := map[*mirrorNode]bool{}
-			for _, node := range chooseMirrors(buildMirrorSets(replicas), nil, &outstandingCalls{}) {
-				nodes[node] = true
-			}
-			scannedShardCount := 0
-			for node := range nodes {
-				scannedShardCount += node.shardCount
-			}
-			require.Equal(t, expectedShardCount, scannedShardCount, placement)
-		}
-	}
-}
-
-func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		nodeNames := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"a", "b", "c", "d", "e"}), 0, 3, rapid.ID)
-		replicas, suspects := rapid.SliceOfN(nodeNames, 1, 20).Draw(t, "replicas"), nodeNames.Draw(t, "suspects")
-		sets := buildMirrorSets(replicas)
-		var shards []uint32
-		for setIndex, node := range chooseMirrors(sets, suspects, &outstandingCalls{}) {
-			for _, shardIndex := range sets[setIndex].shards {
-				shards = append(shards, shardIndex)
-				require.Equal(t, len(replicas[shardIndex]) == 0, node == nil)
-				if node != nil {
-					require.Contains(t, replicas[shardIndex], node.name)
-				}
-				if node != nil && slices.Contains(suspects, node.name) {
-					require.Subset(t, suspects, replicas[shardIndex])
-				}
-			}
-		}
-		require.ElementsMatch(t, listIndexes(len(replicas)), shards)
+		require.EqualValues(t, 200, testutil.ToFloat64(fixture.service.Metrics.ReadRedirects))
 	})
 }

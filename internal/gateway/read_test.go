@@ -17,7 +17,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 )
@@ -97,7 +96,7 @@ func TestReadFailsInsteadOfOmittingShard(t *testing.T) {
 	gateway.setFaults(fakeFaults{isStale: func(_ string, shardIndex uint32) bool { return shardIndex == 0 }})
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	_, err := gateway.service.Count(ctx, &veclogv1.CountRequest{Collection: "items"})
+	_, err := gateway.service.serveCall(ctx, "Count", &veclogv1.CountRequest{Collection: "items"})
 	detail := requireErrorDetail(t, err, codes.DeadlineExceeded)
 	require.True(t, detail.Retryable)
 	require.Contains(t, detail.Message, "shard 0")
@@ -107,26 +106,50 @@ func TestReadFailsInsteadOfOmittingShard(t *testing.T) {
 	require.Contains(t, gateway.postJSON("/items/count", "", http.StatusTooManyRequests)["message"], "queue limit")
 }
 
+// getRequiredPositions returns the token of the minimum positions that a count through api sends to the query nodes.
+func (g *testGateway) getRequiredPositions(api *testService) string {
+	positions := make([]uint64, testShardCount)
+	g.setFaults(fakeFaults{interceptCall: func(_ context.Context, _ string, request any) error {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		selection := request.(*querypb.CountRequest).Selection
+		for index, shardIndex := range selection.Shards {
+			positions[shardIndex] = selection.MinimumPositions[index]
+		}
+		return nil
+	}})
+	_, err := api.serveCall(g.t.Context(), "Count", &veclogv1.CountRequest{Collection: "items"})
+	require.NoError(g.t, err)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return token.FromPositions(1, positions).Encode()
+}
+
 func TestReadsRequireServedPositions(t *testing.T) {
 	gateway := startGateway(t, defaultMaxInFlightBytes)
 	written := gateway.insertRows(100)
-	require.Equal(t, written.Position, gateway.postJSON("/items/count", "", http.StatusOK)["position"])
-	plan, err := gateway.service.planRead(t.Context(), &veclogv1.CountRequest{Collection: "items"})
-	require.NoError(t, err)
-	minimumPositions, err := gateway.service.getMinimumPositions(t.Context(), plan, plan.allShards)
-	require.NoError(t, err)
-	require.Equal(t, written.Position, token.FromPositions(1, minimumPositions).Encode())
+	require.NotEqual(t, written.Position, gateway.getRequiredPositions(gateway.service))
+	require.Equal(t, written.Position, gateway.getRequiredPositions(gateway.service))
 }
 
 func TestRestartedGatewayRequiresConfirmedHeads(t *testing.T) {
 	gateway := startGateway(t, defaultMaxInFlightBytes)
 	written := gateway.insertRows(100)
-	gateway.service.strongReadDeadline = time.Now().Add(time.Hour)
-	plan, err := gateway.service.planRead(t.Context(), &veclogv1.CountRequest{Collection: "items"})
-	require.NoError(t, err)
-	minimumPositions, err := gateway.service.getMinimumPositions(t.Context(), plan, plan.allShards)
-	require.NoError(t, err)
-	require.Equal(t, written.Position, token.FromPositions(1, minimumPositions).Encode())
+	restarted := newRestartedService(gateway.fakeCluster, defaultMaxInFlightBytes, time.Now().Add(time.Hour))
+	require.Equal(t, written.Position, gateway.getRequiredPositions(restarted))
+}
+
+func TestReadRepeatsWithALargerReservation(t *testing.T) {
+	const requiredSize = 4 << 20
+	gateway := startGateway(t, defaultMaxInFlightBytes)
+	gateway.insertRows(100)
+	gateway.setFaults(fakeFaults{interceptCall: func(_ context.Context, nodeName string, request any) error {
+		if search, isSearch := request.(*querypb.SearchRequest); isSearch && nodeName == "query-1" && search.Selection.ReservedResponseSize < requiredSize {
+			return status.Error(codes.OutOfRange, "the rows exceed reserved_response_size")
+		}
+		return nil
+	}})
+	gateway.requireAllRows(100)
 }
 
 func TestDataPathNeedsNoMetaNode(t *testing.T) {
@@ -138,15 +161,4 @@ func TestDataPathNeedsNoMetaNode(t *testing.T) {
 	require.Equal(t, http.StatusOK, gateway.sendHTTP(http.MethodGet, "/items", nil).status)
 	// Without meta nodes, the absence of a name from the cache proves nothing.
 	require.Equal(t, []any{0.0}, gateway.postJSON("/other/delete", `{"keys":["a"]}`, http.StatusServiceUnavailable)["refused_rows"])
-}
-
-func TestRouteTableSplitsShardsEvenly(t *testing.T) {
-	placement := &metapb.Placement{Shards: slices.Repeat([]*metapb.ShardPlacement{
-		{QueryNodes: []string{"a", "b"}}, {QueryNodes: []string{"a", "c"}}, {QueryNodes: []string{"c", "b"}},
-	}, 100)}
-	shardCounts := map[string]int{}
-	for _, replicas := range buildRouteTable(placement, 300).replicas {
-		shardCounts[replicas[0]]++
-	}
-	require.InDeltaMapValues(t, map[string]int{"a": 100, "b": 100, "c": 100}, shardCounts, 1)
 }

@@ -131,7 +131,7 @@ func TestStalledTransferRefusesNoOtherCallAndEndsWithItsConnection(t *testing.T)
 			for _, transport := range []string{"http", "grpc", "stream"} {
 				require.Equal(t, codes.OK, gateway.prepareInsert(transport, "small", 10)(), transport)
 			}
-			require.Greater(t, gateway.getUsedBytes(call.method), int64(smallLimit))
+			require.Greater(t, gateway.GetUsedBytes(call.method), int64(smallLimit))
 			disconnect()
 			gateway.waitUntilReleased(call.method)
 		})
@@ -163,7 +163,7 @@ func TestUnreadResponsesFillThePoolAndThenCauseRetryableRefusals(t *testing.T) {
 			for unreadCount := 1; err == nil; unreadCount++ {
 				require.LessOrEqual(t, unreadCount*rowCount*rowSize, limit+rowCount*rowSize, "one response may exceed the limit")
 				gateway.startRead(ctx, call.isGRPC, call.method, request) //nolint:bodyclose // The end of ctx closes the connection.
-				require.GreaterOrEqual(t, gateway.getUsedBytes(call.method), int64(unreadCount*rowCount*rowSize))
+				require.GreaterOrEqual(t, gateway.GetUsedBytes(call.method), int64(unreadCount*rowCount*rowSize))
 				err = readRows()
 			}
 			require.True(t, requireErrorDetail(t, err, codes.ResourceExhausted).Retryable)
@@ -281,7 +281,7 @@ func TestStreamWithUnreadResponsesTimesOut(t *testing.T) {
 	require.Eventually(t, func() bool {
 		previousCount := sentCount.Load()
 		time.Sleep(time.Second)
-		return sentCount.Load() == previousCount && previousCount > 0 && gateway.getUsedBytes("WriteStream") == 0
+		return sentCount.Load() == previousCount && previousCount > 0 && gateway.GetUsedBytes("WriteStream") == 0
 	}, time.Minute, time.Millisecond)
 	var err error
 	for err == nil {

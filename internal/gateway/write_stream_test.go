@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -82,10 +80,12 @@ func TestStreamedWritesAreIndependent(t *testing.T) {
 	require.Equal(t, map[uint64]codes.Code{
 		1: codes.Unavailable, 2: codes.InvalidArgument, 3: codes.InvalidArgument, 4: codes.InvalidArgument, 5: codes.OK, 6: codes.NotFound, 7: codes.OK,
 	}, actual)
-	require.Zero(t, gateway.getUsedBytes("Insert"))
-	require.Zero(t, gateway.getUsedBytes("Delete"))
-	sequence := gateway.service.producer.BeginWrite()
-	require.Equal(t, sequence, gateway.service.producer.GetLowestPendingSequence())
+	require.Zero(t, gateway.GetUsedBytes("Insert"))
+	require.Zero(t, gateway.GetUsedBytes("Delete"))
+	_, err = gateway.client.Delete(t.Context(), &veclogv1.DeleteRequest{Collection: "items", Keys: []string{"absent"}})
+	require.NoError(t, err)
+	headers := gateway.getHeaders()
+	require.Equal(t, headers[len(headers)-1].Sequence, headers[len(headers)-1].LowestPendingSequence, "no earlier write is pending")
 	gateway.requireAllRows(20)
 }
 
@@ -111,21 +111,6 @@ func TestShutdownDrainsWriteStream(t *testing.T) {
 	require.NotNil(t, frame.Results[0].Response)
 	_, err = stream.Recv()
 	require.Contains(t, requireErrorDetail(t, err, codes.Unavailable).Message, "shutting down")
-}
-
-func TestUnreadResultsStopNewWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue, admitted := newResultQueue(), make(chan error, 1)
-		require.NoError(t, queue.expectResults(1))
-		queue.addResult(&veclogv1.StreamedResult{Error: &veclogv1.ErrorDetail{Message: strings.Repeat("x", maxUnsentResultBytes)}})
-		go func() { admitted <- queue.expectResults(1) }()
-		synctest.Wait()
-		require.Empty(t, admitted)
-		results, err := queue.takeResults()
-		require.NoError(t, err)
-		require.Len(t, results, 1)
-		require.NoError(t, <-admitted)
-	})
 }
 
 // connectStreamingClient returns a Go client whose write stream is open.
@@ -189,12 +174,12 @@ func TestRecoveredCollectionIsNotReportedMissing(t *testing.T) {
 	gateway.setFaults(fakeFaults{appendErrors: map[uint32]*logclient.AppendError{3: {Code: logpb.Code_CODE_DROPPED}}})
 	gateway.postJSON("/items/delete", `{"keys":["a"]}`, http.StatusServiceUnavailable)
 
-	original := gateway.service.collections.findCached("items")
+	original := gateway.service.Collections.FindCached("items")
 	for expected, successor := range map[codes.Code]*metapb.Collection{codes.NotFound: nil, codes.Unavailable: {Id: 2, InitialPositions: []uint64{0}}} {
 		gateway.mutex.Lock()
 		gateway.updateCatalog(func(next *metastore.Snapshot) { next.Dropped[1], next.CollectionsByName["items"] = true, successor })
 		gateway.cached = gateway.latest
 		gateway.mutex.Unlock()
-		requireErrorDetail(t, gateway.service.collections.checkNotDropped(original), expected)
+		requireErrorDetail(t, gateway.service.Collections.CheckNotDropped(original), expected)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"pgregory.net/rapid"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -20,8 +19,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
-	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -81,8 +80,8 @@ func TestPartialFailureClassifiesEveryRow(t *testing.T) {
 
 func TestInFlightLimitRefusesOnlyItsClass(t *testing.T) {
 	gateway := startGateway(t, 1)
-	_, occupant := gateway.service.attachReservation(t.Context(), "Insert")
-	require.NoError(t, occupant.growTo(1))
+	_, occupant := gateway.service.Methods["Insert"].Pool.AttachReservation(t.Context())
+	require.NoError(t, occupant.GrowTo(1))
 	_, err := gateway.client.Insert(t.Context(), buildInsertRequest(2))
 	detail := requireErrorDetail(t, err, codes.ResourceExhausted)
 	require.Equal(t, []uint32{0, 1}, detail.RefusedRows)
@@ -92,7 +91,7 @@ func TestInFlightLimitRefusesOnlyItsClass(t *testing.T) {
 	_, err = gateway.client.Search(t.Context(), &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}})
 	require.NoError(t, err)
 
-	occupant.release()
+	occupant.Release()
 	gateway.insertRows(2)
 }
 
@@ -118,39 +117,20 @@ func TestUnconfirmedClaimRefusesEveryRow(t *testing.T) {
 		shard.RouteKey(request.RequestId, testShardCount): {Code: logpb.Code_CODE_UNKNOWN_OUTCOME, MayCommit: true},
 	}})
 	_, err := gateway.client.Insert(t.Context(), request)
-	require.Equal(t, listIndexes(20), requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
+	require.Equal(t, backend.ListIndexes(20), requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
 	require.Len(t, gateway.getHeaders(), 1)
-}
-
-func TestPartitionKeepsRequestOrderWithinShard(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		shardCount := rapid.Uint32Range(1, 20).Draw(t, "shardCount")
-		var rows []record.Row
-		expected := map[uint32][]record.Row{}
-		for index, key := range rapid.SliceOfN(rapid.StringMatching("[a-m]"), 1, 100).Draw(t, "keys") {
-			rows = append(rows, record.Row{Key: []byte(key), Attributes: []byte{byte(index)}})
-			shardIndex := shard.RouteKey(key, shardCount)
-			expected[shardIndex] = append(expected[shardIndex], rows[index])
-		}
-		writes := partitionRows(rows, shardCount, record.WriteHeader{})
-		require.Len(t, writes, len(expected))
-		for index, write := range writes {
-			require.Equal(t, expected[write.Shard], write.Rows)
-			require.True(t, index == 0 || writes[index-1].Shard < write.Shard)
-		}
-	})
 }
 
 func TestWriteThatCommitsAfterAFreezeIsNotAcknowledged(t *testing.T) {
 	gateway := startGateway(t, defaultMaxInFlightBytes)
-	request, target := buildInsertRequest(1), gateway.service.collections.findCached("items")
-	prepared, err := gateway.service.prepareWrite(target, request, time.Now())
-	require.NoError(t, err)
-	gateway.updateCatalog(func(next *metastore.Snapshot) { next.Frozen = map[uint64]bool{target.schema.Id: true} })
-	_, err = gateway.Sync(t.Context())
-	require.NoError(t, err)
-
-	_, err = gateway.service.finishWrite(&prepared, []logclient.AppendResult{{Position: 1}})
+	request := buildInsertRequest(1)
+	gateway.setFaults(fakeFaults{beforeAppend: func(string) {
+		gateway.mutex.Lock()
+		defer gateway.mutex.Unlock()
+		gateway.updateCatalog(func(next *metastore.Snapshot) { next.Frozen = map[uint64]bool{1: true} })
+		gateway.cached = gateway.latest
+	}})
+	_, err := gateway.client.Insert(t.Context(), request)
 	require.Empty(t, requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
 	_, err = gateway.client.Insert(t.Context(), request)
 	require.Equal(t, []uint32{0}, requireErrorDetail(t, err, codes.Unavailable).RefusedRows)

@@ -36,11 +36,11 @@ func TestDecodersInvertStandardEncoders(t *testing.T) {
 		expected, fromJSON, fromWire := drawInsertRequest(t), &veclogv1.InsertRequest{}, &veclogv1.InsertRequest{}
 		text, err := protojson.MarshalOptions{UseProtoNames: true, Multiline: rapid.Bool().Draw(t, "multiline")}.Marshal(expected)
 		require.NoError(t, err)
-		require.NoError(t, JSON(text, fromJSON))
+		require.NoError(t, UnmarshalJSON(text, fromJSON))
 		require.True(t, proto.Equal(expected, fromJSON), "%s", text)
 		data, err := proto.Marshal(expected)
 		require.NoError(t, err)
-		require.NoError(t, Wire(data, fromWire))
+		require.NoError(t, UnmarshalProtobuf(data, fromWire))
 		require.True(t, proto.Equal(expected, fromWire))
 	})
 }
@@ -71,7 +71,7 @@ func TestJSONErrorsNameRowFieldAndValue(t *testing.T) {
 		`{"attributes":{"a":[` + strings.Repeat(`"",`, 20_000) + `""]}}`:  `^rows\[1\].attributes.*16384`,
 		strings.Repeat("{},", limits.MaxRowCount-1) + "{}":                `^rows: 10001 elements`,
 	} {
-		err := JSON([]byte(`{"rows":[{},`+row+`]}`), &veclogv1.InsertRequest{})
+		err := UnmarshalJSON([]byte(`{"rows":[{},`+row+`]}`), &veclogv1.InsertRequest{})
 		require.Error(t, err, expected)
 		require.Regexp(t, expected, err.Error())
 	}
@@ -79,10 +79,10 @@ func TestJSONErrorsNameRowFieldAndValue(t *testing.T) {
 
 func TestJSONBodyFraming(t *testing.T) {
 	for _, body := range []string{"", " \n", "\ufeff{}", `{"rows":null} `, `{"rows":[{"attributes":{"a":9007199254740992,"b":1e300}}]}`} {
-		require.NoError(t, JSON([]byte(body), &veclogv1.InsertRequest{}), body)
+		require.NoError(t, UnmarshalJSON([]byte(body), &veclogv1.InsertRequest{}), body)
 	}
 	for _, body := range []string{"[]", "null", "{", `{"rows":[`, "{}{}", "{}x", `{"requestId":"a"}`, `{"collection":"a"}`, `{"rows":[{},]}`} {
-		require.Error(t, JSON([]byte(body), &veclogv1.InsertRequest{}), body)
+		require.Error(t, UnmarshalJSON([]byte(body), &veclogv1.InsertRequest{}), body)
 	}
 }
 
@@ -101,7 +101,7 @@ func TestWireErrors(t *testing.T) {
 		"rows[0].attributes: 262145 bytes":         encodeField(2, encodeField(3, make([]byte, maxStructWireSize+1))),
 		"malformed protobuf: unexpected EOF":       {0x12, 0x05},
 	} {
-		require.ErrorContains(t, Wire(data, &veclogv1.InsertRequest{}), expected)
+		require.ErrorContains(t, UnmarshalProtobuf(data, &veclogv1.InsertRequest{}), expected)
 	}
 }
 
@@ -110,7 +110,7 @@ func FuzzJSON(f *testing.F) {
 	f.Add(`{"key":"a","vector":[1, -2.5e-3,0.12345678901234567],"attributes":{"a":["x"],"b":1,"c":true}}`)
 	f.Fuzz(func(t *testing.T, row string) {
 		body, actual, expected := []byte(`{"rows":[`+row+`]}`), &veclogv1.InsertRequest{}, &veclogv1.InsertRequest{}
-		if JSON(body, actual) == nil && actual.Producer == nil {
+		if UnmarshalJSON(body, actual) == nil && actual.Producer == nil {
 			require.NoError(t, protojson.Unmarshal(body, expected))
 			for index, row := range actual.Rows {
 				// protojson keeps nulls and rounds large integers.
@@ -128,7 +128,7 @@ func FuzzWire(f *testing.F) {
 	f.Add(encodeField(2, encodeField(2, make([]byte, 8))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		request := &veclogv1.InsertRequest{}
-		if Wire(data, request) == nil {
+		if UnmarshalProtobuf(data, request) == nil {
 			require.Empty(t, request.ProtoReflect().GetUnknown())
 		}
 	})

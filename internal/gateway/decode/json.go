@@ -23,13 +23,16 @@ const pathFieldName = "collection"
 
 var byteOrderMark = []byte("\xef\xbb\xbf")
 
-// JSON parses an HTTP body into request. An empty body is an empty object, and null is an absent field.
-func JSON(data []byte, request proto.Message) error {
+// UnmarshalJSON parses an HTTP body into request. An empty body is an empty object, and null is an absent field.
+func UnmarshalJSON(data []byte, request proto.Message) error {
 	data = bytes.TrimPrefix(data, byteOrderMark)
 	if len(bytes.TrimSpace(data)) == 0 {
 		return nil
 	}
-	decoder := jsonDecoder{Decoder: jsontext.NewDecoder(bytes.NewBuffer(data)), compactsRows: len(data) > compactionThreshold}
+	decoder := jsonDecoder{Decoder: jsontext.NewDecoder(bytes.NewBuffer(data))}
+	if insert, isInsert := request.(*Insert); isInsert && len(data) > largeRequestSize {
+		decoder.largeInsert = insert
+	}
 	if err := decoder.readMessage(request.ProtoReflect()); err != nil {
 		if _, hasPath := errors.AsType[*fieldError](err); !hasPath {
 			return prependPath(err, "request body")
@@ -45,7 +48,8 @@ func JSON(data []byte, request proto.Message) error {
 
 type jsonDecoder struct {
 	*jsontext.Decoder
-	compactsRows bool
+	// largeInsert is the request, if the attributes of each row are to be encoded as soon as it is read.
+	largeInsert *Insert
 }
 
 // rejectValue consumes the next value and returns an error that quotes it.
@@ -141,8 +145,8 @@ func (d *jsonDecoder) readMessage(message protoreflect.Message) error {
 		}
 		return nil
 	})
-	if row, isRow := message.Interface().(*veclogv1.Row); isRow && d.compactsRows && err == nil {
-		return encodeRowAttributes(row)
+	if row, isRow := message.Interface().(*veclogv1.Row); isRow && d.largeInsert != nil && err == nil {
+		return d.largeInsert.encodeRowAttributes(row)
 	}
 	return err
 }

@@ -28,7 +28,7 @@ func BenchmarkJSON(b *testing.B) {
 	}
 	body, err := json.Marshal(map[string]any{"rows": rows})
 	require.NoError(b, err)
-	for name, decodeBody := range map[string]func([]byte, proto.Message) error{"strict": JSON, "protojson": protojson.Unmarshal} {
+	for name, decodeBody := range map[string]func([]byte, proto.Message) error{"strict": UnmarshalJSON, "protojson": protojson.Unmarshal} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				require.NoError(b, decodeBody(body, &veclogv1.InsertRequest{}))

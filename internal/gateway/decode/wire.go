@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
@@ -19,16 +18,17 @@ const maxStructWireSize = 16 * attributes.MaxSize
 // Request is a generated request message.
 type Request interface {
 	proto.Message
+	SizeVT() int
 	UnmarshalVTUnsafe(data []byte) error
 }
 
-// Wire parses protobuf data into request, whose strings and bytes then alias data. It does not validate UTF-8.
-func Wire(data []byte, request Request) error {
+// UnmarshalProtobuf parses protobuf data into request, whose strings and bytes then alias data. It does not validate UTF-8.
+func UnmarshalProtobuf(data []byte, request Request) error {
 	if err := checkMessage(data, request.ProtoReflect().Descriptor()); err != nil {
 		return err
 	}
-	if insert, isInsert := request.(*veclogv1.InsertRequest); isInsert && len(data) > compactionThreshold {
-		return unmarshalCompactly(data, insert)
+	if insert, isInsert := request.(*Insert); isInsert && len(data) > largeRequestSize {
+		return insert.unmarshalRowByRow(data)
 	}
 	return request.UnmarshalVTUnsafe(data)
 }

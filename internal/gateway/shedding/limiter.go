@@ -91,8 +91,8 @@ func (l *Limiter) getExcessAge() time.Duration {
 	return inFlight.getMean() - l.window.getMean()
 }
 
-// Refuse reports whether Acquire would fail, in which case the caller must refuse a request.
-func (l *Limiter) Refuse(now time.Time) bool {
+// ShouldReject reports whether Acquire would fail, in which case the caller must refuse a request.
+func (l *Limiter) ShouldReject(now time.Time) bool {
 	if l.controller.Load() == nil {
 		return false
 	}

@@ -1,0 +1,57 @@
+// Package backend is a gateway's access to the rest of the cluster, and its state for each collection.
+package backend
+
+import (
+	"context"
+	"log/slog"
+
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+)
+
+// Catalog is the watched copy of the metadata, and the changes that are checked against it.
+type Catalog interface {
+	Snapshot() *metastore.Snapshot
+	Sync(ctx context.Context) (*metastore.Snapshot, error)
+	DrainNode(ctx context.Context, name string) (assignmentCount int, err error)
+	CancelDrain(ctx context.Context, name string) error
+	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error
+	DropIndex(ctx context.Context, collectionID uint64) error
+	RequireFeatureVersion(ctx context.Context, version feature.Version, subject string) error
+}
+
+// Store is the metadata on the meta nodes.
+type Store interface {
+	CreateCollection(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error)
+	DropCollection(ctx context.Context, name string, expectedID uint64) error
+	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
+	GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error)
+	GetRestoreState(ctx context.Context, collectionID uint64) (*metapb.RestoreState, error)
+	PutRestoreState(ctx context.Context, collectionID uint64, state *metapb.RestoreState) error
+}
+
+// Log is the client of the log nodes.
+type Log interface {
+	Append(ctx context.Context, schema *metapb.Collection, writes []logclient.Write) []logclient.AppendResult
+	StartAppend(schema *metapb.Collection, writes []logclient.Write, onDone func([]logclient.AppendResult)) (abort func(cause error))
+	ReadHeads(ctx context.Context, schema *metapb.Collection, request logclient.HeadsRequest) error
+	GetLeader(schema *metapb.Collection, shardIndex uint32) string
+}
+
+// Cluster holds the dependencies that all parts of one gateway share.
+type Cluster struct {
+	// NodeName is the name of this gateway.
+	NodeName    string
+	Catalog     Catalog
+	Store       Store
+	Log         Log
+	Connect     func(nodeName string) (grpc.ClientConnInterface, error)
+	Collections *CollectionCache
+	Metrics     Metrics
+	Logger      *slog.Logger
+}

@@ -1,0 +1,214 @@
+package backend
+
+import (
+	"context"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+// CatalogSyncTimeout covers an election among the meta nodes.
+const CatalogSyncTimeout = 3 * time.Second
+
+// CollectionNamePattern matches the valid names.
+var CollectionNamePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,63}$`)
+
+// Collection is a gateway's state for one collection ID.
+type Collection struct {
+	Schema      *metapb.Collection
+	formattedID string
+	Space       vector.Space
+	// AllShards holds 0 to ShardCount-1 and is never modified.
+	AllShards []uint32
+	// ServedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
+	ServedPositions []atomic.Uint64
+	// RowEstimate and Routes belong to package fanout.
+	RowEstimate atomic.Int64
+	Routes      atomic.Value
+	InsertGate  admission.InsertGate
+}
+
+func NewCollection(schema *metapb.Collection) *Collection {
+	return &Collection{
+		Schema:          schema,
+		formattedID:     shard.FormatCollectionID(schema.Id),
+		Space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric)},
+		AllShards:       ListIndexes(int(schema.ShardCount)),
+		ServedPositions: make([]atomic.Uint64, schema.ShardCount),
+		InsertGate:      admission.InsertGate{CollectionName: schema.Name},
+	}
+}
+
+// MatchesID reports whether a request with expectedID, which may be empty, can use the collection.
+func (c *Collection) MatchesID(expectedID string) bool {
+	return expectedID == "" || expectedID == c.formattedID
+}
+
+// AdvanceServedPosition raises ServedPositions[shardIndex] to position.
+func (c *Collection) AdvanceServedPosition(shardIndex uint32, position uint64) {
+	served := &c.ServedPositions[shardIndex]
+	for current := served.Load(); current < position && !served.CompareAndSwap(current, position); {
+		current = served.Load()
+	}
+}
+
+// CollectionCache resolves collection names. It contacts the meta nodes only for a name that it does not know.
+type CollectionCache struct {
+	catalog Catalog
+	byID    sync.Map // uint64 to *Collection
+}
+
+// NewCollectionCache returns an empty cache of the collections in catalog.
+func NewCollectionCache(catalog Catalog) *CollectionCache { return &CollectionCache{catalog: catalog} }
+
+// FindCached returns nil if the local catalog does not have name.
+func (c *CollectionCache) FindCached(name string) *Collection {
+	if schema := c.catalog.Snapshot().CollectionsByName[name]; schema != nil {
+		return c.getState(schema)
+	}
+	return nil
+}
+
+// ResolveName returns the collection that has name, or NOT_FOUND.
+func (c *CollectionCache) ResolveName(ctx context.Context, name string) (*Collection, error) {
+	if cached := c.FindCached(name); cached != nil {
+		return cached, nil
+	}
+	if !CollectionNamePattern.MatchString(name) {
+		return nil, apierror.NewCollectionNotFound(name)
+	}
+	snapshot, err := c.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if schema := snapshot.CollectionsByName[name]; schema != nil {
+		return c.getState(schema), nil
+	}
+	return nil, apierror.NewCollectionNotFound(name)
+}
+
+// ResolveExpectedID is ResolveName, but fails unless the collection has expectedID or that is empty.
+func (c *CollectionCache) ResolveExpectedID(ctx context.Context, name, expectedID string) (*Collection, error) {
+	id, err := ParseExpectedID(expectedID)
+	if err != nil {
+		return nil, err
+	}
+	if id == metastore.AnyCollectionID {
+		return c.ResolveName(ctx, name)
+	}
+	snapshot := c.catalog.Snapshot()
+	// An unknown ID may be newer than the cached catalog.
+	if snapshot.Collections[id] == nil && !snapshot.Dropped[id] {
+		if snapshot, err = c.SyncCatalog(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if schema := snapshot.CollectionsByName[name]; schema.GetId() == id {
+		return c.getState(schema), nil
+	}
+	return nil, apierror.NewCollectionIDNotFound(name, id)
+}
+
+// SyncCatalog returns a linearizable snapshot.
+func (c *CollectionCache) SyncCatalog(ctx context.Context) (*metastore.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, CatalogSyncTimeout)
+	defer cancel()
+	snapshot, err := c.catalog.Sync(ctx)
+	if err != nil {
+		return nil, apierror.New(codes.Unavailable, "the meta nodes are unavailable: %v", err)
+	}
+	return snapshot, nil
+}
+
+// GetLatestSnapshot returns a linearizable snapshot, or the cached one while the meta nodes are unavailable.
+func (c *CollectionCache) GetLatestSnapshot(ctx context.Context) *metastore.Snapshot {
+	if snapshot, err := c.SyncCatalog(ctx); err == nil {
+		return snapshot
+	}
+	return c.catalog.Snapshot()
+}
+
+func (c *CollectionCache) getState(schema *metapb.Collection) *Collection {
+	state, exists := c.byID.Load(schema.Id)
+	if !exists {
+		c.evictDropped()
+		state, _ = c.byID.LoadOrStore(schema.Id, NewCollection(schema))
+	}
+	return state.(*Collection)
+}
+
+func (c *CollectionCache) evictDropped() {
+	dropped := c.catalog.Snapshot().Dropped
+	for collectionID := range c.byID.Range {
+		if dropped[collectionID.(uint64)] {
+			c.byID.Delete(collectionID)
+		}
+	}
+}
+
+// CheckNotFrozen returns an error once a recovery has begun to copy target, or has replaced it.
+func (c *CollectionCache) CheckNotFrozen(target *Collection) error {
+	snapshot := c.catalog.Snapshot()
+	if snapshot.Frozen[target.Schema.Id] || snapshot.Dropped[target.Schema.Id] && !c.IsNameDropped(target) {
+		return apierror.New(codes.Unavailable, "collection %q is frozen by veclog recover", target.Schema.Name)
+	}
+	return nil
+}
+
+// CheckNotDropped returns an error once the catalog holds the tombstone of target.
+func (c *CollectionCache) CheckNotDropped(target *Collection) error {
+	switch {
+	case !c.catalog.Snapshot().Dropped[target.Schema.Id]:
+		return nil
+	case c.IsNameDropped(target):
+		return apierror.NewCollectionNotFound(target.Schema.Name)
+	default:
+		return apierror.NewCollectionReplaced(target.Schema.Name)
+	}
+}
+
+// IsNameDropped reports whether the catalog shows a drop of target. A recovery also writes a tombstone,
+// but it moves the name to a new ID atomically, so the name never stops existing.
+func (c *CollectionCache) IsNameDropped(target *Collection) bool {
+	snapshot := c.catalog.Snapshot()
+	return snapshot.Dropped[target.Schema.Id] && len(snapshot.CollectionsByName[target.Schema.Name].GetInitialPositions()) == 0
+}
+
+// DescribeSchema returns the public form of schema.
+func DescribeSchema(schema *metapb.Collection) *veclogv1.Collection {
+	return &veclogv1.Collection{
+		Name:          schema.Name,
+		Dimension:     schema.Dimension,
+		Metric:        strings.ToLower(strings.TrimPrefix(schema.Metric.String(), "METRIC_")),
+		ShardCount:    schema.ShardCount,
+		SealInterval:  durationpb.New(time.Duration(schema.SealIntervalNs)),
+		Id:            shard.FormatCollectionID(schema.Id),
+		LogGroupCount: schema.LogGroupCount,
+	}
+}
+
+// ParseExpectedID returns metastore.AnyCollectionID for an empty text.
+func ParseExpectedID(text string) (uint64, error) {
+	if text == "" {
+		return metastore.AnyCollectionID, nil
+	}
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || id == metastore.AnyCollectionID || !strings.EqualFold(text, shard.FormatCollectionID(id)) {
+		return 0, apierror.NewInvalid("expected_id: value is %.64q, expected a nonzero collection ID of 16 hexadecimal digits", text)
+	}
+	return id, nil
+}

@@ -1,0 +1,49 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// ListIndexes returns 0 to count-1.
+func ListIndexes(count int) []uint32 {
+	indexes := make([]uint32, count)
+	for index := range indexes {
+		indexes[index] = uint32(index)
+	}
+	return indexes
+}
+
+// GetShardPlacement returns nil for a shard that the coordinator has not placed yet.
+func GetShardPlacement(placement *metapb.Placement, shardIndex uint32) *metapb.ShardPlacement {
+	if int(shardIndex) >= len(placement.GetShards()) {
+		return nil
+	}
+	return placement.Shards[shardIndex]
+}
+
+// SelectPositions returns positions[s] for each s in shards.
+func SelectPositions(positions []uint64, shards []uint32) []uint64 {
+	selected := make([]uint64, len(shards))
+	for index, shardIndex := range shards {
+		selected[index] = positions[shardIndex]
+	}
+	return selected
+}
+
+// ReadHeads returns the confirmed heads of shards, indexed by shard.
+func (c *Cluster) ReadHeads(ctx context.Context, target *Collection, shards []uint32) ([]uint64, error) {
+	heads := make([]uint64, target.Schema.ShardCount)
+	err := c.Log.ReadHeads(ctx, target.Schema, logclient.HeadsRequest{
+		Shards: shards,
+		OnHead: func(shardIndex uint32, head uint64) { heads[shardIndex] = head },
+	})
+	if err != nil {
+		return nil, cmp.Or(c.Collections.CheckNotDropped(target), fmt.Errorf("read confirmed heads from the log leaders: %w", err))
+	}
+	return heads, nil
+}

@@ -1,0 +1,63 @@
+package decode
+
+import (
+	"errors"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+// A Struct of short values occupies about 20 times its size in the request. In a request over largeRequestSize
+// bytes, each row's Struct is therefore replaced by its stored encoding as soon as it is read.
+const largeRequestSize = 256 << 10
+
+// Insert is a decoded insert. Callers must use AppendAttributes instead of the attribute fields of its rows.
+type Insert struct {
+	veclogv1.InsertRequest
+	// storedAttributes is indexed by row in a large request, and nil in another. storedSize is its size in bytes.
+	storedAttributes [][]byte
+	storedSize       int
+}
+
+// SizeVT includes the attributes that have been removed from the rows.
+func (i *Insert) SizeVT() int { return i.InsertRequest.SizeVT() + i.storedSize }
+
+// AppendAttributes validates the attributes of a row and appends their stored encoding to buffer.
+func (i *Insert) AppendAttributes(buffer []byte, rowIndex int) ([]byte, error) {
+	if i.storedAttributes == nil {
+		return attributes.Append(buffer, attributes.FromMessage(i.Rows[rowIndex]))
+	}
+	return append(buffer, i.storedAttributes[rowIndex]...), nil
+}
+
+// encodeRowAttributes must be called once for each row, in order.
+func (i *Insert) encodeRowAttributes(row *veclogv1.Row) error {
+	encoded, err := attributes.Append(nil, attributes.FromMessage(row))
+	if err != nil {
+		path, cause, _ := strings.Cut(err.Error(), ": ")
+		return prependPath(errors.New(cause), ".%s", path)
+	}
+	row.Attributes, row.ExactIntegers = nil, nil
+	i.storedAttributes, i.storedSize = append(i.storedAttributes, encoded), i.storedSize+len(encoded)
+	return nil
+}
+
+// unmarshalRowByRow merges the fields of data, which checkMessage has accepted, one at a time.
+func (i *Insert) unmarshalRowByRow(data []byte) error {
+	for len(data) > 0 {
+		_, _, fieldSize := protowire.ConsumeField(data)
+		if err := i.UnmarshalVTUnsafe(data[:fieldSize]); err != nil {
+			return err
+		}
+		if index := len(i.storedAttributes); index < len(i.Rows) {
+			if err := i.encodeRowAttributes(i.Rows[index]); err != nil {
+				return prependPath(err, "rows[%d]", index)
+			}
+		}
+		data = data[fieldSize:]
+	}
+	return nil
+}

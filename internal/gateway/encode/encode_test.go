@@ -1,0 +1,86 @@
+package encode
+
+import (
+	"math/rand/v2"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+)
+
+func encodeRowResponse(t require.TestingT, response *Rows) string {
+	recorder := httptest.NewRecorder()
+	require.NoError(t, WriteJSON(recorder, response))
+	return recorder.Body.String()
+}
+
+// This also fails if one of the messages gains a field that the encoders cannot write, because protojson emits every field.
+func TestEncodersAgreeWithTheStandardOnes(t *testing.T) {
+	requireJSONOf := func(t *rapid.T, message proto.Message, actual string) {
+		expected, err := responseOptions.Marshal(message)
+		require.NoError(t, err)
+		require.JSONEq(t, string(regexp.MustCompile(`, *"exact_integers": *null`).ReplaceAll(expected, nil)), actual)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		written := NewWriteResponse(token.FromPositions(1, rapid.SliceOf(rapid.Uint64()).Draw(t, "positions")))
+		requireJSONOf(t, written, string(encodeWriteResponse(written)))
+
+		fetched, found := &veclogv1.GetResponse{Position: written.Position}, &veclogv1.SearchResponse{Exact: rapid.Bool().Draw(t, "exact")}
+		fetchedEnvelope, foundEnvelope := proto.CloneOf(fetched), proto.CloneOf(found)
+		var storedRows []*querypb.Row
+		var storedHits []*querypb.Hit
+		for _, key := range rapid.SliceOf(rapid.String()).Draw(t, "keys") {
+			fields := rapid.MapOfN(rapid.StringN(0, 20, -1), rapid.StringN(0, 20, -1).AsAny(), 0, 10).Draw(t, "attributes")
+			fields["padding"] = strings.Repeat("x", rapid.SampledFrom([]int{0, 12_000}).Draw(t, "paddingSize"))
+			object, err := structpb.NewStruct(fields)
+			require.NoError(t, err)
+			stored, err := attributes.EncodeMap(fields)
+			require.NoError(t, err)
+			components, distance := rapid.SliceOf(rapid.Float32()).Draw(t, "vector"), rapid.Float32Min(1e-30).Draw(t, "distance")
+			fetched.Rows = append(fetched.Rows, &veclogv1.Row{Key: key, Vector: components, Attributes: object})
+			found.Hits = append(found.Hits, &veclogv1.Hit{Key: key, Distance: distance, Attributes: object})
+			storedRows = append(storedRows, &querypb.Row{Key: key, Vector: components, Attributes: stored})
+			storedHits = append(storedHits, &querypb.Hit{Key: key, Distance: distance, Attributes: stored})
+		}
+		rows, err := NewRows(fetchedEnvelope, "rows", ConvertRows(storedRows))
+		require.NoError(t, err)
+		hits, err := NewRows(foundEnvelope, "hits", ConvertHits(storedHits))
+		require.NoError(t, err)
+		for expected, response := range map[proto.Message]*Rows{fetched: rows, found: hits} {
+			requireJSONOf(t, expected, encodeRowResponse(t, response))
+			data, err := response.MarshalVT()
+			require.NoError(t, err)
+			require.Len(t, data, response.SizeVT())
+			actual := expected.ProtoReflect().New().Interface()
+			require.NoError(t, proto.Unmarshal(data, actual))
+			require.True(t, proto.Equal(expected, actual))
+		}
+	})
+}
+
+func BenchmarkEncodeGetResponse(b *testing.B) {
+	const rowCount, dimension = 100, 768
+	random, rows := rand.New(rand.NewPCG(1, 2)), make([]*querypb.Row, rowCount)
+	for index := range rows {
+		rows[index] = &querypb.Row{Key: "key"}
+		for range dimension {
+			rows[index].Vector = append(rows[index].Vector, float32(random.NormFloat64()/28))
+		}
+	}
+	response, err := NewRows(&veclogv1.GetResponse{}, "rows", ConvertRows(rows))
+	require.NoError(b, err)
+	for b.Loop() {
+		encodeRowResponse(b, response)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowCount*dimension), "ns/component")
+}

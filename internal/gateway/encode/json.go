@@ -1,0 +1,129 @@
+package encode
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+)
+
+// JSONSizeFactor estimates the size of a response as JSON from its size as protobuf.
+const JSONSizeFactor = 4
+
+var responseOptions = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}
+
+// MarshalJSON returns the JSON that responseOptions would. A response with rows or hits needs WriteJSON instead.
+func MarshalJSON(response proto.Message) ([]byte, error) {
+	if written, isWrite := response.(*veclogv1.WriteResponse); isWrite {
+		return encodeWriteResponse(written), nil
+	}
+	return responseOptions.Marshal(response)
+}
+
+// encodeWriteResponse avoids reflection, which costs almost as much as formatting the positions. A token needs no escaping.
+func encodeWriteResponse(response *veclogv1.WriteResponse) []byte {
+	data := append(make([]byte, 0, 64+len(response.Position)+40*len(response.ShardPositions)), `{"position":"`...)
+	data = append(append(data, response.Position...), `","shard_positions":[`...)
+	for index, entry := range response.ShardPositions {
+		data = strconv.AppendUint(append(appendSeparator(data, index), `{"shard":`...), uint64(entry.Shard), 10)
+		data = strconv.AppendUint(append(data, `,"position":"`...), entry.Position, 10)
+		data = append(data, `"}`...)
+	}
+	return append(data, "]}"...)
+}
+
+// WriteJSON writes the JSON that responseOptions would, except that exact integers are bare numbers inside the
+// attributes. A response above encodingBufferSize is written in pieces, and so has no Content-Length.
+func WriteJSON(writer http.ResponseWriter, response *Rows) error {
+	writer.Header().Set("Content-Type", "application/json")
+	data := make([]byte, 0, min(JSONSizeFactor*response.size, 2*encodingBufferSize))
+	data = append(append(append(data, `{"`...), response.rowsField.Name()...), `":[`...)
+	var err error
+	rowCount, isWhole := 0, true
+	for row, storedAttributes := range response.rows {
+		if len(data) >= encodingBufferSize {
+			if _, err := writer.Write(data); err != nil {
+				return err
+			}
+			data, isWhole = data[:0], false
+		}
+		data = append(appendSeparator(data, rowCount), '{')
+		if data, err = appendFields(data, row.ProtoReflect(), attributesFieldName); err != nil {
+			return err
+		}
+		if data, err = attributes.AppendJSON(append(data, `,"attributes":`...), storedAttributes); err != nil {
+			return err
+		}
+		data, rowCount = append(data, '}'), rowCount+1
+	}
+	if data, err = appendFields(append(data, "],"...), response.envelope.ProtoReflect(), response.rowsField.Name()); err != nil {
+		return err
+	}
+	if data = append(data, "}\n"...); isWhole {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	}
+	_, err = writer.Write(data)
+	return err
+}
+
+// appendFields appends the members of a JSON object for the fields of message other than omittedName and exact_integers.
+func appendFields(data []byte, message protoreflect.Message, omittedName protoreflect.Name) (_ []byte, err error) {
+	fields, memberCount := message.Descriptor().Fields(), 0
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		if field.Name() == omittedName || field.Name() == decode.ExactIntegersFieldName {
+			continue
+		}
+		data = append(append(append(appendSeparator(data, memberCount), '"'), field.Name()...), `":`...)
+		if data, err = appendValue(data, message, field); err != nil {
+			return nil, err
+		}
+		memberCount++
+	}
+	return data, nil
+}
+
+// appendValue appends a vector or a scalar field.
+func appendValue(data []byte, message protoreflect.Message, field protoreflect.FieldDescriptor) ([]byte, error) {
+	switch kind := field.Kind(); {
+	case field.IsList():
+		data = append(data, '[')
+		for index, component := range message.Interface().(*veclogv1.Row).Vector {
+			data = attributes.AppendJSONFloat(appendSeparator(data, index), float64(component), 32)
+		}
+		return append(data, ']'), nil
+	case kind == protoreflect.FloatKind:
+		return attributes.AppendJSONFloat(data, message.Get(field).Float(), 32), nil
+	case kind == protoreflect.StringKind || kind == protoreflect.Uint64Kind:
+		return jsontext.AppendQuote(data, message.Get(field).String())
+	default:
+		// This is the JSON of a bool or a 32-bit integer.
+		return append(data, message.Get(field).String()...), nil
+	}
+}
+
+func appendSeparator(data []byte, elementIndex int) []byte {
+	if elementIndex == 0 {
+		return data
+	}
+	return append(data, ',')
+}
+
+// NewWriteResponse returns the response to a write of which every shard is acknowledged.
+func NewWriteResponse(acknowledged token.Token) *veclogv1.WriteResponse {
+	storage := make([]veclogv1.ShardPosition, len(acknowledged.Entries))
+	shardPositions := make([]*veclogv1.ShardPosition, len(storage))
+	for index, entry := range acknowledged.Entries {
+		storage[index].Shard, storage[index].Position = entry.Shard, entry.Position
+		shardPositions[index] = &storage[index]
+	}
+	return &veclogv1.WriteResponse{Position: acknowledged.Encode(), ShardPositions: shardPositions}
+}

@@ -1,0 +1,160 @@
+// Package encode writes the responses of the public API as protobuf and as JSON.
+package encode
+
+import (
+	"bytes"
+	"io"
+	"iter"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+)
+
+const (
+	attributesFieldName = "attributes"
+	// encodingBufferSize is the size from which the encoded rows of a response are written out.
+	encodingBufferSize = 64 << 10
+	// rowOverheadBytes approximates the struct and pointer of one row of a query node's response.
+	rowOverheadBytes = 128
+)
+
+type generatedMessage interface {
+	proto.Message
+	SizeVT() int
+	MarshalToSizedBufferVT(data []byte) (int, error)
+}
+
+// rowMessage is a Row or a Hit.
+type rowMessage interface {
+	generatedMessage
+	GetKey() string
+}
+
+// RowSequence yields each row without its attributes, in a message that the next row reuses, and its stored attributes.
+type RowSequence = iter.Seq2[rowMessage, []byte]
+
+// Rows is a response with rows or hits. They stay as the query nodes returned them, and are converted one at
+// a time while the response is written, so its memory does not depend on the encoding or on the shape of the attributes.
+type Rows struct {
+	// envelope is the response without rowsField.
+	envelope  generatedMessage
+	rowsField protoreflect.FieldDescriptor
+	rows      RowSequence
+	// attributesField and exactIntegersField belong to a row.
+	attributesField, exactIntegersField protowire.Number
+	// size is that of the protobuf encoding.
+	size int
+	// MemorySize is that of the stored rows.
+	MemorySize int
+}
+
+func ConvertRows(rows []*querypb.Row) RowSequence {
+	return func(yield func(rowMessage, []byte) bool) {
+		message := &veclogv1.Row{}
+		for _, row := range rows {
+			if message.Key, message.Vector = row.Key, row.Vector; !yield(message, row.Attributes) {
+				return
+			}
+		}
+	}
+}
+
+func ConvertHits(hits []*querypb.Hit) RowSequence {
+	return func(yield func(rowMessage, []byte) bool) {
+		message := &veclogv1.Hit{}
+		for _, hit := range hits {
+			if message.Key, message.Distance = hit.Key, hit.Distance; !yield(message, hit.Attributes) {
+				return
+			}
+		}
+	}
+}
+
+// NewRows fails if a row has malformed attributes or the response exceeds its size limit.
+func NewRows(envelope generatedMessage, rowsFieldName protoreflect.Name, rows RowSequence) (_ *Rows, err error) {
+	rowsField := envelope.ProtoReflect().Descriptor().Fields().ByName(rowsFieldName)
+	rowFields := rowsField.Message().Fields()
+	response := &Rows{
+		envelope: envelope, rowsField: rowsField, rows: rows, size: envelope.SizeVT(),
+		attributesField: rowFields.ByName(attributesFieldName).Number(), exactIntegersField: rowFields.ByName(decode.ExactIntegersFieldName).Number(),
+	}
+	var converted []byte
+	for row, storedAttributes := range rows {
+		if converted, err = response.convertAttributes(converted, row, storedAttributes); err != nil {
+			return nil, err
+		}
+		rowSize := row.SizeVT()
+		response.size += protowire.SizeTag(rowsField.Number()) + protowire.SizeBytes(rowSize+len(converted))
+		response.MemorySize += rowOverheadBytes + rowSize + len(storedAttributes)
+		if err := CheckResponseSize(response.size); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// convertAttributes overwrites buffer with the protobuf fields for the attributes of row.
+func (r *Rows) convertAttributes(buffer []byte, row rowMessage, storedAttributes []byte) ([]byte, error) {
+	converted, err := attributes.AppendProtobuf(buffer[:0], storedAttributes, r.attributesField, r.exactIntegersField)
+	if err != nil {
+		return nil, apierror.New(codes.Internal, "row with key %q: %v", row.GetKey(), err)
+	}
+	return converted, nil
+}
+
+// SizeVT implements transfer.Marshaler.
+func (r *Rows) SizeVT() int { return r.size }
+
+// MarshalVT implements transfer.Marshaler.
+func (r *Rows) MarshalVT() ([]byte, error) {
+	output := bytes.NewBuffer(make([]byte, 0, r.size))
+	err := r.WriteProtobuf(output)
+	return output.Bytes(), err
+}
+
+// WriteProtobuf implements transfer.Encoder.
+func (r *Rows) WriteProtobuf(output io.Writer) (err error) {
+	data := appendProtobuf(make([]byte, 0, min(r.size, 2*encodingBufferSize)), r.envelope)
+	var converted []byte
+	for row, storedAttributes := range r.rows {
+		if len(data) >= encodingBufferSize {
+			if _, err := output.Write(data); err != nil {
+				return err
+			}
+			data = data[:0]
+		}
+		if converted, err = r.convertAttributes(converted, row, storedAttributes); err != nil {
+			return err
+		}
+		data = protowire.AppendVarint(protowire.AppendTag(data, r.rowsField.Number(), protowire.BytesType), uint64(row.SizeVT()+len(converted)))
+		data = append(appendProtobuf(data, row), converted...)
+	}
+	_, err = output.Write(data)
+	return err
+}
+
+func appendProtobuf(data []byte, message generatedMessage) []byte {
+	size := message.SizeVT()
+	data = slices.Grow(data, size)[:len(data)+size]
+	// This fills the end of data. It can fail only in a nested message, and the callers set none.
+	_, _ = message.MarshalToSizedBufferVT(data)
+	return data
+}
+
+// CheckResponseSize returns an error if size exceeds the limit of a message.
+func CheckResponseSize(size int) error {
+	if size > limits.MaxMessageSize {
+		return apierror.NewInvalid("response of at least %d bytes exceeds the limit of %d (64 MiB); request fewer keys or a lower top_k", size, limits.MaxMessageSize)
+	}
+	return nil
+}

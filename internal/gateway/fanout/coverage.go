@@ -1,0 +1,235 @@
+package fanout
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+)
+
+const (
+	// A call is slow after both minSlowDuration and slowFactor times the longest used call of the same read.
+	minSlowDuration = 150 * time.Millisecond
+	slowFactor      = 4
+)
+
+// replicaCall is one call of a read to one query node.
+type replicaCall struct {
+	// nodeName is empty for shards that have no replica.
+	nodeName string
+	// shards ascend.
+	shards    []uint32
+	startTime time.Time
+	// isRepeat is true if the read has already made as many attempts for one of the shards as it has replicas.
+	isRepeat bool
+	// isHedge is true if an overdue call selects one of the shards too.
+	isHedge bool
+	// isOverdue is true once the read no longer relies on this call. Its response may still be used.
+	isOverdue bool
+	// isTentative is described in querypb.Selection. Such a call does not count as an attempt.
+	isTentative bool
+	cancel      context.CancelFunc
+}
+
+func (c *replicaCall) hasShard(shardIndex uint32) bool {
+	_, exists := slices.BinarySearch(c.shards, shardIndex)
+	return exists
+}
+
+type shardProgress struct {
+	isCovered bool
+	// isAwaited is true while a call in flight that is not overdue selects the shard. There is at most one.
+	isAwaited        bool
+	overdueCallCount uint16
+	// refusalCount is the number of calls that a full queue refused.
+	refusalCount     uint16
+	nextReplicaIndex uint16
+	attemptCount     uint32
+}
+
+// coverageTracker decides which replica a read asks for each shard, and which responses it uses, so that every
+// shard is in exactly one used response. It performs no I/O and reads no clock.
+type coverageTracker struct {
+	// shards ascend.
+	shards []uint32
+	// progress, minimumPositions and appliedPositions are indexed by shard.
+	progress            []shardProgress
+	minimumPositions    []uint64
+	appliedPositions    []uint64
+	uncoveredCount      int
+	activeCalls         []*replicaCall
+	longestCallDuration time.Duration
+	// isTentative applies to the calls of the next planCalls only.
+	isTentative bool
+}
+
+func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTracker {
+	return &coverageTracker{
+		shards:           shards,
+		progress:         make([]shardProgress, len(minimumPositions)),
+		minimumPositions: minimumPositions,
+		appliedPositions: make([]uint64, len(minimumPositions)),
+		uncoveredCount:   len(shards),
+	}
+}
+
+// preferMirrors starts the rotation of each shard of routes.mirrorSets[i] at chosen[i].
+func (t *coverageTracker) preferMirrors(routes *routeTable, chosen []*mirrorNode) {
+	for setIndex, node := range chosen {
+		if node == nil {
+			continue
+		}
+		for _, shardIndex := range routes.mirrorSets[setIndex].shards {
+			t.progress[shardIndex].nextReplicaIndex = uint16(slices.Index(routes.replicas[shardIndex], node.name))
+		}
+	}
+}
+
+// planCalls assigns each shard that is neither covered nor awaited to its next replica, with one call per node.
+func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now time.Time) []*replicaCall {
+	var calls []*replicaCall
+	for _, shardIndex := range t.shards {
+		progress, replicas := &t.progress[shardIndex], routes.replicas[shardIndex]
+		if progress.isCovered || progress.isAwaited {
+			continue
+		}
+		nodeName := ""
+		if replicaIndex := t.chooseReplica(shardIndex, replicas, suspects); replicaIndex >= 0 {
+			nodeName, progress.nextReplicaIndex = replicas[replicaIndex], uint16(replicaIndex+1)
+		} else if progress.overdueCallCount > 0 {
+			continue
+		}
+		callIndex := slices.IndexFunc(calls, func(call *replicaCall) bool { return call.nodeName == nodeName })
+		if callIndex < 0 {
+			callIndex, calls = len(calls), append(calls, &replicaCall{nodeName: nodeName, startTime: now, isTentative: t.isTentative})
+		}
+		call := calls[callIndex]
+		call.shards = append(call.shards, shardIndex)
+		call.isRepeat = call.isRepeat || int(progress.attemptCount) >= len(replicas)
+		call.isHedge = call.isHedge || progress.overdueCallCount > 0
+		if !call.isTentative {
+			progress.attemptCount++
+		}
+		progress.isAwaited = true
+	}
+	t.isTentative = false
+	t.activeCalls = append(t.activeCalls, calls...)
+	return calls
+}
+
+// chooseReplica returns the index of the next replica in rotation that is not already reading the shard, or -1.
+// A first attempt prefers a node that is not suspected, and a hedge requires one. A retry takes suspects
+// in their turn, so a wrong suspicion cannot hide the only fresh replica.
+func (t *coverageTracker) chooseReplica(shardIndex uint32, replicas, suspects []string) int {
+	progress := &t.progress[shardIndex]
+	isHedge := progress.overdueCallCount > 0
+	for offset := range replicas {
+		index := (int(progress.nextReplicaIndex) + offset) % len(replicas)
+		isAvoided := (isHedge || progress.attemptCount == 0) && slices.Contains(suspects, replicas[index])
+		if !isAvoided && (!isHedge || !t.isReading(replicas[index], shardIndex)) {
+			return index
+		}
+	}
+	if isHedge || len(replicas) == 0 {
+		return -1
+	}
+	return 0
+}
+
+func (t *coverageTracker) isReading(nodeName string, shardIndex uint32) bool {
+	return slices.ContainsFunc(t.activeCalls, func(call *replicaCall) bool { return call.nodeName == nodeName && call.hasShard(shardIndex) })
+}
+
+// isSlow reports whether call takes much longer than the other calls of the read. While all of several
+// calls are still running, none is slow: the read is expensive, or every node is busy.
+func (t *coverageTracker) isSlow(call *replicaCall, now time.Time) bool {
+	isComparable := t.uncoveredCount < len(t.shards) || len(t.activeCalls) == 1
+	return isComparable && now.Sub(call.startTime) >= max(minSlowDuration, slowFactor*t.longestCallDuration)
+}
+
+// markOverdue lets planCalls hedge the shards of call, which must not be overdue yet.
+func (t *coverageTracker) markOverdue(call *replicaCall) {
+	call.isOverdue = true
+	for _, shardIndex := range call.shards {
+		t.progress[shardIndex].isAwaited = false
+		t.progress[shardIndex].overdueCallCount++
+	}
+}
+
+// removeCall records that call is no longer in flight. It returns false if call was removed before.
+func (t *coverageTracker) removeCall(call *replicaCall) bool {
+	index := slices.Index(t.activeCalls, call)
+	if index < 0 {
+		return false
+	}
+	t.activeCalls = slices.Delete(t.activeCalls, index, index+1)
+	for _, shardIndex := range call.shards {
+		if call.isOverdue {
+			t.progress[shardIndex].overdueCallCount--
+		} else {
+			t.progress[shardIndex].isAwaited = false
+		}
+	}
+	return true
+}
+
+// acceptCoverage marks the shards of a response to call, which has been removed, as covered. It removes and
+// returns the calls that select one of these shards too: their hits or counts cannot be split by shard.
+// After an error, nothing is marked and the response must not be used.
+func (t *coverageTracker) acceptCoverage(call *replicaCall, coverage *querypb.Coverage, now time.Time) (overlapping []*replicaCall, err error) {
+	shards, positions := coverage.GetShards(), coverage.GetAppliedPositions()
+	if len(shards) != len(positions) {
+		return nil, fmt.Errorf("response has %d shards and %d applied positions", len(shards), len(positions))
+	}
+	if len(shards) == 0 {
+		return nil, errNotFresh
+	}
+	for index, shardIndex := range shards {
+		// A complete response lists the shards in the order of the call.
+		isSelected := index < len(call.shards) && call.shards[index] == shardIndex || call.hasShard(shardIndex)
+		if !isSelected || t.isCovered(shardIndex) || positions[index] < t.minimumPositions[shardIndex] {
+			for _, markedShard := range shards[:index] {
+				t.progress[markedShard].isCovered = false
+			}
+			return nil, fmt.Errorf("shard %d at position %d is not selected, already covered or below its minimum position", shardIndex, positions[index])
+		}
+		t.progress[shardIndex].isCovered = true
+		t.appliedPositions[shardIndex] = positions[index]
+	}
+	t.uncoveredCount -= len(shards)
+	t.longestCallDuration = max(t.longestCallDuration, now.Sub(call.startTime))
+	for _, other := range t.activeCalls {
+		if (call.isOverdue || other.isOverdue) && slices.ContainsFunc(other.shards, t.isCovered) {
+			overlapping = append(overlapping, other)
+		}
+	}
+	for _, other := range overlapping {
+		t.removeCall(other)
+	}
+	return overlapping, nil
+}
+
+// recordRefusal counts a call that a full queue refused. It reports whether all replicas of a shard have now refused.
+func (t *coverageTracker) recordRefusal(call *replicaCall, routes *routeTable) (isOverloaded bool) {
+	for _, shardIndex := range call.shards {
+		progress := &t.progress[shardIndex]
+		progress.refusalCount++
+		isOverloaded = isOverloaded || int(progress.refusalCount) >= len(routes.replicas[shardIndex])
+	}
+	return isOverloaded
+}
+
+func (t *coverageTracker) isCovered(shardIndex uint32) bool { return t.progress[shardIndex].isCovered }
+
+// listUncovered returns the uncovered ones among shards.
+func (t *coverageTracker) listUncovered(shards []uint32) []uint32 {
+	var uncovered []uint32
+	for _, shardIndex := range shards {
+		if !t.isCovered(shardIndex) {
+			uncovered = append(uncovered, shardIndex)
+		}
+	}
+	return uncovered
+}

@@ -1,0 +1,284 @@
+// Package fanout sends a read to query nodes until their responses cover each shard exactly once. It chooses replicas,
+// and retries and hedges calls.
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+const (
+	// viewWaitTimeout is how long a query node waits for a lagging shard before the gateway tries another replica.
+	viewWaitTimeout = 100 * time.Millisecond
+	// retryInterval separates two attempts on the same node.
+	retryInterval = 25 * time.Millisecond
+	// hedgeCheckInterval is how often a waiting read probes its nodes and looks for overdue calls.
+	hedgeCheckInterval = 20 * time.Millisecond
+)
+
+var (
+	errNoReplica = errors.New("no query node is assigned")
+	errNotFresh  = errors.New("the shard is not loaded, not fresh or behind the required position")
+)
+
+type queryResponse interface {
+	GetCoverage() *querypb.Coverage
+}
+
+// SendFunc makes one call of a read to a query node. It runs concurrently with others, and may outlive the read.
+type SendFunc[Response queryResponse] func(context.Context, querypb.QueryClient, *querypb.Selection) (Response, error)
+
+// Query describes one read.
+type Query[Response queryResponse] struct {
+	// Shards ascend.
+	Shards []uint32
+	// Rows is nil for a read that returns no rows.
+	Rows *RowReservation
+	Send SendFunc[Response]
+	// Refine, if not nil, receives responses that cover all shards. It returns nil to accept them, or the Send with which
+	// the read starts again.
+	Refine func([]Response) SendFunc[Response]
+}
+
+type callResult[Response queryResponse] struct {
+	call     *replicaCall
+	response Response
+	err      error
+}
+
+// fanOut is one read in progress. Only the goroutine in run modifies it.
+type fanOut[Response queryResponse] struct {
+	reader  *Reader
+	plan    *Plan
+	query   Query[Response]
+	tracker *coverageTracker
+	results chan callResult[Response]
+	// tokenErrors is nil until token validation starts.
+	tokenErrors chan error
+	responses   []Response
+	lastFailure error
+}
+
+// ReadShards returns responses that together cover each of query.Shards exactly once, and their position token.
+func ReadShards[Response queryResponse](ctx context.Context, reader *Reader, plan *Plan, query Query[Response]) (responses []Response, position string, err error) {
+	minimumPositions, err := reader.getMinimumPositions(ctx, plan, query.Shards)
+	if err != nil {
+		return nil, "", err
+	}
+	read := fanOut[Response]{
+		reader: reader, plan: plan, query: query,
+		tracker: newCoverageTracker(query.Shards, minimumPositions), results: make(chan callResult[Response]),
+	}
+	if err := read.run(ctx); err != nil {
+		return nil, "", err
+	}
+	for _, shardIndex := range query.Shards {
+		plan.AdvanceServedPosition(shardIndex, read.tracker.appliedPositions[shardIndex])
+	}
+	return read.responses, token.FromPositions(plan.Schema.Id, read.tracker.appliedPositions).Encode(), nil
+}
+
+// run is the only retry loop of a read.
+func (f *fanOut[Response]) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f.reader.health.recordRead()
+	hedgeChecks := time.NewTicker(hedgeCheckInterval)
+	defer hedgeChecks.Stop()
+	f.preferMirrors()
+	for !f.isComplete() {
+		if err := f.reader.Collections.CheckNotDropped(f.plan.Collection); err != nil {
+			return err
+		}
+		f.startCalls(ctx, time.Now())
+		select {
+		case <-hedgeChecks.C:
+			f.markOverdueCalls(time.Now())
+		case result := <-f.results:
+			if err := f.handleResult(ctx, result); err != nil {
+				return err
+			}
+		case err := <-f.tokenErrors:
+			return err
+		case <-ctx.Done():
+			uncovered := f.tracker.listUncovered(f.tracker.shards)
+			return apierror.New(apierror.Convert(ctx.Err()).Code, "no fresh replica answered in time for %d of %d shards, including shard %d: %v",
+				len(uncovered), len(f.tracker.shards), uncovered[0], cmp.Or(f.lastFailure, ctx.Err()))
+		}
+	}
+	return nil
+}
+
+func (f *fanOut[Response]) preferMirrors() {
+	if f.plan.UsesIndex {
+		routes, health := f.reader.getRoutes(f.plan.Collection), f.reader.health
+		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, health.listSuspects(time.Now()), &health.calls))
+		// A node that lacks a served position is behind its mirror, which can answer at once. Any other position is worth waiting for.
+		f.tracker.isTentative = f.plan.requiresOnlyServedPositions()
+	}
+}
+
+// isComplete reports whether the read has its responses. It restarts a read whose responses query.Refine rejects.
+func (f *fanOut[Response]) isComplete() bool {
+	if f.tracker.uncoveredCount > 0 {
+		return false
+	}
+	if f.query.Refine != nil {
+		if send := f.query.Refine(f.responses); send != nil {
+			f.query.Send = send
+			f.restart()
+			return false
+		}
+	}
+	return true
+}
+
+// restart discards all responses and calls.
+func (f *fanOut[Response]) restart() {
+	for _, call := range f.tracker.activeCalls {
+		call.cancel()
+	}
+	f.tracker, f.responses = newCoverageTracker(f.tracker.shards, f.tracker.minimumPositions), nil
+	f.preferMirrors()
+}
+
+func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
+	for _, call := range f.tracker.planCalls(f.reader.getRoutes(f.plan.Collection), f.reader.health.listSuspects(now), now) {
+		if call.isHedge {
+			f.reader.Metrics.Hedges.Inc()
+		}
+		var callContext context.Context
+		callContext, call.cancel = context.WithCancel(ctx)
+		callCount := f.reader.health.calls.getCounter(call.nodeName)
+		callCount.Add(1)
+		send, selection := f.query.Send, &querypb.Selection{
+			CollectionId:         f.plan.Schema.Id,
+			Shards:               call.shards,
+			MinimumPositions:     backend.SelectPositions(f.tracker.minimumPositions, call.shards),
+			WaitTimeoutMs:        uint32(viewWaitTimeout.Milliseconds()),
+			IsTentative:          call.isTentative,
+			ReservedResponseSize: f.query.Rows.getAllowedSize(),
+		}
+		f.reader.goroutines.Go(func() {
+			response, err := f.sendCall(callContext, call, send, selection)
+			callCount.Add(-1)
+			// callContext ends only once the tracker has removed call, or the read is over.
+			select {
+			case f.results <- callResult[Response]{call, response, err}:
+			case <-callContext.Done():
+			}
+		})
+	}
+}
+
+// markOverdueCalls stops relying on every call to an unresponsive node, and on slow calls within the hedge budget.
+func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
+	health := f.reader.health
+	suspects := health.listSuspects(now)
+	for _, call := range f.tracker.activeCalls {
+		if call.isOverdue || call.nodeName == "" {
+			continue
+		}
+		health.checkNode(call.nodeName, now)
+		if slices.Contains(suspects, call.nodeName) || f.tracker.isSlow(call, now) && health.reserveHedge() {
+			f.tracker.markOverdue(call)
+			f.lastFailure = fmt.Errorf("query node %q has not answered", call.nodeName)
+		}
+	}
+}
+
+func (f *fanOut[Response]) sendCall(ctx context.Context, call *replicaCall, send SendFunc[Response], selection *querypb.Selection) (none Response, _ error) {
+	if call.isRepeat {
+		if err := wait.Sleep(ctx, retryInterval); err != nil {
+			return none, err
+		}
+	}
+	if call.nodeName == "" {
+		return none, errNoReplica
+	}
+	connection, err := f.reader.Connect(call.nodeName)
+	if err != nil {
+		return none, err
+	}
+	return send(ctx, querypb.NewQueryClient(connection), selection)
+}
+
+// handleResult returns an error only if the whole read must fail.
+func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {
+	call, err := result.call, result.err
+	if !f.tracker.removeCall(call) {
+		return nil
+	}
+	call.cancel()
+	switch status.Code(err) {
+	case codes.OK:
+		err = f.acceptResponse(call, result.response)
+	case codes.InvalidArgument:
+		return apierror.NewInvalid("%s", status.Convert(err).Message())
+	case codes.OutOfRange:
+		if f.query.Rows != nil {
+			f.restart()
+			return f.query.Rows.growEstimate()
+		}
+	case codes.ResourceExhausted:
+		if f.tracker.recordRefusal(call, f.reader.getRoutes(f.plan.Collection)) {
+			return apierror.New(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
+		}
+	}
+	if call.isTentative && errors.Is(err, errNotFresh) {
+		f.reader.Metrics.ReadRedirects.Inc()
+	} else if len(f.tracker.listUncovered(call.shards)) > 0 && ctx.Err() == nil {
+		f.reader.Metrics.ReadRetries.Inc()
+		if status.Code(err) != codes.ResourceExhausted {
+			f.reader.health.calls.recordFailure(call.nodeName)
+		}
+		f.lastFailure = fmt.Errorf("query node %q: %w", call.nodeName, cmp.Or(err, errNotFresh))
+		f.startTokenValidation(ctx)
+	}
+	return nil
+}
+
+func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) error {
+	overlapping, err := f.tracker.acceptCoverage(call, response.GetCoverage(), time.Now())
+	if err != nil {
+		return err
+	}
+	f.responses = append(f.responses, response)
+	for _, other := range overlapping {
+		other.cancel()
+	}
+	return nil
+}
+
+// startTokenValidation checks the tokens of the uncovered shards against the confirmed heads, once. A replica that
+// has applied a position proves it valid, so a read whose first calls succeed never contacts the log.
+func (f *fanOut[Response]) startTokenValidation(ctx context.Context) {
+	if f.tokenErrors != nil {
+		return
+	}
+	f.tokenErrors = make(chan error, 1)
+	unproven := slices.DeleteFunc(f.tracker.listUncovered(f.tracker.shards), func(shardIndex uint32) bool {
+		return f.plan.tokenPositions[shardIndex] <= f.plan.ServedPositions[shardIndex].Load()
+	})
+	if len(unproven) == 0 {
+		return
+	}
+	go func() {
+		if _, err := f.reader.validateTokens(ctx, f.plan, unproven); status.Code(err) == codes.InvalidArgument {
+			f.tokenErrors <- err
+		}
+	}()
+}

@@ -1,0 +1,65 @@
+package fanout
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+func TestOnlySearchesOfServedPositionsAreTentative(t *testing.T) {
+	plan := &Plan{Collection: backend.NewCollection(&metapb.Collection{ShardCount: 2}), tokenPositions: []uint64{0, 5}}
+	require.False(t, plan.requiresOnlyServedPositions())
+	plan.AdvanceServedPosition(1, 5)
+	require.True(t, plan.requiresOnlyServedPositions())
+	plan.isStrong = true
+	require.False(t, plan.requiresOnlyServedPositions())
+}
+
+func TestChooseMirrorsScansFewShards(t *testing.T) {
+	// Each word is a shard, and each letter one of its replicas.
+	for placement, expectedShardCount := range map[string]int{"ab ba cd cd": 4, "ab ac": 2, "ab bc ca": 4, "abc cba def": 3} {
+		var replicas [][]string
+		for word := range strings.FieldsSeq(placement) {
+			replicas = append(replicas, strings.Split(word, ""))
+		}
+		for range 100 {
+			nodes := map[*mirrorNode]bool{}
+			for _, node := range chooseMirrors(buildMirrorSets(replicas), nil, &outstandingCalls{}) {
+				nodes[node] = true
+			}
+			scannedShardCount := 0
+			for node := range nodes {
+				scannedShardCount += node.shardCount
+			}
+			require.Equal(t, expectedShardCount, scannedShardCount, placement)
+		}
+	}
+}
+
+func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodeNames := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"a", "b", "c", "d", "e"}), 0, 3, rapid.ID)
+		replicas, suspects := rapid.SliceOfN(nodeNames, 1, 20).Draw(t, "replicas"), nodeNames.Draw(t, "suspects")
+		sets := buildMirrorSets(replicas)
+		var shards []uint32
+		for setIndex, node := range chooseMirrors(sets, suspects, &outstandingCalls{}) {
+			for _, shardIndex := range sets[setIndex].shards {
+				shards = append(shards, shardIndex)
+				require.Equal(t, len(replicas[shardIndex]) == 0, node == nil)
+				if node != nil {
+					require.Contains(t, replicas[shardIndex], node.name)
+				}
+				if node != nil && slices.Contains(suspects, node.name) {
+					require.Subset(t, suspects, replicas[shardIndex])
+				}
+			}
+		}
+		require.ElementsMatch(t, backend.ListIndexes(len(replicas)), shards)
+	})
+}

@@ -1,0 +1,137 @@
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/goroutinepool"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+const (
+	consistencyBounded = "bounded"
+	ConsistencyStrong  = "strong"
+	// MaxStaleness is the age of the newest write that a bounded read must include.
+	MaxStaleness = time.Second
+)
+
+// Reader sends the reads of one gateway to query nodes.
+type Reader struct {
+	*backend.Cluster
+	health *replicaHealth
+	// goroutines may be nil.
+	goroutines *goroutinepool.Pool
+	// Until strongReadDeadline all reads are strong: the positions that this gateway served before a restart are
+	// lost, and a fresh view may not include them yet.
+	strongReadDeadline time.Time
+}
+
+// NewReader returns a reader whose reads are all strong until strongReadDeadline. goroutines may be nil.
+func NewReader(cluster *backend.Cluster, goroutines *goroutinepool.Pool, strongReadDeadline time.Time) *Reader {
+	return &Reader{cluster, newReplicaHealth(cluster.Connect), goroutines, strongReadDeadline}
+}
+
+// Request holds the fields that search, get and count share.
+type Request interface {
+	GetCollection() string
+	GetPositions() []string
+	GetConsistency() string
+}
+
+// Plan is the validated freshness requirement of one read. It is immutable.
+type Plan struct {
+	*backend.Collection
+	// tokenPositions is indexed by shard. It has not been checked against the confirmed heads.
+	tokenPositions []uint64
+	isStrong       bool
+	// UsesIndex is true for a search that query nodes are expected to answer from their inverted lists.
+	UsesIndex bool
+}
+
+// PlanRead resolves the collection of request, and validates its consistency and positions.
+func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
+	target, err := r.Collections.ResolveName(ctx, request.GetCollection())
+	if err != nil {
+		return nil, err
+	}
+	consistency := cmp.Or(request.GetConsistency(), consistencyBounded)
+	if consistency != consistencyBounded && consistency != ConsistencyStrong {
+		return nil, apierror.NewInvalid("consistency: value is %.64q, expected %q or %q", consistency, consistencyBounded, ConsistencyStrong)
+	}
+	schema := target.Schema
+	plan := &Plan{
+		Collection: target, tokenPositions: make([]uint64, schema.ShardCount),
+		isStrong: consistency == ConsistencyStrong || time.Now().Before(r.strongReadDeadline),
+	}
+	for index, text := range request.GetPositions() {
+		decoded, err := token.Decode(text)
+		if err != nil {
+			return nil, apierror.NewInvalid("positions[%d]: value %.64q: %v", index, text, err)
+		}
+		if decoded.CollectionID != schema.Id {
+			if r.isReplaced(ctx, target, decoded.CollectionID) {
+				return r.PlanRead(ctx, request)
+			}
+			return nil, apierror.NewInvalid("positions[%d]: token %.64q belongs to another collection: its ID is %s, and the ID of %q is %s",
+				index, text, shard.FormatCollectionID(decoded.CollectionID), schema.Name, shard.FormatCollectionID(schema.Id))
+		}
+		for _, entry := range decoded.Entries {
+			if entry.Shard >= schema.ShardCount {
+				return nil, apierror.NewInvalid("positions[%d]: token names shard %d, expected a shard below %d", index, entry.Shard, schema.ShardCount)
+			}
+			plan.tokenPositions[entry.Shard] = max(plan.tokenPositions[entry.Shard], entry.Position)
+		}
+	}
+	return plan, nil
+}
+
+// isReplaced reports whether target has lost its name. A token with a collection ID that the catalog does not know
+// may be newer than the catalog, so it forces a sync.
+func (r *Reader) isReplaced(ctx context.Context, target *backend.Collection, tokenCollectionID uint64) bool {
+	snapshot := r.Catalog.Snapshot()
+	if snapshot.Collections[tokenCollectionID] == nil && !snapshot.Dropped[tokenCollectionID] {
+		snapshot = r.Collections.GetLatestSnapshot(ctx)
+	}
+	return snapshot.CollectionsByName[target.Schema.Name].GetId() != target.Schema.Id
+}
+
+// requiresOnlyServedPositions reports whether some query node is known to have applied each required position.
+func (p *Plan) requiresOnlyServedPositions() bool {
+	for shardIndex, position := range p.tokenPositions {
+		if position > 0 && position > p.ServedPositions[shardIndex].Load() {
+			return false
+		}
+	}
+	return !p.isStrong
+}
+
+// getMinimumPositions returns, indexed by shard, the position that a view of each of shards must have applied.
+func (r *Reader) getMinimumPositions(ctx context.Context, plan *Plan, shards []uint32) ([]uint64, error) {
+	if plan.isStrong {
+		// A confirmed head is at or past every served position and every valid token.
+		return r.validateTokens(ctx, plan, shards)
+	}
+	positions := make([]uint64, plan.Schema.ShardCount)
+	for _, shardIndex := range shards {
+		positions[shardIndex] = max(plan.tokenPositions[shardIndex], plan.ServedPositions[shardIndex].Load())
+	}
+	return positions, nil
+}
+
+// validateTokens returns the confirmed heads of shards, or an InvalidArgument error if a token is past one of them.
+func (r *Reader) validateTokens(ctx context.Context, plan *Plan, shards []uint32) ([]uint64, error) {
+	heads, err := r.ReadHeads(ctx, plan.Collection, shards)
+	if err != nil {
+		return nil, err
+	}
+	for _, shardIndex := range shards {
+		if position := plan.tokenPositions[shardIndex]; position > heads[shardIndex] {
+			return nil, apierror.NewInvalid("positions: position %d of shard %d is past the confirmed head %d", position, shardIndex, heads[shardIndex])
+		}
+	}
+	return heads, nil
+}

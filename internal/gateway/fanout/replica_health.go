@@ -1,0 +1,128 @@
+package fanout
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+)
+
+const (
+	// suspicionTimeout is how long a node may leave probes unanswered before reads avoid it.
+	suspicionTimeout = 100 * time.Millisecond
+	probeInterval    = 20 * time.Millisecond
+	probeTimeout     = time.Second
+
+	// readsPerHedge limits the hedges of slow calls to responsive nodes to 5% of all reads.
+	readsPerHedge = 20
+	maxHedgeBurst = 10
+)
+
+// replicaHealth tells an unresponsive query node from a busy one, which a search's duration cannot: a scan may take
+// seconds, whereas a probe does no work. Only nodes that delay a read or are suspected are probed, so an idle
+// gateway sends nothing.
+type replicaHealth struct {
+	connect func(nodeName string) (grpc.ClientConnInterface, error)
+	calls   outstandingCalls
+
+	mutex sync.Mutex
+	nodes map[string]*probeState
+	// hedgeDebt is the number of reads that must still pass to pay for earlier hedges.
+	hedgeDebt int
+}
+
+type probeState struct {
+	isProbing bool
+	// unansweredSince is the start of the first probe since the node's last answer, or zero if there is none.
+	unansweredSince time.Time
+}
+
+func newReplicaHealth(connect func(string) (grpc.ClientConnInterface, error)) *replicaHealth {
+	return &replicaHealth{connect: connect, nodes: map[string]*probeState{}}
+}
+
+// checkNode probes nodeName in the background, unless a probe is in flight or has just ended.
+func (h *replicaHealth) checkNode(nodeName string, now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.nodes[nodeName] == nil {
+		h.nodes[nodeName] = &probeState{}
+	}
+	h.startProbeLocked(nodeName, now)
+}
+
+// listSuspects returns the unresponsive nodes, and keeps probing them so that their recovery is noticed.
+func (h *replicaHealth) listSuspects(now time.Time) (suspects []string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for nodeName, state := range h.nodes {
+		if !state.unansweredSince.IsZero() && now.Sub(state.unansweredSince) >= suspicionTimeout {
+			suspects = append(suspects, nodeName)
+			h.startProbeLocked(nodeName, now)
+		}
+	}
+	return suspects
+}
+
+func (h *replicaHealth) startProbeLocked(nodeName string, now time.Time) {
+	state := h.nodes[nodeName]
+	if state.isProbing {
+		return
+	}
+	state.isProbing = true
+	if state.unansweredSince.IsZero() {
+		state.unansweredSince = now
+	}
+	go h.runProbe(nodeName, state)
+}
+
+func (h *replicaHealth) runProbe(nodeName string, state *probeState) {
+	isUnresponsive := h.sendProbe(nodeName)
+	if !isUnresponsive {
+		h.mutex.Lock()
+		state.unansweredSince = time.Time{}
+		h.mutex.Unlock()
+	}
+	time.Sleep(probeInterval)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	state.isProbing = false
+	if !isUnresponsive {
+		delete(h.nodes, nodeName)
+	}
+}
+
+// sendProbe counts the rows of no shards. A node that has left the cluster needs no more probes.
+func (h *replicaHealth) sendProbe(nodeName string) (isUnresponsive bool) {
+	connection, err := h.connect(nodeName)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	_, err = querypb.NewQueryClient(connection).Count(ctx, &querypb.CountRequest{Selection: &querypb.Selection{}})
+	return err != nil && status.Code(err) != codes.ResourceExhausted
+}
+
+// recordRead adds one read's share to the hedge budget.
+func (h *replicaHealth) recordRead() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.hedgeDebt = max(h.hedgeDebt-1, 0)
+}
+
+// reserveHedge reports whether the budget allows one more hedge of a call to a responsive node.
+func (h *replicaHealth) reserveHedge() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.hedgeDebt > (maxHedgeBurst-1)*readsPerHedge {
+		return false
+	}
+	h.hedgeDebt += readsPerHedge
+	return true
+}

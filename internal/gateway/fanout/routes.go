@@ -1,0 +1,48 @@
+package fanout
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+// routeTable orders the query replicas of each shard by preference. It is a pure function of the placement, so
+// all gateways send a shard to the same replica, and each node scans a stable subset of the shards that it holds.
+type routeTable struct {
+	placement *metapb.Placement
+	// replicas is indexed by shard. An unplaced shard has no replicas.
+	replicas [][]string
+	// mirrorSets replaces that order in the first attempt of a search of the index.
+	mirrorSets []*mirrorSet
+}
+
+// buildRouteTable prefers, for each shard in turn, the replica that is preferred for the fewest shards so far.
+func buildRouteTable(placement *metapb.Placement, shardCount uint32) *routeTable {
+	table := &routeTable{placement: placement, replicas: make([][]string, shardCount)}
+	preferredCounts := map[string]int{}
+	for shardIndex, shardPlacement := range placement.GetShards() {
+		replicas := slices.Clone(shardPlacement.GetQueryNodes())
+		slices.SortFunc(replicas, func(left, right string) int {
+			return cmp.Or(cmp.Compare(preferredCounts[left], preferredCounts[right]), cmp.Compare(left, right))
+		})
+		if len(replicas) > 0 {
+			preferredCounts[replicas[0]]++
+		}
+		table.replicas[shardIndex] = replicas
+	}
+	table.mirrorSets = buildMirrorSets(table.replicas)
+	return table
+}
+
+// getRoutes returns the route table of the current placement of target.
+func (r *Reader) getRoutes(target *backend.Collection) *routeTable {
+	placement := r.Catalog.Snapshot().Placements[target.Schema.Id]
+	table, _ := target.Routes.Load().(*routeTable)
+	if table == nil || table.placement != placement {
+		table = buildRouteTable(placement, target.Schema.ShardCount)
+		target.Routes.Store(table)
+	}
+	return table
+}

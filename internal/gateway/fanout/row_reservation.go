@@ -1,0 +1,76 @@
+package fanout
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+)
+
+const (
+	// minRowEstimate is the least that is reserved for the key and attributes of each row that a read may return.
+	minRowEstimate = 512
+	// rowEstimateDecayDivisor makes about one read in 700 repeat while the rows stay large.
+	rowEstimateDecayDivisor = 1024
+	// responseSizeTolerance is the factor by which a query node's response may exceed the reservation.
+	responseSizeTolerance = 2
+	// minAllowedResponseSize holds the largest response of a search with the default top_k.
+	minAllowedResponseSize = 192 << 10
+)
+
+// RowReservation holds memory for the rows of one read. Their size is unknown in advance, so a query
+// node refuses to build a response that exceeds the reservation, and the read repeats with a larger one.
+type RowReservation struct {
+	memory                              *admission.Reservation
+	requestBytes, rowCount, vectorBytes int
+	// sharedRowEstimate starts the collection's next reads at the estimate that this one needed.
+	sharedRowEstimate          *atomic.Int64
+	rowEstimate, reservedBytes int
+}
+
+// ReserveRows grows the reservation of the call of ctx by the estimated size of rowCount rows.
+func ReserveRows(ctx context.Context, plan *Plan, request interface{ SizeVT() int }, rowCount, vectorBytes int) (*RowReservation, error) {
+	reservation := &RowReservation{
+		memory: admission.GetReservation(ctx), requestBytes: admission.RequestOverheadBytes + request.SizeVT(), rowCount: rowCount, vectorBytes: vectorBytes,
+		sharedRowEstimate: &plan.RowEstimate,
+	}
+	estimate := plan.RowEstimate.Load()
+	if estimate >= rowEstimateDecayDivisor {
+		plan.RowEstimate.CompareAndSwap(estimate, estimate-estimate/rowEstimateDecayDivisor)
+	}
+	return reservation, reservation.resize(max(int(estimate), minRowEstimate))
+}
+
+func (r *RowReservation) resize(rowEstimate int) error {
+	r.rowEstimate, r.reservedBytes = rowEstimate, min(r.rowCount*(rowEstimate+r.vectorBytes), limits.MaxMessageSize)
+	return r.memory.GrowTo(r.requestBytes + r.reservedBytes)
+}
+
+// growEstimate doubles the reservation after a query node has found it too small.
+func (r *RowReservation) growEstimate() error {
+	r.sharedRowEstimate.Store(2 * int64(r.rowEstimate))
+	return r.resize(2 * r.rowEstimate)
+}
+
+// getAllowedSize returns the largest response that a query node may build, or 0 for no limit if r is nil.
+func (r *RowReservation) getAllowedSize() uint32 {
+	if r == nil {
+		return 0
+	}
+	return uint32(max(responseSizeTolerance*r.reservedBytes, minAllowedResponseSize))
+}
+
+// HoldRows takes the results of encode.NewRows. Query nodes tolerate rows above the estimate, which may not fit. The
+// read is then refused after all, and the next ones before they run.
+func (r *RowReservation) HoldRows(response *encode.Rows, err error) (*encode.Rows, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := r.memory.GrowTo(admission.RequestOverheadBytes + response.MemorySize); err != nil {
+		r.sharedRowEstimate.Store(int64(response.MemorySize/r.rowCount - r.vectorBytes))
+		return nil, err
+	}
+	return response, nil
+}

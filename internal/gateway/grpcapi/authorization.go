@@ -1,0 +1,66 @@
+package grpcapi
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
+)
+
+// indexPermissions returns the permission of each full method name. With API keys enabled, any other call is denied.
+func indexPermissions(api *service.Service) map[string]security.Permission {
+	permissions := map[string]security.Permission{
+		"/grpc.health.v1.Health/Check":                                   security.Public,
+		"/grpc.health.v1.Health/List":                                    security.Read,
+		"/grpc.health.v1.Health/Watch":                                   security.Read,
+		"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo":      security.Read,
+		"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": security.Read,
+	}
+	for name, method := range api.Methods {
+		permissions[methodPrefix+name] = method.Permission
+	}
+	return permissions
+}
+
+// authorizeCalls checks each call when its headers arrive, so that a denied call's message is never buffered.
+func authorizeCalls(policy security.Policy, permissions map[string]security.Permission) grpc.ServerOption {
+	if !policy.IsEnabled() {
+		return grpc.EmptyServerOption{}
+	}
+	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		if err := policy.Authorize(strings.Join(call.Header["authorization"], ","), permissions[call.FullMethodName]); err != nil {
+			return ctx, apierror.New(status.Code(err), "%s", status.Convert(err).Message())
+		}
+		return ctx, nil
+	})
+}
+
+// authorizeStreamMessages repeats the check for each message, so that a stream does not outlive its key.
+func authorizeStreamMessages(policy security.Policy, permissions map[string]security.Permission) grpc.ServerOption {
+	if !policy.IsEnabled() {
+		return grpc.EmptyServerOption{}
+	}
+	return grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		header := strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")
+		return handler(server, authorizedStream{stream, func() error { return policy.Authorize(header, permissions[call.FullMethod]) }})
+	})
+}
+
+type authorizedStream struct {
+	grpc.ServerStream
+	authorize func() error
+}
+
+func (s authorizedStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return s.authorize()
+}

@@ -1,0 +1,69 @@
+// Package grpcapi serves package service over gRPC.
+package grpcapi
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
+)
+
+const (
+	// callWorkerCount goroutines are reused for calls, which saves growing a new stack for each. Further calls get their own.
+	callWorkerCount = 1024
+
+	maxStreamsPerConnection = 1 << 16
+	streamWindowSize        = 1 << 20
+	connectionWindowSize    = 16 << 20
+	keepaliveInterval       = time.Minute
+)
+
+// server implements the streaming calls. newUnaryHandler replaces the generated handlers of all others.
+type server struct {
+	veclogv1.UnimplementedVeclogServer
+	service  *service.Service
+	timeouts transfer.Timeouts
+	// draining is closed when the gateway starts to shut down.
+	draining <-chan struct{}
+}
+
+// NewServer returns the public gRPC server. Closing draining ends its write streams.
+func NewServer(api *service.Service, healthServer *health.Server, policy security.Policy, timeouts transfer.Timeouts, draining <-chan struct{}) *grpc.Server {
+	s := &server{service: api, timeouts: timeouts, draining: draining}
+	permissions := indexPermissions(api)
+	grpcServer := grpc.NewServer(
+		authorizeCalls(policy, permissions),
+		authorizeStreamMessages(policy, permissions),
+		grpc.ForceServerCodecV2(codec.Codec{}),
+		grpc.MaxRecvMsgSize(admission.SmallBodySize), // This applies to health checks and reflection only.
+		grpc.StreamInterceptor(s.interceptStream),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.NumStreamWorkers(callWorkerCount),
+		grpc.MaxHeaderListSize(admission.MaxHeaderSize),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	description := veclogv1.Veclog_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	for index, method := range description.Methods {
+		description.Methods[index].Handler = s.newUnaryHandler(api.Methods[method.MethodName])
+	}
+	grpcServer.RegisterService(&description, s)
+	healthServer.SetServingStatus(description.ServiceName, grpc_health_v1.HealthCheckResponse_SERVING)
+	grpc_health_v1.RegisterHealthServer(grpcServer, healthServer)
+	reflection.Register(grpcServer)
+	return grpcServer
+}

@@ -1,0 +1,128 @@
+package grpcapi
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
+)
+
+// methodPrefix precedes the name of an API call in its full gRPC name.
+var methodPrefix = "/" + veclogv1.Veclog_ServiceDesc.ServiceName + "/"
+
+// newUnaryHandler gives each call its reservation, and transfers its request and response under it.
+func (s *server) newUnaryHandler(method *service.Method) grpc.MethodHandler {
+	return func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		ctx, reservation := method.Pool.AttachReservation(ctx)
+		defer reservation.Release()
+		request := method.NewRequest()
+		if err := s.receiveRequest(ctx, method, request); err != nil {
+			return nil, fitErrorToTrailer(ctx, err)
+		}
+		result, err := method.Serve(ctx, request)
+		if err != nil {
+			return nil, fitErrorToTrailer(ctx, err)
+		}
+		response := result.(transfer.Marshaler)
+		size := response.SizeVT()
+		if size <= transfer.MaxQueuedSize {
+			data, err := response.MarshalVT()
+			return codec.Encoded(data), err
+		}
+		if rows, hasRows := result.(*encode.Rows); hasRows {
+			size = rows.MemorySize
+		}
+		reservation.HoldResponse(size)
+		return nil, transfer.SendResponse(ctx, s.timeouts, response)
+	}
+}
+
+// interceptStream is newUnaryHandler for the API's streaming calls.
+func (s *server) interceptStream(implementation any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	name, isAPICall := strings.CutPrefix(call.FullMethod, methodPrefix)
+	if !isAPICall {
+		return handler(implementation, stream)
+	}
+	method := s.service.Methods[name]
+	ctx, reservation := method.Pool.AttachReservation(stream.Context())
+	// With many requests, the goroutine that receives them releases each.
+	if !call.IsClientStream {
+		defer reservation.Release()
+	}
+	return handler(implementation, &apiStream{stream, ctx, s, method})
+}
+
+type apiStream struct {
+	grpc.ServerStream
+	ctx    context.Context
+	server *server
+	method *service.Method
+}
+
+func (s *apiStream) Context() context.Context { return s.ctx }
+
+func (s *apiStream) RecvMsg(request any) error {
+	return s.server.receiveRequest(s.ctx, s.method, request.(decode.Request))
+}
+
+// SendMsg blocks while the client has not taken the previous message.
+func (s *apiStream) SendMsg(response any) error {
+	sending := transfer.New(s.ctx, s.server.timeouts)
+	sending.Start()
+	defer sending.Stop()
+	return s.ServerStream.SendMsg(response)
+}
+
+// receiveRequest replaces RecvMsg, which buffers the whole message of every concurrent call before any limit can
+// apply, and reports a decoding error as INTERNAL. It returns io.EOF after the call's last message.
+func (s *server) receiveRequest(ctx context.Context, method *service.Method, request decode.Request) error {
+	receiving := transfer.New(ctx, s.timeouts)
+	// A write stream may be idle between its frames.
+	if _, isFrame := request.(*veclogv1.WriteStreamRequest); !isFrame {
+		receiving.Start()
+	}
+	content, size, err := receiving.OpenMessage()
+	if err != nil {
+		receiving.Stop()
+		if status.Code(err) == codes.InvalidArgument {
+			return admission.ConvertBodyError(err, 0)
+		}
+		return err
+	}
+	var buffer []byte
+	body, err := admission.ReadBody(content, size, streamWindowSize, admission.GetReservation(ctx), func(capacity int) []byte {
+		buffer = reuseOrAllocateBody(capacity)
+		return buffer
+	})
+	receiving.Stop()
+	if err != nil {
+		return method.RecordRefusal(err)
+	}
+	if err := s.service.UnmarshalRequest(body, request, time.Now()); err != nil {
+		refusedBodies.Put(new(buffer))
+		return method.RecordRefusal(err)
+	}
+	return nil
+}
+
+// refusedBodies holds the buffers of shed inserts, which would otherwise be most of the garbage under overload.
+var refusedBodies sync.Pool
+
+func reuseOrAllocateBody(capacity int) []byte {
+	if buffer, _ := refusedBodies.Get().(*[]byte); buffer != nil && cap(*buffer) >= capacity && cap(*buffer) <= capacity+capacity/4 {
+		return *buffer
+	}
+	return admission.AllocateBody(capacity)
+}

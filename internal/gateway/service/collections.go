@@ -1,0 +1,247 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+)
+
+const (
+	defaultShardCount   = 256
+	defaultSealInterval = 10 * time.Second
+	minSealInterval     = 10 * time.Millisecond
+	maxSealInterval     = 7 * 24 * time.Hour
+	// Fewer groups put more rows into each Raft entry. The default leaves enough of them to balance the
+	// leaders, also after log nodes are added (journal/write-path-batching.md).
+	minDefaultLogGroupCount = 12
+	defaultLogGroupsPerNode = 4
+)
+
+var (
+	metricsByName = map[string]metapb.Metric{
+		"l2":     metapb.Metric_METRIC_L2,
+		"cosine": metapb.Metric_METRIC_COSINE,
+		"dot":    metapb.Metric_METRIC_DOT,
+	}
+)
+
+// administrator serves the calls that read or change metadata.
+type administrator struct {
+	*backend.Cluster
+	reader       *reader
+	createPermit *semaphore.Weighted
+}
+
+// buildSchema validates request and applies its defaults.
+func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection, error) {
+	shardCount, sealInterval := uint32(defaultShardCount), defaultSealInterval
+	if request.ShardCount != nil {
+		shardCount = *request.ShardCount
+	}
+	logGroupCount := shardCount
+	if request.LogGroupCount != nil {
+		logGroupCount = *request.LogGroupCount
+	}
+	if request.SealInterval != nil {
+		sealInterval = request.SealInterval.AsDuration()
+	}
+	metric, isMetric := metricsByName[request.Metric]
+	switch {
+	case !backend.CollectionNamePattern.MatchString(request.Name):
+		return nil, apierror.NewInvalid("name: value is %.80q, expected a match of %s", request.Name, backend.CollectionNamePattern)
+	case request.Dimension < 1 || request.Dimension > limits.MaxDimension:
+		return nil, apierror.NewInvalid("dimension: value is %d, expected 1 to %d", request.Dimension, limits.MaxDimension)
+	case !isMetric:
+		return nil, apierror.NewInvalid(`metric: value is %.64q, expected "l2", "cosine" or "dot"`, request.Metric)
+	case shardCount < 1 || shardCount > limits.MaxShardCount:
+		return nil, apierror.NewInvalid("shard_count: value is %d, expected 1 to %d", shardCount, limits.MaxShardCount)
+	case logGroupCount < 1 || logGroupCount > shardCount:
+		return nil, apierror.NewInvalid("log_group_count: value is %d, expected 1 to shard_count (%d)", logGroupCount, shardCount)
+	case sealInterval < minSealInterval || sealInterval > maxSealInterval:
+		return nil, apierror.NewInvalid("seal_interval: value is %v, expected %v to %v", sealInterval, minSealInterval, maxSealInterval)
+	}
+	return &metapb.Collection{
+		Name: strings.Clone(request.Name), Dimension: request.Dimension, Metric: metric,
+		ShardCount: shardCount, SealIntervalNs: int64(sealInterval), LogGroupCount: logGroupCount,
+	}, nil
+}
+
+// chooseLogGroupCount prefers the count of an existing collection, so that a repeated create still
+// succeeds after the cluster has grown.
+func chooseLogGroupCount(schema *metapb.Collection, snapshot *metastore.Snapshot) uint32 {
+	if existing := snapshot.CollectionsByName[schema.Name]; existing != nil {
+		return min(schema.ShardCount, existing.LogGroupCount)
+	}
+	var groupCount uint32
+	for _, registration := range snapshot.Nodes {
+		if registration.Role == metapb.RoleLog {
+			groupCount += defaultLogGroupsPerNode
+		}
+	}
+	return min(schema.ShardCount, max(groupCount, minDefaultLogGroupCount))
+}
+
+func (a *administrator) createCollection(ctx context.Context, request *veclogv1.CreateCollectionRequest) (*veclogv1.Collection, error) {
+	schema, err := buildSchema(request)
+	if err != nil {
+		return nil, err
+	}
+	if schema, err = a.storeSchema(ctx, schema, request.LogGroupCount == nil); err != nil {
+		return nil, err
+	}
+	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
+		return nil, err
+	}
+	// A strong count succeeds once every shard has a log leader and a serving query replica.
+	if _, err := a.reader.countRows(ctx, &veclogv1.CountRequest{Collection: schema.Name, Consistency: fanout.ConsistencyStrong}); err != nil {
+		cause := apierror.Convert(err)
+		return nil, apierror.New(cause.Code, "collection %q was created but is not usable: %v", schema.Name, cause)
+	}
+	return backend.DescribeSchema(schema), nil
+}
+
+// storeSchema runs for one create at a time, so that each capacity check counts the earlier collections.
+func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collection, choosesLogGroupCount bool) (*metapb.Collection, error) {
+	if err := a.createPermit.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer a.createPermit.Release(1)
+	// The first sync fails fast without meta nodes, where the create would wait for its whole timeout.
+	snapshot, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if choosesLogGroupCount {
+		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
+	}
+	if snapshot.CollectionsByName[schema.Name] == nil {
+		cluster := placement.Inventory{Nodes: snapshot.Nodes, Draining: snapshot.Draining, Collections: snapshot.Collections, Placements: snapshot.Placements}
+		if err := cluster.CheckCapacity(schema); err != nil {
+			return nil, apierror.New(codes.FailedPrecondition, "collection %q does not fit: %v", schema.Name, err)
+		}
+	}
+	stored, err := a.Store.CreateCollection(ctx, schema)
+	if errors.Is(err, metastore.ErrConflict) {
+		return nil, apierror.New(codes.AlreadyExists, "%v", err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create collection %q: %w", schema.Name, err)
+	}
+	return stored, nil
+}
+
+func (a *administrator) listCollections(ctx context.Context, _ *veclogv1.ListCollectionsRequest) (*veclogv1.ListCollectionsResponse, error) {
+	schemas := a.Collections.GetLatestSnapshot(ctx).CollectionsByName
+	response := &veclogv1.ListCollectionsResponse{}
+	for _, name := range slices.Sorted(maps.Keys(schemas)) {
+		response.Collections = append(response.Collections, backend.DescribeSchema(schemas[name]))
+	}
+	return response, nil
+}
+
+func (a *administrator) describeCollection(ctx context.Context, request *veclogv1.DescribeCollectionRequest) (*veclogv1.Collection, error) {
+	if request.AllowStale {
+		target, err := a.Collections.ResolveName(ctx, request.Name)
+		if err != nil {
+			return nil, err
+		}
+		return backend.DescribeSchema(target.Schema), nil
+	}
+	schema := a.Collections.GetLatestSnapshot(ctx).CollectionsByName[request.Name]
+	if schema == nil {
+		return nil, apierror.NewCollectionNotFound(request.Name)
+	}
+	return backend.DescribeSchema(schema), nil
+}
+
+func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.DropCollectionRequest) (*veclogv1.DropCollectionResponse, error) {
+	if !backend.CollectionNamePattern.MatchString(request.Name) {
+		return nil, apierror.NewCollectionNotFound(request.Name)
+	}
+	expectedID, err := backend.ParseExpectedID(request.ExpectedId)
+	if err != nil {
+		return nil, err
+	}
+	switch err := a.Store.DropCollection(ctx, request.Name, expectedID); {
+	case errors.Is(err, metastore.ErrNotFound) && expectedID != metastore.AnyCollectionID:
+		return nil, apierror.NewCollectionIDNotFound(request.Name, expectedID)
+	case errors.Is(err, metastore.ErrNotFound):
+		return nil, apierror.NewCollectionNotFound(request.Name)
+	case err != nil:
+		return nil, fmt.Errorf("drop collection %q: %w", request.Name, err)
+	}
+	a.syncGateways(ctx, a.Collections.GetLatestSnapshot(ctx))
+	return &veclogv1.DropCollectionResponse{}, nil
+}
+
+// syncGateways makes every live gateway read the catalog. An unreachable gateway learns of a drop from
+// its watch, or from the log and query nodes, which stop serving the collection ID.
+func (a *administrator) syncGateways(ctx context.Context, snapshot *metastore.Snapshot) {
+	ctx, cancel := context.WithTimeout(ctx, backend.CatalogSyncTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for name := range snapshot.LiveNodes {
+		if snapshot.Nodes[name].GetRole() != metapb.RoleGateway {
+			continue
+		}
+		calls.Go(func() {
+			connection, err := a.Connect(name)
+			if err == nil {
+				_, err = gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
+			}
+			if err != nil {
+				a.Logger.Warn("gateway did not confirm a catalog change", "gateway", name, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (a *administrator) listShards(ctx context.Context, request *veclogv1.ListShardsRequest) (*veclogv1.ListShardsResponse, error) {
+	target, err := a.Collections.ResolveName(ctx, request.Collection)
+	if err != nil {
+		return nil, err
+	}
+	// Manifests are read before heads, so that no checkpoint exceeds its head.
+	manifests, err := a.Store.ListManifests(ctx, target.Schema.Id)
+	if err != nil {
+		return nil, fmt.Errorf("list manifests: %w", err)
+	}
+	heads, err := a.ReadHeads(ctx, target, target.AllShards)
+	if err != nil {
+		return nil, err
+	}
+	placement := a.Catalog.Snapshot().Placements[target.Schema.Id]
+	response := &veclogv1.ListShardsResponse{}
+	for _, shardIndex := range target.AllShards {
+		shardPlacement := backend.GetShardPlacement(placement, shardIndex)
+		response.Shards = append(response.Shards, &veclogv1.Shard{
+			Shard:        shardIndex,
+			LogLeader:    a.Log.GetLeader(target.Schema, shardIndex),
+			FlushNode:    shardPlacement.GetFlushNode(),
+			QueryNodes:   shardPlacement.GetQueryNodes(),
+			Head:         heads[shardIndex],
+			Checkpoint:   manifests[shardIndex].Checkpoint,
+			SegmentCount: uint32(len(manifests[shardIndex].Segments)),
+		})
+	}
+	return response, nil
+}

@@ -1,0 +1,75 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+)
+
+// ExportSource is a replica that has just served a qualifying view of the shard to export.
+type ExportSource struct {
+	*querypb.CountResponse
+	plan      *fanout.Plan
+	client    querypb.QueryClient
+	selection *querypb.Selection
+}
+
+// findExportSource counts the shard's rows, which applies the waits, token checks and hedging of every other read.
+func (r *reader) findExportSource(ctx context.Context, request *veclogv1.ExportShardRequest) (ExportSource, error) {
+	plan, err := r.PlanRead(ctx, request)
+	if err != nil {
+		return ExportSource{}, err
+	}
+	if request.Shard >= plan.Schema.ShardCount {
+		return ExportSource{}, apierror.NewInvalid("shard: value is %d, expected a shard below %d", request.Shard, plan.Schema.ShardCount)
+	}
+	sources, _, err := fanout.ReadShards(ctx, r.Reader, plan, fanout.Query[ExportSource]{
+		Shards: []uint32{request.Shard},
+		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (ExportSource, error) {
+			response, err := client.Count(ctx, &querypb.CountRequest{Selection: selection})
+			return ExportSource{response, plan, client, selection}, err
+		},
+	})
+	if err != nil {
+		return ExportSource{}, err
+	}
+	// Earlier responses did not cover the shard.
+	return sources[len(sources)-1], nil
+}
+
+// ForwardRows passes all rows of the shard to send.
+func (e ExportSource) ForwardRows(ctx context.Context, send func(*encode.Rows) error) error {
+	stream, err := e.client.ExportShard(ctx, &querypb.ExportShardRequest{Selection: e.selection})
+	if err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	entry := token.Entry{Shard: e.selection.Shards[0], Position: first.AppliedPosition}
+	e.plan.AdvanceServedPosition(entry.Shard, entry.Position)
+	envelope := &veclogv1.ExportShardResponse{Position: token.Token{CollectionID: e.plan.Schema.Id, Entries: []token.Entry{entry}}.Encode()}
+	// The first message has the position and no rows.
+	for message := first; ; envelope.Position = "" {
+		response, err := encode.NewRows(envelope, "rows", encode.ConvertRows(message.Rows))
+		if err == nil {
+			err = send(response)
+		}
+		if err != nil {
+			return err
+		}
+		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}

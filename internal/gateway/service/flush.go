@@ -1,0 +1,170 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+// sealAttemptTimeout bounds the wait on a flush node that may have lost its shards. Repeating a seal call is harmless.
+const sealAttemptTimeout = time.Second
+
+// sealRetryInterval separates two attempts.
+const sealRetryInterval = 25 * time.Millisecond
+
+// flusher serves the flush call.
+type flusher struct{ *backend.Cluster }
+
+func (f *flusher) flushCollection(ctx context.Context, request *veclogv1.FlushRequest) (*veclogv1.FlushResponse, error) {
+	target, err := f.Collections.ResolveName(ctx, request.Collection)
+	if err != nil {
+		return nil, err
+	}
+	headsTime := time.Now()
+	heads, err := f.ReadHeads(ctx, target, target.AllShards)
+	if err != nil {
+		return nil, err
+	}
+	pending := slices.DeleteFunc(slices.Clone(target.AllShards), func(shardIndex uint32) bool { return heads[shardIndex] == 0 })
+	manifestChecks := rate.Sometimes{Interval: sealAttemptTimeout}
+	for {
+		var sealErr error
+		if pending, sealErr = f.sealShards(ctx, target, pending, heads); len(pending) > 0 {
+			manifestChecks.Do(func() { pending = f.removeFlushedShards(ctx, target, pending, heads) })
+		}
+		if len(pending) == 0 {
+			if err := f.recordCheckpoints(ctx, target, heads, headsTime); err != nil {
+				return nil, err
+			}
+			return &veclogv1.FlushResponse{Position: token.FromPositions(target.Schema.Id, heads).Encode()}, nil
+		}
+		if err := f.Collections.CheckNotDropped(target); err != nil {
+			return nil, err
+		}
+		if err := wait.Sleep(ctx, sealRetryInterval); err != nil {
+			return nil, apierror.New(apierror.Convert(err).Code, "%d shards, including shard %d, are not yet in object storage: %v", len(pending), pending[0], sealErr)
+		}
+	}
+}
+
+// removeFlushedShards removes the shards whose checkpoint has reached heads. An owner that this gateway cannot reach
+// still seals at the collection's interval.
+func (f *flusher) removeFlushedShards(ctx context.Context, target *backend.Collection, shards []uint32, heads []uint64) []uint32 {
+	ctx, cancel := context.WithTimeout(ctx, sealAttemptTimeout)
+	defer cancel()
+	manifests, err := f.Store.ListManifests(ctx, target.Schema.Id)
+	if err != nil {
+		return shards
+	}
+	return slices.DeleteFunc(shards, func(shardIndex uint32) bool { return manifests[shardIndex].Checkpoint >= heads[shardIndex] })
+}
+
+// sealShards asks the owners of shards to seal them through heads. It returns the shards that are not sealed, and why.
+func (f *flusher) sealShards(ctx context.Context, target *backend.Collection, shards []uint32, heads []uint64) ([]uint32, error) {
+	ctx, cancel := context.WithTimeout(ctx, sealAttemptTimeout)
+	defer cancel()
+	placement := f.Catalog.Snapshot().Placements[target.Schema.Id]
+	shardsByOwner := map[string][]uint32{}
+	for _, shardIndex := range shards {
+		owner := backend.GetShardPlacement(placement, shardIndex).GetFlushNode()
+		shardsByOwner[owner] = append(shardsByOwner[owner], shardIndex)
+	}
+	isSealed := make([]bool, len(heads))
+	var calls errgroup.Group
+	for owner, ownedShards := range shardsByOwner {
+		calls.Go(func() error {
+			if owner == "" {
+				return errors.New("no flush node is assigned")
+			}
+			connection, err := f.Connect(owner)
+			if err != nil {
+				return err
+			}
+			response, err := flushpb.NewFlushClient(connection).Seal(ctx, &flushpb.SealRequest{
+				CollectionId: target.Schema.Id, Shards: ownedShards, Positions: backend.SelectPositions(heads, ownedShards),
+			})
+			if err != nil {
+				return fmt.Errorf("flush node %q: %w", owner, err)
+			}
+			for _, shardIndex := range response.SealedShards {
+				isSealed[shardIndex] = true
+			}
+			if len(response.SealedShards) < len(ownedShards) {
+				return fmt.Errorf("flush node %q sealed %d of %d assigned shards", owner, len(response.SealedShards), len(ownedShards))
+			}
+			return nil
+		})
+	}
+	err := calls.Wait()
+	return slices.DeleteFunc(shards, func(shardIndex uint32) bool { return isSealed[shardIndex] }), err
+}
+
+// recordCheckpoints returns once the bucket records that heads, which were requested at headsTime, are sealed.
+func (f *flusher) recordCheckpoints(ctx context.Context, target *backend.Collection, heads []uint64, headsTime time.Time) error {
+	if f.Catalog.Snapshot().FeatureVersion < feature.Version2 {
+		return nil
+	}
+	request := &flushpb.RecordCheckpointsRequest{CollectionId: target.Schema.Id, Checkpoints: heads, CompleteUnixMs: headsTime.UnixMilli()}
+	for attempt, timeout := 0, sealAttemptTimeout; ; attempt++ {
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		recordErr := f.requestRecord(attemptCtx, request, attempt)
+		if attemptCtx.Err() != nil {
+			// The owner is paused, or the store is slow and needs a longer attempt.
+			timeout = min(timeout+timeout/2, maxTimeout)
+		}
+		cancel()
+		if recordErr == nil || f.isRecorded(ctx, target, heads) {
+			return nil
+		}
+		if err := f.Collections.CheckNotDropped(target); err != nil {
+			return err
+		}
+		if err := wait.Sleep(ctx, sealRetryInterval); err != nil {
+			return apierror.New(apierror.Convert(err).Code, "the rows are in object storage, but the record of their checkpoints is not: %v", recordErr)
+		}
+	}
+}
+
+// requestRecord asks another flush node in each attempt, starting with the owner of shard 0.
+func (f *flusher) requestRecord(ctx context.Context, request *flushpb.RecordCheckpointsRequest, attempt int) error {
+	var owners []string
+	for _, placement := range f.Catalog.Snapshot().Placements[request.CollectionId].GetShards() {
+		if placement.FlushNode != "" && !slices.Contains(owners, placement.FlushNode) {
+			owners = append(owners, placement.FlushNode)
+		}
+	}
+	if len(owners) == 0 {
+		return errors.New("no flush node is assigned")
+	}
+	owner := owners[attempt%len(owners)]
+	connection, err := f.Connect(owner)
+	if err != nil {
+		return err
+	}
+	if _, err := flushpb.NewFlushClient(connection).RecordCheckpoints(ctx, request); err != nil {
+		return fmt.Errorf("flush node %q: %w", owner, err)
+	}
+	return nil
+}
+
+// isRecorded reports whether a periodic record covers heads, which flush nodes write even if this gateway cannot reach them.
+func (f *flusher) isRecorded(ctx context.Context, target *backend.Collection, heads []uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, sealAttemptTimeout)
+	defer cancel()
+	checkpoints, err := f.Store.GetRecordedCheckpoints(ctx, target.Schema.Id)
+	return err == nil && shard.CoversPositions(checkpoints, heads)
+}

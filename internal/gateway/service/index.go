@@ -1,0 +1,176 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+const (
+	defaultTargetRecall = 0.95
+	// indexStatusTimeout bounds the wait for a query node that is paused or unreachable.
+	indexStatusTimeout = time.Second
+
+	indexStateUntrained = "untrained"
+	indexStateBuilding  = "building"
+	indexStateReady     = "ready"
+
+	// The shares of the progress that the stages of a build have. Calibration has the rest.
+	trainingProgressShare = 0.2
+	backfillProgressShare = 0.5
+	listProgressShare     = 0.25
+)
+
+func validateTargetRecall(targetRecall *float64) error {
+	if targetRecall == nil || *targetRecall > 0 && *targetRecall <= 1 {
+		return nil
+	}
+	return apierror.NewInvalid("target_recall: value is %v, expected a number above 0 and at most 1", *targetRecall)
+}
+
+// resolveCurrentCollection is ResolveExpectedID on a linearizable catalog, so that no change goes to a dropped collection.
+func (a *administrator) resolveCurrentCollection(ctx context.Context, name, expectedID string) (*backend.Collection, error) {
+	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
+		return nil, err
+	}
+	return a.Collections.ResolveExpectedID(ctx, name, expectedID)
+}
+
+func (a *administrator) createIndex(ctx context.Context, request *veclogv1.CreateIndexRequest) (*veclogv1.Index, error) {
+	if err := validateTargetRecall(request.TargetRecall); err != nil {
+		return nil, err
+	}
+	target, err := a.resolveCurrentCollection(ctx, request.Collection, request.ExpectedId)
+	if err != nil {
+		return nil, err
+	}
+	targetRecall := cmp.Or(request.GetTargetRecall(), defaultTargetRecall)
+	switch err := a.Catalog.CreateIndex(ctx, target.Schema.Id, targetRecall); {
+	case errors.Is(err, metastore.ErrNotFound):
+		return nil, apierror.NewCollectionNotFound(request.Collection)
+	case errors.Is(err, metastore.ErrConflict):
+		return nil, apierror.New(codes.FailedPrecondition, "%v", err)
+	case err != nil:
+		return nil, fmt.Errorf("create the index of collection %q: %w", request.Collection, err)
+	}
+	description := a.inspectIndex(ctx, a.Collections.GetLatestSnapshot(ctx), target.Schema.Id)
+	// The snapshot may be stale, or may show a later call.
+	description.TargetRecall = targetRecall
+	return description, nil
+}
+
+func (a *administrator) describeIndex(ctx context.Context, request *veclogv1.DescribeIndexRequest) (*veclogv1.Index, error) {
+	a.Collections.GetLatestSnapshot(ctx)
+	target, err := a.Collections.ResolveName(ctx, request.Collection)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := a.Catalog.Snapshot()
+	if snapshot.Indexes[target.Schema.Id] == nil {
+		return nil, apierror.New(codes.NotFound, "collection %q has no index", request.Collection)
+	}
+	return a.inspectIndex(ctx, snapshot, target.Schema.Id), nil
+}
+
+func (a *administrator) dropIndex(ctx context.Context, request *veclogv1.DropIndexRequest) (*veclogv1.DropIndexResponse, error) {
+	target, err := a.resolveCurrentCollection(ctx, request.Collection, request.ExpectedId)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.Catalog.DropIndex(ctx, target.Schema.Id); err != nil {
+		return nil, fmt.Errorf("drop the index of collection %q: %w", request.Collection, err)
+	}
+	a.syncGateways(ctx, a.Collections.GetLatestSnapshot(ctx))
+	return &veclogv1.DropIndexResponse{}, nil
+}
+
+// inspectIndex describes the index of a collection in snapshot. It asks the query nodes only once there is a codebook.
+func (a *administrator) inspectIndex(ctx context.Context, snapshot *metastore.Snapshot, collectionID uint64) *veclogv1.Index {
+	index := snapshot.Indexes[collectionID]
+	var statuses []*querypb.IndexStatus
+	if index.GetCodebook() != nil {
+		statuses = a.readIndexStatuses(ctx, collectionID, snapshot.Placements[collectionID])
+	}
+	return summarizeIndex(index, statuses)
+}
+
+// readIndexStatuses returns one status for each serving query node that answers.
+func (a *administrator) readIndexStatuses(ctx context.Context, collectionID uint64, placement *metapb.Placement) []*querypb.IndexStatus {
+	ctx, cancel := context.WithTimeout(ctx, indexStatusTimeout)
+	defer cancel()
+	var nodeNames []string
+	for _, shardPlacement := range placement.GetShards() {
+		nodeNames = append(nodeNames, shardPlacement.QueryNodes...)
+	}
+	slices.Sort(nodeNames)
+	nodeNames = slices.Compact(nodeNames)
+	statuses := make([]*querypb.IndexStatus, len(nodeNames))
+	var calls sync.WaitGroup
+	for nodeIndex, nodeName := range nodeNames {
+		calls.Go(func() { statuses[nodeIndex] = a.readIndexStatus(ctx, collectionID, nodeName) })
+	}
+	calls.Wait()
+	return slices.DeleteFunc(statuses, func(status *querypb.IndexStatus) bool { return status == nil })
+}
+
+// readIndexStatus returns nil if the node does not answer, and an empty status if it does not know the index yet.
+func (a *administrator) readIndexStatus(ctx context.Context, collectionID uint64, nodeName string) *querypb.IndexStatus {
+	connection, err := a.Connect(nodeName)
+	if err != nil {
+		return nil
+	}
+	response, err := querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{CollectionId: collectionID})
+	if err != nil {
+		return nil
+	}
+	for _, status := range response.Indexes {
+		if status.CollectionId == collectionID {
+			return status
+		}
+	}
+	return &querypb.IndexStatus{}
+}
+
+// summarizeIndex derives the public state of index, which may be nil, from the statuses of the query nodes.
+func summarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclogv1.Index {
+	description := &veclogv1.Index{
+		State:          indexStateBuilding,
+		TargetRecall:   index.GetTargetRecall(),
+		MeasuredRecall: index.GetCalibration().GetMeasuredRecall(),
+		ListCount:      index.GetCodebook().GetListCount(),
+	}
+	var builtNodeCount int
+	var listProgress float64
+	for _, status := range statuses {
+		description.Error = cmp.Or(description.Error, status.Error)
+		listProgress += status.Progress / float64(len(statuses))
+		if status.CodebookId == index.GetCodebook().GetId() {
+			builtNodeCount++
+		}
+	}
+	switch {
+	case index.GetNextCodebook() != nil:
+		description.Progress = trainingProgressShare + backfillProgressShare*index.BackfillProgress
+	case index.GetTrainingRequest() != nil:
+	case index.GetCodebook() == nil:
+		description.State = indexStateUntrained
+	case builtNodeCount > 0 && builtNodeCount == len(statuses) && index.Calibration.GetCodebookId() == index.Codebook.Id:
+		description.State, description.Progress = indexStateReady, 1
+	default:
+		description.Progress = trainingProgressShare + backfillProgressShare + listProgressShare*listProgress
+	}
+	return description
+}

@@ -1,0 +1,138 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health/sensor"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+)
+
+const (
+	// DefaultTimeout applies to a call without a deadline.
+	DefaultTimeout = 10 * time.Second
+	// longTimeout is the default for calls that wait for placement or for object storage.
+	longTimeout = 60 * time.Second
+	// maxWriteTimeout keeps every attempt of a write well inside the log's retry window.
+	maxWriteTimeout = 60 * time.Second
+	maxTimeout      = time.Hour
+	// maxDeadlineMargin is how long before its client's deadline a call ends, so that the error details still arrive.
+	maxDeadlineMargin = 50 * time.Millisecond
+)
+
+// Response is a generated message, an *encode.Rows or an ExportSource.
+type Response interface{ SizeVT() int }
+
+type requestClass struct {
+	// Pool holds the reservations of the class.
+	Pool                       *admission.Pool
+	defaultTimeout, maxTimeout time.Duration
+}
+
+// Method is one call of the public API, with the admission, timeout, metrics and error conversion that all share.
+type Method struct {
+	requestClass
+	Permission security.Permission
+	// NewRequest returns an empty request for Serve.
+	NewRequest func() decode.Request
+	handle     func(context.Context, decode.Request) (Response, error)
+
+	name     string
+	metrics  *backend.Metrics
+	duration prometheus.Observer
+	outcomes sensor.Window
+}
+
+func newMethod[Message any, Request interface {
+	*Message
+	decode.Request
+}, Result Response](permission security.Permission, class requestClass, handle func(context.Context, Request) (Result, error)) *Method {
+	return &Method{
+		requestClass: class, Permission: permission,
+		NewRequest: func() decode.Request { return Request(new(Message)) },
+		handle: func(ctx context.Context, request decode.Request) (Response, error) {
+			return handle(ctx, request.(Request))
+		},
+	}
+}
+
+// Serve runs one call. ctx must come from Pool.AttachReservation. Its errors have the type *apierror.Error.
+func (m *Method) Serve(ctx context.Context, request decode.Request) (Response, error) {
+	if err := ReserveRequest(admission.GetReservation(ctx), request); err != nil {
+		return nil, m.RecordFailure(err)
+	}
+	startTime := time.Now()
+	timeout := m.defaultTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = m.adjustTimeout(deadline.Sub(startTime))
+	}
+	ctx, cancel := context.WithDeadline(ctx, startTime.Add(timeout))
+	defer cancel()
+	response, err := m.handle(ctx, request)
+	if err == nil {
+		err = encode.CheckResponseSize(response.SizeVT())
+	}
+	if err := m.RecordOutcome(startTime, err); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// ReserveRequest grows reservation to the size of a decoded request, or returns its refusal.
+func ReserveRequest(reservation *admission.Reservation, request decode.Request) error {
+	if err := reservation.GrowTo(admission.RequestOverheadBytes + request.SizeVT()); err != nil {
+		return apierror.RefuseAllRows(err, countWrittenRows(request))
+	}
+	return nil
+}
+
+// GetTimeout returns the time limit of a call whose client waits for clientTimeout, or for an unknown time if that is 0.
+func (m *Method) GetTimeout(clientTimeout time.Duration) time.Duration {
+	if clientTimeout == 0 {
+		return m.defaultTimeout
+	}
+	return m.adjustTimeout(clientTimeout)
+}
+
+func (m *Method) adjustTimeout(clientTimeout time.Duration) time.Duration {
+	return min(clientTimeout-min(clientTimeout/20, maxDeadlineMargin), m.maxTimeout)
+}
+
+// RecordOutcome counts an admitted call that ended with err, and returns its public error or nil.
+func (m *Method) RecordOutcome(startTime time.Time, err error) *apierror.Error {
+	m.duration.Observe(time.Since(startTime).Seconds())
+	if err != nil {
+		return m.RecordFailure(err)
+	}
+	m.outcomes.RecordSuccess(startTime)
+	return nil
+}
+
+// RecordFailure counts a failed call and returns its public error.
+func (m *Method) RecordFailure(err error) *apierror.Error {
+	failure := apierror.Convert(err)
+	m.metrics.RequestErrors.WithLabelValues(m.name, failure.Code.String()).Inc()
+	m.metrics.RefusedRows.Add(float64(len(failure.RefusedRows)))
+	m.metrics.UnknownRows.Add(float64(len(failure.UnknownRows)))
+	// The health report ignores a failure that the request itself caused.
+	if failure.IsRetryable() {
+		m.outcomes.RecordFailure(time.Now(), failure.Message)
+	}
+	return failure
+}
+
+// RecordRefusal counts an error in receiving a request as a failed call if it is a refusal. Other errors are the client's own.
+func (m *Method) RecordRefusal(err error) error {
+	if apierror.Convert(err).Code == codes.ResourceExhausted {
+		return m.RecordFailure(err)
+	}
+	return err
+}

@@ -1,0 +1,36 @@
+package service
+
+import (
+	"context"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+)
+
+func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProducerRequest) (*veclogv1.CloseProducerResponse, error) {
+	if size, expected := len(request.ProducerId), len(record.ProducerID{}); size != expected {
+		return nil, apierror.NewInvalid("producer_id: value has %d bytes, expected %d", size, expected)
+	}
+	target, err := w.Collections.ResolveExpectedID(ctx, request.Collection, request.ExpectedId)
+	if err != nil {
+		return nil, err
+	}
+	// An earlier log node would accept a late attempt of the producer, so the entries are left to expire.
+	if w.Catalog.Snapshot().FeatureVersion < feature.Version2 {
+		return &veclogv1.CloseProducerResponse{}, nil
+	}
+	// Shard i is the first shard of log group i.
+	writes := make([]logclient.Write, target.Schema.LogGroupCount)
+	for index := range writes {
+		writes[index].Shard, writes[index].WriteHeader = uint32(index), record.NewProducerClose(record.ProducerID(request.ProducerId))
+	}
+	for index, result := range w.Log.Append(ctx, target.Schema, writes) {
+		if result.Err != nil {
+			return nil, apierror.New(convertLogCode(result.Err.Code), "close producer in log group %d: %s", index, result.Err.Message)
+		}
+	}
+	return &veclogv1.CloseProducerResponse{}, nil
+}

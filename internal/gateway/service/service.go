@@ -1,0 +1,80 @@
+// Package service implements the public API, independently of the transport. A request is a generated message, used as a
+// plain struct. Rows are converted once, to and from the form that the log and the query nodes use.
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/producer"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/status"
+)
+
+// Service is the public API of one gateway.
+type Service struct {
+	// Methods is keyed by the names in veclog.proto.
+	Methods map[string]*Method
+	Writer  *Writer
+}
+
+// New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
+func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Factory, maxInFlightBytes int64) *Service {
+	writer, reader := &Writer{cluster, producer.New()}, &reader{fanOut}
+	admin, flusher, inspector := &administrator{Cluster: cluster, reader: reader, createPermit: semaphore.NewWeighted(1)}, &flusher{cluster}, &status.Inspector{Cluster: cluster}
+	newClass := func(name string, maxTimeout time.Duration) requestClass {
+		return requestClass{admission.NewPool(factory, name, maxInFlightBytes), DefaultTimeout, maxTimeout}
+	}
+	inserts, deletes, frames := newClass("insert", maxWriteTimeout), newClass("delete", maxWriteTimeout), newClass("stream", maxWriteTimeout)
+	searches, gets, exports, control := newClass("search", maxTimeout), newClass("get", maxTimeout), newClass("export", maxTimeout), newClass("control", maxTimeout)
+	longControl := requestClass{control.Pool, longTimeout, maxTimeout}
+
+	methods := map[string]*Method{
+		"Insert":        newMethod(security.Write, inserts, writer.insertRows),
+		"Delete":        newMethod(security.Write, deletes, writer.deleteRows),
+		"WriteStream":   {Permission: security.Write, requestClass: frames},
+		"CloseProducer": newMethod(security.Write, deletes, writer.closeProducer),
+		"Flush":         newMethod(security.Write, longControl, flusher.flushCollection),
+
+		"Search":      newMethod(security.Read, searches, reader.searchRows),
+		"Count":       newMethod(security.Read, searches, reader.countRows),
+		"Get":         newMethod(security.Read, gets, reader.getRows),
+		"ExportShard": newMethod(security.Read, exports, reader.findExportSource),
+
+		"ListCollections":    newMethod(security.Read, control, admin.listCollections),
+		"DescribeCollection": newMethod(security.Read, control, admin.describeCollection),
+		"DescribeIndex":      newMethod(security.Read, control, admin.describeIndex),
+		"ListShards":         newMethod(security.Read, control, admin.listShards),
+		"Explain":            newMethod(security.Read, control, inspector.ExplainKey),
+		"GetStatus":          newMethod(security.Read, control, inspector.GetStatus),
+
+		"CreateCollection": newMethod(security.Admin, longControl, admin.createCollection),
+		"DropCollection":   newMethod(security.Admin, control, admin.dropCollection),
+		"CreateIndex":      newMethod(security.Admin, control, admin.createIndex),
+		"DropIndex":        newMethod(security.Admin, control, admin.dropIndex),
+		"DrainNode":        newMethod(security.Admin, control, admin.drainNode),
+		"GetRestoreState":  newMethod(security.Admin, control, admin.getRestoreState),
+		"SetRestoreState":  newMethod(security.Admin, control, admin.setRestoreState),
+	}
+	for name, method := range methods {
+		method.name, method.metrics, method.duration = name, &cluster.Metrics, cluster.Metrics.RequestDuration.WithLabelValues(name)
+	}
+	return &Service{methods, writer}
+}
+
+// ReportOutcomes is a node.HealthReporter.
+func (s *Service) ReportOutcomes(context.Context) *nodepb.NodeHealth {
+	observed := &nodepb.NodeHealth{}
+	for _, name := range health.ListMethods() {
+		observed.Outcomes = append(observed.Outcomes, s.Methods[name].outcomes.GetOutcomes(time.Now(), name))
+	}
+	return observed
+}

@@ -1,0 +1,104 @@
+package service
+
+import (
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+const (
+	maxRequestIDSize = 512
+)
+
+// validateKeys checks the keys of a delete or a get. The decoder has enforced the upper limit on their count.
+func validateKeys(keys []string) error {
+	if len(keys) == 0 {
+		return apierror.NewInvalid("keys: list is empty, expected 1 to %d keys", limits.MaxRowCount)
+	}
+	for index, key := range keys {
+		if err := shard.ValidateKey(key); err != nil {
+			return apierror.NewInvalid("keys[%d]: %v", index, err)
+		}
+	}
+	return nil
+}
+
+func validateWriteID(requestID string, producer *veclogv1.Producer) error {
+	switch {
+	case len(requestID) > maxRequestIDSize:
+		return apierror.NewInvalid("request_id: value %.64q has %d bytes, expected at most %d", requestID, len(requestID), maxRequestIDSize)
+	case !utf8.ValidString(requestID):
+		return apierror.NewInvalid("request_id: value %.64q is not valid UTF-8", requestID)
+	case producer == nil:
+		return nil
+	case requestID != "":
+		return apierror.NewInvalid("request_id: value is %.64q, expected none because producer is set", requestID)
+	case len(producer.Id) != len(record.ProducerID{}):
+		return apierror.NewInvalid("producer.id: value has %d bytes, expected %d", len(producer.Id), len(record.ProducerID{}))
+	case producer.Sequence == 0:
+		return apierror.NewInvalid("producer.sequence: value is 0, expected at least 1")
+	case producer.LowestPendingSequence > producer.Sequence:
+		return apierror.NewInvalid("producer.lowest_pending_sequence: value is %d, expected at most sequence (%d)",
+			producer.LowestPendingSequence, producer.Sequence)
+	}
+	return nil
+}
+
+// buildInsertRows validates every row of request and returns the log rows, which alias request.
+func buildInsertRows(request *decode.Insert, space vector.Space) ([]record.Row, error) {
+	if len(request.Rows) == 0 {
+		return nil, apierror.NewInvalid("rows: list is empty, expected 1 to %d rows", limits.MaxRowCount)
+	}
+	packedVectors, vectorSize := request.PackedVectors, 4*space.Dimension
+	if len(packedVectors) > 0 && len(packedVectors) != len(request.Rows)*vectorSize {
+		return nil, apierror.NewInvalid("packed_vectors: %d bytes for %d rows imply dimension %g, expected dimension %d",
+			len(packedVectors), len(request.Rows), float64(len(packedVectors))/float64(4*len(request.Rows)), space.Dimension)
+	}
+	rows := make([]record.Row, len(request.Rows))
+	var attributeBuffer []byte
+	for index, row := range request.Rows {
+		err := shard.ValidateKey(row.Key)
+		if err != nil {
+			return nil, apierror.NewInvalid("rows[%d].key: %v", index, err)
+		}
+		components := row.Vector
+		if len(packedVectors) > 0 {
+			if len(row.Vector) > 0 {
+				return nil, apierror.NewInvalid("rows[%d].vector: value has %d components, expected none because packed_vectors is set", index, len(row.Vector))
+			}
+			components = vector.AsFloats(packedVectors[index*vectorSize:][:vectorSize])
+		}
+		if err := space.Validate(components); err != nil {
+			return nil, apierror.NewInvalid("rows[%d].vector: %v (key %.64q)", index, err, row.Key)
+		}
+		attributeOffset := len(attributeBuffer)
+		if attributeBuffer, err = request.AppendAttributes(attributeBuffer, index); err != nil {
+			return nil, apierror.NewInvalid("rows[%d].%v (key %.64q)", index, err, row.Key)
+		}
+		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: attributeBuffer[attributeOffset:], Vector: vector.AsBytes(components)}
+	}
+	return rows, nil
+}
+
+func buildDeleteRows(keys []string) ([]record.Row, error) {
+	if err := validateKeys(keys); err != nil {
+		return nil, err
+	}
+	rows := make([]record.Row, len(keys))
+	for index, key := range keys {
+		rows[index] = record.Row{Key: aliasBytes(key), Deleted: true}
+	}
+	return rows, nil
+}
+
+// aliasBytes returns the bytes of text without a copy. They must not be modified.
+func aliasBytes(text string) []byte {
+	return unsafe.Slice(unsafe.StringData(text), len(text))
+}

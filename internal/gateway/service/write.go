@@ -1,0 +1,224 @@
+package service
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/producer"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+)
+
+// ErrMustBlock means that a request needs WriteRows instead of StartWrite.
+var ErrMustBlock = errors.New("the write cannot start without blocking")
+
+// Writer validates writes and appends them to the log.
+type Writer struct {
+	*backend.Cluster
+	// producer identifies the writes that have no ID of their own.
+	producer *producer.Producer
+}
+
+// WriteRequest is a *decode.Insert or a DeleteRequest.
+type WriteRequest interface {
+	decode.Request
+	GetCollection() string
+	GetExpectedId() string
+	GetRequestId() string
+	GetProducer() *veclogv1.Producer
+}
+
+// preparedWrite is a validated and admitted request. It holds resources until finishWrite.
+type preparedWrite struct {
+	target    *backend.Collection
+	startTime time.Time
+	// hasExpectedID means that a retry cannot reach a successor of target.
+	hasExpectedID bool
+	// insertBytes is the size acquired from the collection's insert gate, or 0 for a delete.
+	insertBytes int
+	// ownSequence is the sequence of the gateway's producer, or 0 if the request has its own ID.
+	ownSequence uint64
+	rows        []record.Row
+	writes      []logclient.Write
+}
+
+func (w *Writer) insertRows(ctx context.Context, request *decode.Insert) (*veclogv1.WriteResponse, error) {
+	return w.WriteRows(ctx, request)
+}
+
+func (w *Writer) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest) (*veclogv1.WriteResponse, error) {
+	return w.WriteRows(ctx, request)
+}
+
+// WriteRows serves an insert or delete, and blocks until it has a result.
+func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
+	target, err := w.Collections.ResolveExpectedID(ctx, request.GetCollection(), request.GetExpectedId())
+	if err != nil {
+		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
+	}
+	prepared, err := w.prepareWrite(target, request, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	if requestID := request.GetRequestId(); requestID != "" {
+		if err := w.claimRequestID(ctx, &prepared, requestID); err != nil {
+			w.releaseWrite(&prepared, false)
+			return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
+		}
+	}
+	return w.finishWrite(&prepared, w.Log.Append(ctx, target.Schema, prepared.writes))
+}
+
+// StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
+// It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes or for its claim.
+func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
+	target := w.Collections.FindCached(request.GetCollection())
+	if target == nil || !target.MatchesID(request.GetExpectedId()) || request.GetRequestId() != "" {
+		return nil, ErrMustBlock
+	}
+	prepared, err := w.prepareWrite(target, request, now)
+	if err != nil {
+		return nil, err
+	}
+	return w.Log.StartAppend(target.Schema, prepared.writes, func(results []logclient.AppendResult) { onDone(w.finishWrite(&prepared, results)) }), nil
+}
+
+// prepareWrite does everything that precedes the append, without blocking.
+func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, now time.Time) (prepared preparedWrite, err error) {
+	if err := w.Collections.CheckNotFrozen(target); err != nil {
+		return preparedWrite{}, apierror.RefuseAllRows(err, countWrittenRows(request))
+	}
+	prepared = preparedWrite{target: target, startTime: now, hasExpectedID: request.GetExpectedId() != ""}
+	switch typed := request.(type) {
+	case *decode.Insert:
+		prepared.insertBytes = admission.RequestOverheadBytes + request.SizeVT()
+		if err := admitInsert(target, now, typed.Rows, prepared.insertBytes); err != nil {
+			return preparedWrite{}, err
+		}
+		if prepared.rows, err = buildInsertRows(typed, target.Space); err == nil {
+			err = checkAttributeFormat(w.Catalog.Snapshot(), prepared.rows)
+		}
+	case *veclogv1.DeleteRequest:
+		prepared.rows, err = buildDeleteRows(typed.Keys)
+	}
+	var header record.WriteHeader
+	if err == nil {
+		header, err = w.buildWriteHeader(&prepared, request.GetRequestId(), request.GetProducer())
+	}
+	if err != nil {
+		w.releaseWrite(&prepared, false)
+		return preparedWrite{}, err
+	}
+	prepared.writes = partitionRows(prepared.rows, target.Schema.ShardCount, header)
+	return prepared, nil
+}
+
+// buildWriteHeader identifies the write for deduplication. It sets ownSequence if the request has no ID.
+func (w *Writer) buildWriteHeader(prepared *preparedWrite, requestID string, clientProducer *veclogv1.Producer) (header record.WriteHeader, _ error) {
+	if err := validateWriteID(requestID, clientProducer); err != nil {
+		return header, err
+	}
+	payloadHash := hashRows(prepared.rows)
+	switch {
+	case clientProducer != nil:
+		header = record.WriteHeader{
+			Producer: record.ProducerID(clientProducer.Id), Sequence: clientProducer.Sequence,
+			LowestPendingSequence: clientProducer.LowestPendingSequence, RetryAgeMillis: clientProducer.RetryAgeMs,
+		}
+	case requestID != "":
+		header.Producer = hashRequestID(requestID)
+	default:
+		prepared.ownSequence = w.producer.BeginWrite()
+		header = record.WriteHeader{Producer: w.producer.ID, Sequence: prepared.ownSequence, LowestPendingSequence: w.producer.GetLowestPendingSequence()}
+	}
+	header.PayloadHash = payloadHash
+	return header, nil
+}
+
+func (w *Writer) releaseWrite(prepared *preparedWrite, succeeded bool) {
+	if prepared.insertBytes > 0 {
+		prepared.target.InsertGate.Release(prepared.startTime, time.Now(), prepared.insertBytes, succeeded)
+	}
+	if prepared.ownSequence > 0 {
+		w.producer.FinishWrite(prepared.ownSequence)
+	}
+}
+
+// finishWrite converts the results of prepared.writes and releases the write's resources, without blocking.
+func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.AppendResult) (*veclogv1.WriteResponse, error) {
+	target, writes := prepared.target, prepared.writes
+	// Log nodes that a recovery took for lost may have committed the write, which its copy would lack.
+	if err := w.Collections.CheckNotFrozen(target); err != nil {
+		w.releaseWrite(prepared, false)
+		return nil, err
+	}
+	acknowledged := token.Token{CollectionID: target.Schema.Id, Entries: make([]token.Entry, 0, len(writes))}
+	acknowledgedRowCount := 0
+	for index, result := range results {
+		if result.Err == nil {
+			acknowledged.Entries = append(acknowledged.Entries, token.Entry{Shard: writes[index].Shard, Position: result.Position})
+			acknowledgedRowCount += len(writes[index].Rows)
+		}
+	}
+	w.Metrics.AcknowledgedRows.Add(float64(acknowledgedRowCount))
+	succeeded := acknowledgedRowCount == len(prepared.rows)
+	w.releaseWrite(prepared, succeeded)
+	if succeeded {
+		return encode.NewWriteResponse(acknowledged), nil
+	}
+	recordRefusals(target, writes, results)
+	failure := buildWriteError(target.Schema, prepared.rows, writes, results, w.isTargetDropped(prepared))
+	failure.Position = acknowledged.Encode()
+	return nil, failure
+}
+
+// hashRows returns a hash of rows that does not depend on the transport or on the form of the vectors.
+func hashRows(rows []record.Row) uint64 {
+	var digest xxhash.Digest
+	digest.Reset()
+	for index := range rows {
+		row := &rows[index]
+		// Only a delete has an empty vector, so the sizes also encode the operation.
+		var sizes [8]byte
+		binary.LittleEndian.PutUint64(sizes[:], uint64(len(row.Key))|uint64(len(row.Attributes))<<16|uint64(len(row.Vector))<<32)
+		for _, part := range [...][]byte{sizes[:], row.Key, row.Attributes, row.Vector} {
+			_, _ = digest.Write(part) // Never fails.
+		}
+	}
+	return digest.Sum64()
+}
+
+// partitionRows returns one write for each shard that has rows, in shard order. Within a write, rows
+// keep their request order, so the last occurrence of a key gets the highest position.
+func partitionRows(rows []record.Row, shardCount uint32, header record.WriteHeader) []logclient.Write {
+	// A sort key holds the shard index in its high half and the row index in its low half.
+	sortKeys := make([]uint64, len(rows))
+	for index := range rows {
+		sortKeys[index] = uint64(shard.RouteKey(string(rows[index].Key), shardCount))<<32 | uint64(index)
+	}
+	slices.Sort(sortKeys)
+	sortedRows := make([]record.Row, len(rows))
+	writes := make([]logclient.Write, 0, min(len(rows), int(shardCount)))
+	start := 0
+	for index, sortKey := range sortKeys {
+		sortedRows[index] = rows[uint32(sortKey)]
+		if end := index + 1; end == len(rows) || sortKeys[end]>>32 != sortKey>>32 {
+			writes = append(writes, logclient.Write{Shard: uint32(sortKey >> 32), Write: record.Write{WriteHeader: header, Rows: sortedRows[start:end]}})
+			start = end
+		}
+	}
+	return writes
+}

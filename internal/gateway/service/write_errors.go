@@ -1,0 +1,93 @@
+package service
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+)
+
+// writeCodePrecedence decides the code of a request whose shards failed differently: the earliest one wins.
+var writeCodePrecedence = []codes.Code{codes.NotFound, codes.FailedPrecondition, codes.ResourceExhausted, codes.Unavailable}
+
+func convertLogCode(code logpb.Code) codes.Code {
+	switch code {
+	case logpb.Code_CODE_DROPPED:
+		return codes.NotFound
+	case logpb.Code_CODE_PAYLOAD_MISMATCH, logpb.Code_CODE_EXPIRED:
+		// Other shards may have written their rows, which InvalidArgument would deny.
+		return codes.FailedPrecondition
+	case logpb.Code_CODE_OVERLOADED:
+		return codes.ResourceExhausted
+	default:
+		return codes.Unavailable
+	}
+}
+
+// isTargetDropped reports whether a log's CODE_DROPPED is final for the write.
+func (w *Writer) isTargetDropped(prepared *preparedWrite) bool {
+	return prepared.hasExpectedID || w.Collections.IsNameDropped(prepared.target)
+}
+
+// buildWriteError describes a request of which at least one write failed. results[i] belongs to writes[i].
+func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logclient.Write, results []logclient.AppendResult, isDropped bool) *apierror.Error {
+	failures := map[uint32]*logclient.AppendError{}
+	var reportedShard uint32
+	var retryDelay time.Duration
+	bestRank := len(writeCodePrecedence)
+	for index, result := range results {
+		if result.Err == nil {
+			continue
+		}
+		failures[writes[index].Shard] = result.Err
+		retryDelay = max(retryDelay, result.Err.RetryDelay)
+		if rank := slices.Index(writeCodePrecedence, convertLogCode(result.Err.Code)); rank < bestRank {
+			bestRank, reportedShard = rank, writes[index].Shard
+		}
+	}
+	code, cause := writeCodePrecedence[bestRank], fmt.Sprintf("shard %d: %s", reportedShard, failures[reportedShard].Message)
+	if code == codes.NotFound && isDropped {
+		cause = apierror.NewCollectionIDNotFound(schema.Name, schema.Id).Error()
+	} else if code == codes.NotFound {
+		// A retry resolves the name again.
+		code = codes.Unavailable
+	}
+	var refusedRows, unknownRows []uint32
+	for index := range rows {
+		switch failure := failures[shard.RouteKey(string(rows[index].Key), schema.ShardCount)]; {
+		case failure == nil:
+		case failure.MayCommit:
+			unknownRows = append(unknownRows, uint32(index))
+		default:
+			refusedRows = append(refusedRows, uint32(index))
+		}
+	}
+	result := apierror.New(code, "%s (of %d rows, %d were refused and %d may still commit)", cause, len(rows), len(refusedRows), len(unknownRows))
+	result.RefusedRows, result.UnknownRows = refusedRows, unknownRows
+	if retryDelay > 0 {
+		result.RetryDelay = retryDelay
+	}
+	return result
+}
+
+// countWrittenRows returns the number of rows that request would write.
+func countWrittenRows(request any) int {
+	switch typed := request.(type) {
+	case *decode.Insert:
+		return len(typed.Rows)
+	case *veclogv1.DeleteRequest:
+		return len(typed.Keys)
+	default:
+		return 0
+	}
+}

@@ -1,0 +1,92 @@
+// Package status collects what all nodes report, for the status and explain calls.
+package status
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+// inspectionTimeout is how long status and explain wait for a node before they report it as failed.
+const inspectionTimeout = time.Second
+
+// Inspector asks the nodes of a cluster for their state.
+type Inspector struct{ *backend.Cluster }
+
+// GetStatus only collects observations. Package health decides which of them are problems.
+func (i *Inspector) GetStatus(ctx context.Context, _ *veclogv1.GetStatusRequest) (*veclogv1.GetStatusResponse, error) {
+	snapshot := i.Catalog.Snapshot()
+	observations := health.Observations{Gateway: i.NodeName}
+	shardsByCollection := i.inspectCollections(ctx, snapshot, &observations)
+	// Replicas are read after the heads, so writes in between do not count as lag.
+	nodes := i.inspectNodes(ctx, snapshot.Nodes)
+
+	response := &veclogv1.GetStatusResponse{ClusterId: snapshot.ClusterID, FeatureVersion: uint32(snapshot.FeatureVersion)}
+	assignmentCounts := placement.CountAssignments(snapshot.Placements)
+	for _, report := range nodes {
+		report.State = describeNodeState(report.Error == "", snapshot.Draining[report.Name], assignmentCounts[report.Name])
+		report.addToShards(shardsByCollection)
+		response.Nodes = append(response.Nodes, report.NodeStatus)
+		if report.State != nodeStateDrained {
+			observations.Nodes = append(observations.Nodes, report.buildObservation(snapshot))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(snapshot.CollectionsByName)) {
+		schema := snapshot.CollectionsByName[name]
+		collectionStatus := &veclogv1.CollectionStatus{Collection: backend.DescribeSchema(schema)}
+		observed := health.Collection{Name: name, IsFrozen: snapshot.Frozen[schema.Id], Index: snapshot.Indexes[schema.Id]}
+		for _, report := range shardsByCollection[schema.Id] {
+			collectionStatus.Shards = append(collectionStatus.Shards, report.describe())
+			observed.Shards = append(observed.Shards, report.observation)
+		}
+		response.Collections, observations.Collections = append(response.Collections, collectionStatus), append(observations.Collections, observed)
+	}
+	for _, problem := range health.FindProblems(observations) {
+		response.Problems = append(response.Problems, problem.String())
+		response.ProblemDetails = append(response.ProblemDetails, &veclogv1.Problem{
+			Severity: problem.Severity.String(), Cause: problem.Cause, Consequence: problem.Consequence, Nodes: problem.Nodes,
+		})
+	}
+	return response, nil
+}
+
+// inspectCollections returns all shards by collection ID, and sets observations.MetadataError.
+func (i *Inspector) inspectCollections(ctx context.Context, snapshot *metastore.Snapshot, observations *health.Observations) map[uint64][]shardReport {
+	shardsByCollection := map[uint64][]shardReport{}
+	var calls sync.WaitGroup
+	for id, schema := range snapshot.Collections {
+		reports := make([]shardReport, schema.ShardCount)
+		shardsByCollection[id] = reports
+		calls.Go(func() { copy(reports, i.inspectShards(ctx, schema, backend.ListIndexes(len(reports)))) })
+	}
+	syncContext, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	if _, err := i.Catalog.Sync(syncContext); err != nil {
+		observations.MetadataError = err.Error()
+	}
+	calls.Wait()
+	return shardsByCollection
+}
+
+const nodeStateDrained = "drained"
+
+func describeNodeState(isAnswering, hasDrainMark bool, assignmentCount int) string {
+	switch {
+	case hasDrainMark && assignmentCount == 0:
+		return nodeStateDrained
+	case !isAnswering:
+		return "down"
+	case hasDrainMark:
+		return "draining"
+	default:
+		return "up"
+	}
+}
