@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // refenceDelay separates the epochs of one worker.
@@ -85,7 +86,7 @@ func (w *shardWorker) runEpoch(ctx context.Context) error {
 func (w *shardWorker) buildMachineConfig() shardowner.Config {
 	schema, config := w.collection.schema, w.node.config
 	return shardowner.Config{
-		Shard: w.id, ShardCount: schema.ShardCount, Dimension: int(schema.Dimension),
+		Shard: w.id, ShardCount: schema.ShardCount, Dimension: int(schema.Dimension), VectorType: vectortype.Type(schema.VectorType),
 		SealInterval: time.Duration(schema.SealIntervalNs), SealSize: int64(config.SealSize), Compaction: w.node.compactionConfig,
 		Wake:              w.pollNeeded.Notify,
 		GetFeatureVersion: func() feature.Version { return w.node.runtime.Catalog.Snapshot().FeatureVersion },

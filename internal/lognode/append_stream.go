@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // maxUnansweredWrites ends the stream of a client that sends writes without reading their results.
@@ -72,13 +73,11 @@ func (s *logServer) dispatchAppend(ctx context.Context, request *logpb.AppendReq
 		if err != nil {
 			return status.Errorf(codes.InvalidArgument, "record %d: %v", index, err)
 		}
-		g := c.getGroupOfShard(shardIndex)
-		switch {
-		case g == nil:
+		if g := c.getGroupOfShard(shardIndex); g == nil {
 			stream.failWrites(writeID, decoded.WriteCount(), s.node.explainMissingGroup(request.CollectionId))
-		case decoded.Dimension() != int(c.schema.Dimension):
-			return status.Errorf(codes.InvalidArgument, "record %d has dimension %d, expected %d", index, decoded.Dimension(), c.schema.Dimension)
-		default:
+		} else if err := decoded.CheckVectors(int(c.schema.Dimension), vectortype.Type(c.schema.VectorType)); err != nil {
+			return status.Errorf(codes.InvalidArgument, "record %d has %v", index, err)
+		} else {
 			task := appendTask{group: g, stream: stream, firstWriteID: writeID, shardIndex: shardIndex, record: decoded}
 			tasks.add(g.worker, task, len(decoded.Bytes()))
 		}

@@ -42,9 +42,9 @@ func (c *logConsumer) Consume(firstPosition uint64, committed record.Record) boo
 	return err == nil
 }
 
-// estimateChunkBytes adds half the size of the vectors, for their codes.
+// estimateChunkBytes adds two bytes per component, for the codes.
 func estimateChunkBytes(committed record.Record) int64 {
-	return int64(len(committed.Bytes()) + committed.GetVectorSize()/2)
+	return int64(len(committed.Bytes()) + 2*committed.GetVectorSize()/committed.Format().VectorType.GetSize(1))
 }
 
 func (c *logConsumer) Fail(err error) { c.fail(err) }

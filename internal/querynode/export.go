@@ -56,7 +56,8 @@ func sendLiveRows(view replica.View, stream querypb.Query_ExportShardServer) err
 				continue
 			}
 			stored := rows.GetRow(rowIndex)
-			row := &querypb.Row{Key: string(stored.Key), Vector: stored.Vector, Attributes: stored.Attributes}
+			row := &querypb.Row{Key: string(stored.Key), Attributes: stored.Attributes}
+			setRowVector(row, stored.Vector, view.GetVectorType())
 			response.Rows, responseSize = append(response.Rows, row), responseSize+row.SizeVT()
 			if responseSize >= maxExportMessageSize || len(response.Rows) == maxExportMessageRowCount {
 				if err := stream.Send(response); err != nil {

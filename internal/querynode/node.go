@@ -26,6 +26,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/responselimit"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -130,7 +131,9 @@ func (d *dependencies) getReplicaConfig(space vector.Space, schema *metapb.Colle
 }
 
 func newSpace(schema *metapb.Collection) vector.Space {
-	return vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Centers: new(vector.CenterTracker)}
+	return vector.Space{
+		Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Type: vectortype.Type(schema.VectorType), Centers: new(vector.CenterTracker),
+	}
 }
 
 type queryNode struct {

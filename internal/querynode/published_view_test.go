@@ -88,7 +88,7 @@ func TestPublishedViewsLastExactlyAsLongAsTheirReads(t *testing.T) {
 				current := drawRead(t)
 				for _, view := range current.views {
 					if view.Applied() > 0 {
-						require.Equal(t, []float32{float32(view.Applied())}, view.GetRow(view.Applied()).Vector)
+						require.Equal(t, vector.AsBytes([]float32{float32(view.Applied())}), view.GetRow(view.Applied()).Vector)
 					}
 				}
 				served.reclaimer.endRead(current.epoch)

@@ -204,7 +204,7 @@ func (s *rowScan) appendMatches(page *querypb.ShardPage, matches []orderedRow, e
 			if err := s.verifier.VerifyRow(match.StoredRow); err != nil {
 				return err
 			}
-			row.Vector = slices.Clone(match.GetVector())
+			setRowVector(row, bytes.Clone(match.GetStoredVector()), match.GetVectorType())
 		}
 		page.Rows, page.Orders = append(page.Rows, row), append(page.Orders, match.order)
 		next.Order, next.Key = match.order, row.Key

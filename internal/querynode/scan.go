@@ -28,13 +28,14 @@ type searchQuery struct {
 }
 
 func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
-	if err := space.Validate(request.Vector); err != nil {
+	rounded, err := space.RoundQuery(request.Vector)
+	if err != nil {
 		return searchQuery{}, fmt.Errorf("vector: %w", err)
 	}
 	if request.TopK < 1 || request.TopK > limits.MaxTopK {
 		return searchQuery{}, fmt.Errorf("top_k is %d, expected 1 to %d", request.TopK, limits.MaxTopK)
 	}
-	query := vector.Query{Vector: request.Vector, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
+	query := vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
 	filter, err := compileRowFilter(request.Filter)
 	return searchQuery{
 		Query: query, filter: filter, responseLimit: getResponseLimit(request.Selection), isExact: request.Exact, targetRecall: request.TargetRecall,

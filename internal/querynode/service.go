@@ -13,7 +13,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/searchstream"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 func getResponseLimit(selection *querypb.Selection) int {
@@ -118,13 +120,22 @@ func copyRows(response *querypb.GetResponse, view replica.View, positions []uint
 			stored := view.GetRow(position)
 			row := &querypb.Row{Key: string(stored.Key), Attributes: bytes.Clone(stored.Attributes)}
 			if !omitVectors {
-				row.Vector = slices.Clone(stored.Vector)
+				setRowVector(row, bytes.Clone(stored.Vector), view.GetVectorType())
 			}
 			response.Rows = append(response.Rows, row)
 			size += row.SizeVT()
 		}
 	}
 	return size
+}
+
+// setRowVector makes row alias a stored vector.
+func setRowVector(row *querypb.Row, stored []byte, vectorType vectortype.Type) {
+	if vectorType == vectortype.Float32 {
+		row.Vector = vector.AsFloats(stored)
+	} else {
+		row.PackedVector = stored
+	}
 }
 
 // Count implements querypb.QueryServer.

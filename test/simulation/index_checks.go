@@ -73,9 +73,9 @@ func searchLists(lists shardLists, view *replica.View, query *postings.Query) (h
 
 // rankRows returns the rows that pass acceptKey, which may be nil, in the order of an exact search.
 func rankRows(rows []liveRow, query []float32, acceptKey func([]byte) bool) (ranked []searchHit) {
-	vectors, distances := make([][]float32, len(rows)), make([]float32, len(rows))
+	vectors, distances := make([][]byte, len(rows)), make([]float32, len(rows))
 	for index, row := range rows {
-		vectors[index] = vector.AsFloats(row.Vector)
+		vectors[index] = row.Vector
 	}
 	space.ComputeDistances(query, vectors, distances)
 	for index, row := range rows {

@@ -42,7 +42,7 @@ func (c Cluster) copyShards(ctx context.Context, plan *Plan, targetID uint64) (m
 }
 
 func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, targetID uint64) (manifest.Manifest, error) {
-	source := bucket.Shard{Store: c.Objects, ID: shard.ID{Collection: plan.Collection.Id, Index: index}, Dimension: int(plan.Collection.Dimension)}
+	source := bucket.NewShard(c.Objects, plan.Collection, index)
 	target := source
 	target.ID.Collection, target.FeatureVersion = targetID, c.Catalog.Snapshot().FeatureVersion
 	// The flush owner may have sealed or compacted since the plan, and deletes retired segments after a while.

@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 const (
@@ -214,7 +215,7 @@ func (e *frameEncoder) encodeFrame(batch []*pendingWrite, firstWriteID uint64) *
 			continue
 		}
 		start := len(e.buffer)
-		e.buffer = record.Append(e.buffer, int(collection.Dimension), e.writes)
+		e.buffer = record.Format{Dimension: int(collection.Dimension), VectorType: vectortype.Type(collection.VectorType)}.Append(e.buffer, e.writes)
 		request.Shards, request.Records = append(request.Shards, pending.Shard), append(request.Records, e.buffer[start:])
 		clear(e.writes)
 		e.writes = e.writes[:0]

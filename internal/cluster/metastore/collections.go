@@ -9,11 +9,12 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // CreateCollection stores schema under a new ID and returns the stored collection. A LogGroupCount of
 // zero means one group per shard. If the name exists, it returns that collection when dimension, metric,
-// shard count and seal interval are equal, and ErrConflict otherwise. If the name belongs to a dropped
+// vector type, shard count and seal interval are equal, and ErrConflict otherwise. If the name belongs to a dropped
 // collection, it waits until the coordinator has freed it.
 func (s *Store) CreateCollection(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error) {
 	collection := schema.CloneVT()
@@ -63,12 +64,12 @@ func (s *Store) putCollectionIfAbsent(ctx context.Context, collection *metapb.Co
 }
 
 func checkSameSchema(stored, requested *metapb.Collection) error {
-	if stored.Dimension == requested.Dimension && stored.Metric == requested.Metric &&
+	if stored.Dimension == requested.Dimension && stored.Metric == requested.Metric && stored.VectorType == requested.VectorType &&
 		stored.ShardCount == requested.ShardCount && stored.SealIntervalNs == requested.SealIntervalNs {
 		return nil
 	}
-	return fmt.Errorf("%w: collection %q exists with dimension %d, metric %s, shard_count %d and seal_interval %s",
-		ErrConflict, stored.Name, stored.Dimension, stored.Metric, stored.ShardCount, time.Duration(stored.SealIntervalNs))
+	return fmt.Errorf("%w: collection %q exists with dimension %d, metric %s, vector_type %v, shard_count %d and seal_interval %s",
+		ErrConflict, stored.Name, stored.Dimension, stored.Metric, vectortype.Type(stored.VectorType), stored.ShardCount, time.Duration(stored.SealIntervalNs))
 }
 
 func requireNotDropped(collectionID uint64) clientv3.Cmp {

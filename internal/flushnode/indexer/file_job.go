@@ -10,8 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
@@ -88,7 +88,7 @@ func (j *fileJob) writeFile(ctx context.Context, files indexfile.Shard, codebook
 	if codebook == nil {
 		visitRows = func(visit func(uint64, record.Row) error) error { return j.visitKeys(ctx, visit) }
 	} else {
-		appender.encoder, appender.vector, appender.entry = codebook.NewEncoder(), make([]float32, c.schema.Dimension), make([]byte, files.EntrySize)
+		appender.encoder, appender.vectorType, appender.entry = codebook.NewEncoder(), vectortype.Type(c.schema.VectorType), make([]byte, files.EntrySize)
 	}
 	if visitRows == nil {
 		visitRows = func(visit func(uint64, record.Row) error) error { return j.visitStoredRows(ctx, visit) }
@@ -153,6 +153,7 @@ type rowAppender struct {
 	sources sourceCursor
 	// encoder is nil if the rows have no vectors. vector and entry are its buffers.
 	encoder                         *ivf.Encoder
+	vectorType                      vectortype.Type
 	vector                          []float32
 	entry                           []byte
 	copiedRowCount, encodedRowCount int64
@@ -173,6 +174,5 @@ func (a *rowAppender) appendRow(ctx context.Context, writer *indexfile.Writer, p
 		return errEntryMissing
 	}
 	a.encodedRowCount++
-	copy(vector.AsBytes(a.vector), row.Vector)
-	return writer.Append(position, a.encoder.EncodeRow(a.vector, a.entry), a.entry)
+	return writer.Append(position, a.encoder.EncodeRow(a.vectorType.Decode(row.Vector, &a.vector), a.entry), a.entry)
 }

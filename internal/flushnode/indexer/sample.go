@@ -10,11 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/cast"
-	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 )
@@ -102,7 +101,7 @@ func (s *sampler) readShard(ctx context.Context, shardIndex uint32, segments []m
 	err = selection.VisitRows(ctx, objects, func(_ uint64, row record.Row) error {
 		// This is Knuth's selection sampling, which gives every subset of the claimed size the same probability.
 		if rand.Int64N(unvisitedRowCount) < claimedRowCount-addedRowCount {
-			if pending = append(pending, cast.Slice[float32](row.Vector)...); len(pending) == cap(pending) {
+			if pending = vectortype.Type(c.schema.VectorType).AppendDecoded(pending, row.Vector); len(pending) == cap(pending) {
 				s.addRows(pending)
 				pending = pending[:0]
 			}
@@ -123,5 +122,5 @@ func (s *sampler) addRows(vectors []float32) {
 }
 
 func (c *Collection) getObjects(shardIndex uint32) bucket.Shard {
-	return bucket.Shard{Store: c.Store, ID: shard.ID{Collection: c.schema.Id, Index: shardIndex}, Dimension: int(c.schema.Dimension)}
+	return bucket.NewShard(c.Store, c.schema, shardIndex)
 }

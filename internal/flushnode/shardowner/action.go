@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -100,6 +101,7 @@ type Action struct {
 
 	shard          shard.ID
 	dimension      int
+	vectorType     vectortype.Type
 	featureVersion feature.Version
 	operation      operation
 	running        bool
@@ -117,5 +119,5 @@ type operation interface {
 
 // Execute performs the action on the calling goroutine. It may run concurrently with the machine's methods.
 func (a *Action) Execute(ctx context.Context, environment *Environment) error {
-	return a.operation.execute(ctx, environment, bucket.Shard{Store: environment.Store, ID: a.shard, Dimension: a.dimension, FeatureVersion: a.featureVersion})
+	return a.operation.execute(ctx, environment, bucket.Shard{Store: environment.Store, ID: a.shard, Dimension: a.dimension, VectorType: a.vectorType, FeatureVersion: a.featureVersion})
 }

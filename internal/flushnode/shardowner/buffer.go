@@ -40,7 +40,7 @@ func (b *writeBuffer) appendRecord(r record.Record, version feature.Version) {
 	b.chunks[last] = append(binary.LittleEndian.AppendUint32(b.chunks[last], uint32(len(r.Bytes()))), r.Bytes()...)
 	b.end += uint64(r.RowCount())
 	for _, row := range r.Rows() {
-		b.segmentSize += int64(segment.GetRowSize(version, r.Dimension(), row))
+		b.segmentSize += int64(segment.GetRowSize(version, r.Format(), row))
 		b.hasDeletes = b.hasDeletes || row.Deleted
 	}
 }

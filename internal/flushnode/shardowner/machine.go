@@ -22,6 +22,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 )
 
@@ -30,6 +31,7 @@ type Config struct {
 	Shard        shard.ID
 	ShardCount   uint32
 	Dimension    int
+	VectorType   vectortype.Type
 	SealInterval time.Duration
 	// GetFeatureVersion returns the cluster's feature version, which may rise during the epoch.
 	GetFeatureVersion func() feature.Version
@@ -149,7 +151,9 @@ func (m *Machine) lowerDeadline(deadline time.Time) {
 }
 
 func (m *Machine) startAction(kind Kind, operation operation) *Action {
-	m.slots[kind.getSlot()] = &Action{Kind: kind, shard: m.config.Shard, dimension: m.config.Dimension, featureVersion: m.config.GetFeatureVersion(), operation: operation}
+	m.slots[kind.getSlot()] = &Action{
+		Kind: kind, shard: m.config.Shard, dimension: m.config.Dimension, vectorType: m.config.VectorType, featureVersion: m.config.GetFeatureVersion(), operation: operation,
+	}
 	return m.slots[kind.getSlot()]
 }
 

@@ -18,21 +18,22 @@ func (w *Write) EncodedSize() int {
 
 // Append encodes writes as one record at the end of buffer. It panics on a row that the format
 // cannot hold, because the gateway has validated every row.
-func Append(buffer []byte, dimension int, writes []Write) []byte {
+func (f Format) Append(buffer []byte, writes []Write) []byte {
 	size, rowCount := 0, 0
 	for index := range writes {
 		size += writes[index].EncodedSize()
 		rowCount += len(writes[index].Rows)
 	}
 	buffer = slices.Grow(buffer, size)
-	buffer = binary.LittleEndian.AppendUint16(buffer, formatVersion)
-	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(dimension))
+	version := f.encodeVersion()
+	buffer = append(buffer, version[:]...)
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.Dimension))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(writes)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(rowCount))
 	for index := range writes {
 		buffer = appendWriteHeader(buffer, &writes[index])
 	}
-	visitRows(writes, func(row *Row) { buffer = appendRowHeader(buffer, dimension, row) })
+	visitRows(writes, func(row *Row) { buffer = appendRowHeader(buffer, f.getVectorSize(), row) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Key...) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Attributes...) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Vector...) })
@@ -64,8 +65,8 @@ func appendWriteHeader(buffer []byte, write *Write) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, rowCountField)
 }
 
-func appendRowHeader(buffer []byte, dimension int, row *Row) []byte {
-	operation, vectorSize := byte(operationInsert), 4*dimension
+func appendRowHeader(buffer []byte, vectorSize int, row *Row) []byte {
+	operation := byte(operationInsert)
 	if row.Deleted {
 		operation, vectorSize = operationDelete, 0
 	}
@@ -86,12 +87,15 @@ func (r Record) SelectWrites(writeIndexes []int) Record {
 	for index, writeIndex := range writeIndexes {
 		selected[index] = writes[writeIndex]
 	}
-	return Build(r.Dimension(), selected)
+	return r.Format().Build(selected)
 }
 
+// Build is Format.Build for float32 vectors.
+func Build(dimension int, writes []Write) Record { return Format{Dimension: dimension}.Build(writes) }
+
 // Build encodes writes, which must not be empty, into a new record.
-func Build(dimension int, writes []Write) Record {
-	result, err := Decode(Append(nil, dimension, writes))
+func (f Format) Build(writes []Write) Record {
+	result, err := Decode(f.Append(nil, writes))
 	if err != nil {
 		panic(err)
 	}

@@ -9,10 +9,14 @@ import (
 	"fmt"
 	"iter"
 	"math"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 const (
-	formatVersion   = 1
+	// A float32 record has version 1, so that every build reads it.
+	formatVersion1, formatVersion2 = 1, 2
+
 	headerSize      = 12
 	writeHeaderSize = 48
 	// rowHeaderSize covers a row's key length, attribute length and operation.
@@ -49,7 +53,7 @@ type Row struct {
 	Deleted bool
 	// Attributes is opaque to the log, and empty for a delete.
 	Attributes []byte
-	// Vector holds little-endian float32 values at any alignment. It is empty for a delete.
+	// Vector holds components of the collection's vectortype.Type. It is empty for a delete.
 	Vector []byte
 }
 
@@ -60,6 +64,22 @@ type Write struct {
 	Rows []Row
 	// Condition is nil for a plain write. With it, a write without rows has skipped them all.
 	Condition *Condition
+}
+
+// Format describes the vectors of a record.
+type Format struct {
+	Dimension  int
+	VectorType vectortype.Type
+}
+
+func (f Format) getVectorSize() int { return f.VectorType.GetSize(f.Dimension) }
+
+// encodeVersion returns the format version and the vector encoding.
+func (f Format) encodeVersion() [2]byte {
+	if f.VectorType == vectortype.Float32 {
+		return [2]byte{formatVersion1, 0}
+	}
+	return [2]byte{formatVersion2, byte(f.VectorType)}
 }
 
 // Record is a validated view of encoded bytes. Rows alias those bytes.
@@ -76,10 +96,10 @@ func Decode(data []byte) (Record, error) {
 	if len(data) < headerSize {
 		return Record{}, fmt.Errorf("%w: %d bytes is shorter than the header", ErrMalformed, len(data))
 	}
-	if version := binary.LittleEndian.Uint16(data); version != formatVersion {
-		return Record{}, fmt.Errorf("%w: unsupported format version %d", ErrMalformed, version)
-	}
 	r := Record{data: data}
+	if format := r.Format(); !format.VectorType.IsValid() || format.encodeVersion() != [2]byte(data) {
+		return Record{}, fmt.Errorf("%w: unsupported format version %d with vector encoding %d", ErrMalformed, data[0], data[1])
+	}
 	r.keysStart = r.rowHeadersStart() + r.RowCount()*rowHeaderSize
 	if r.WriteCount() == 0 || r.keysStart > len(data) {
 		return Record{}, fmt.Errorf("%w: %d writes and %d rows in %d bytes", ErrMalformed, r.WriteCount(), r.RowCount(), len(data))
@@ -108,7 +128,7 @@ func Decode(data []byte) (Record, error) {
 	}
 	r.attributesStart = r.keysStart + keyBytes
 	r.vectorStart = r.attributesStart + attributeBytes
-	if size := r.vectorStart + insertCount*4*r.Dimension(); hasConditions {
+	if size := r.vectorStart + insertCount*r.Format().getVectorSize(); hasConditions {
 		if err := r.decodeConditions(size); err != nil {
 			return Record{}, err
 		}
@@ -121,8 +141,18 @@ func Decode(data []byte) (Record, error) {
 // Bytes returns the encoded record.
 func (r Record) Bytes() []byte { return r.data }
 
-// Dimension returns the number of components of each vector.
-func (r Record) Dimension() int { return int(binary.LittleEndian.Uint16(r.data[2:])) }
+// Format returns the format of the record's vectors.
+func (r Record) Format() Format {
+	return Format{Dimension: int(binary.LittleEndian.Uint16(r.data[2:])), VectorType: vectortype.Type(r.data[1])}
+}
+
+// CheckVectors returns an error unless the record's vectors have the given dimension and type.
+func (r Record) CheckVectors(dimension int, vectorType vectortype.Type) error {
+	if format := r.Format(); format.Dimension != dimension || format.VectorType != vectorType {
+		return fmt.Errorf("dimension %d and vector type %v, expected %d and %v", format.Dimension, format.VectorType, dimension, vectorType)
+	}
+	return nil
+}
 
 // HasClaims reports whether some write has no rows.
 func (r Record) HasClaims() bool { return r.hasClaims }
@@ -169,7 +199,7 @@ func (r Record) Rows() iter.Seq2[int, Row] {
 	return func(yield func(int, Row) bool) {
 		headers := r.data[r.rowHeadersStart():r.keysStart]
 		keys, attributes, vectors := r.data[r.keysStart:], r.data[r.attributesStart:], r.data[r.vectorStart:]
-		vectorSize := 4 * r.Dimension()
+		vectorSize := r.Format().getVectorSize()
 		for index := 0; len(headers) > 0; index, headers = index+1, headers[rowHeaderSize:] {
 			row := Row{Deleted: headers[4] == operationDelete}
 			row.Key, keys = splitAt(keys, int(binary.LittleEndian.Uint16(headers)))

@@ -6,14 +6,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-func drawWrites(t *rapid.T, dimension int) []Write {
+func drawFormat(t *rapid.T) Format {
+	return Format{Dimension: rapid.IntRange(1, 9).Draw(t, "dimension"), VectorType: vectortype.Type(rapid.IntRange(0, 2).Draw(t, "vector_type"))}
+}
+
+func drawWrites(t *rapid.T, format Format) []Write {
 	rowGenerator := rapid.Custom(func(t *rapid.T) Row {
 		row := Row{Key: rapid.SliceOfN(rapid.Byte(), 1, 512).Draw(t, "key"), Deleted: rapid.Bool().Draw(t, "deleted"), Attributes: []byte{}}
 		if !row.Deleted {
 			row.Attributes = rapid.SliceOf(rapid.Byte()).Draw(t, "attributes")
-			row.Vector = rapid.SliceOfN(rapid.Byte(), 4*dimension, 4*dimension).Draw(t, "vector")
+			row.Vector = rapid.SliceOfN(rapid.Byte(), format.getVectorSize(), format.getVectorSize()).Draw(t, "vector")
 		}
 		return row
 	})
@@ -34,10 +40,10 @@ func drawCondition(t *rapid.T) *Condition {
 
 func TestRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		dimension := rapid.IntRange(1, 9).Draw(t, "dimension")
-		writes := drawWrites(t, dimension)
-		encoded := Build(dimension, writes)
-		require.Equal(t, dimension, encoded.Dimension())
+		format := drawFormat(t)
+		writes := drawWrites(t, format)
+		encoded := format.Build(writes)
+		require.Equal(t, format, encoded.Format())
 		require.Equal(t, writes, encoded.decodeWrites())
 
 		index := rapid.IntRange(0, len(writes)-1).Draw(t, "index")
@@ -49,7 +55,8 @@ func TestRoundTrip(t *testing.T) {
 
 func TestDecodeRejectsWrongSize(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		data := Append(nil, 3, drawWrites(t, 3))
+		format := drawFormat(t)
+		data := format.Append(nil, drawWrites(t, format))
 		_, err := Decode(data[:rapid.IntRange(0, len(data)-1).Draw(t, "size")])
 		require.ErrorIs(t, err, ErrMalformed)
 		_, err = Decode(append(data, 0))
@@ -58,7 +65,7 @@ func TestDecodeRejectsWrongSize(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Append(nil, 1, []Write{{Rows: []Row{
+	f.Add(Format{Dimension: 1}.Append(nil, []Write{{Rows: []Row{
 		{Key: []byte("a"), Attributes: []byte{1}, Vector: make([]byte, 4)},
 		{Key: []byte("b"), Deleted: true},
 	}}, {Condition: &Condition{SkippedRows: RowSet{1}, SkippedKeyHashes: []uint64{2}}}}))
@@ -68,6 +75,6 @@ func FuzzDecode(f *testing.F) {
 			require.ErrorIs(t, err, ErrMalformed)
 			return
 		}
-		require.True(t, bytes.Equal(data, Append(nil, decoded.Dimension(), decoded.decodeWrites())))
+		require.True(t, bytes.Equal(data, decoded.Format().Append(nil, decoded.decodeWrites())))
 	})
 }

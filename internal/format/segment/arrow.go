@@ -4,25 +4,38 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/memory"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-func buildArrowSchema(f format, dimension int) *arrow.Schema {
-	var vectorType arrow.DataType = arrow.ListOfNonNullable(arrow.PrimitiveTypes.Float32)
+// componentTypes has the bits of a bfloat16 as an integer, because Arrow lacks that type.
+var componentTypes = [...]arrow.DataType{
+	vectortype.Float32: arrow.PrimitiveTypes.Float32, vectortype.Float16: arrow.FixedWidthTypes.Float16, vectortype.BFloat16: arrow.PrimitiveTypes.Uint16,
+}
+
+const vectorFieldIndex = 3
+
+func buildArrowSchema(f format, header Header) *arrow.Schema {
+	var vectorType arrow.DataType = arrow.ListOfNonNullable(componentTypes[header.VectorType])
 	if f == formatFixedList {
-		vectorType = arrow.FixedSizeListOfNonNullable(int32(dimension), arrow.PrimitiveTypes.Float32)
+		vectorType = arrow.FixedSizeListOfNonNullable(int32(header.Dimension), componentTypes[header.VectorType])
+	}
+	var vectorMetadata arrow.Metadata
+	if header.VectorType != vectortype.Float32 {
+		vectorMetadata = arrow.NewMetadata([]string{"vector_type"}, []string{header.VectorType.String()})
 	}
 	return arrow.NewSchema([]arrow.Field{
 		{Name: "key", Type: arrow.BinaryTypes.String},
 		{Name: "position", Type: arrow.PrimitiveTypes.Uint64},
 		{Name: "deleted", Type: arrow.FixedWidthTypes.Boolean},
-		{Name: "vector", Type: vectorType},
+		vectorFieldIndex: {Name: "vector", Type: vectorType, Metadata: vectorMetadata},
 		{Name: "attributes", Type: arrow.BinaryTypes.Binary},
 	}, nil)
 }
 
 // buildArrowBatch wraps the buffers of batch without copying them.
 func buildArrowBatch(schema *arrow.Schema, batch *Batch) arrow.RecordBatch {
-	components := buildArrayData(arrow.PrimitiveTypes.Float32, len(batch.Vectors), nil, arrow.GetBytes(batch.Vectors))
+	components := buildArrayData(schema.Field(vectorFieldIndex).Type.(arrow.ListLikeType).Elem(), batch.getComponentCount(), nil, batch.Vectors)
 	columns := make([]arrow.Array, 0, schema.NumFields())
 	addColumn := func(children []arrow.ArrayData, buffers ...[]byte) {
 		data := buildArrayData(schema.Field(len(columns)).Type, batch.RowCount(), children, buffers...)

@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/bitutil"
@@ -20,13 +19,23 @@ type KeyColumns struct {
 	deleted []byte
 }
 
+// batchFormat is what all batches of a segment share.
+type batchFormat struct {
+	format                   format
+	dimension, componentSize int
+}
+
+func (h Header) getBatchFormat(f format) batchFormat {
+	return batchFormat{f, h.Dimension, h.VectorType.GetSize(1)}
+}
+
 // Batch is one Arrow record batch of at least one row. It aliases the bytes that it was decoded from.
 type Batch struct {
 	KeyColumns
-	format format
-	// Vectors holds, in order, the vectors of the rows for which HasVector is true.
-	Vectors []float32
-	// vectorOffsets has one more element than the batch has rows. It is empty in formatFixedList.
+	batchFormat
+	// Vectors holds, in order, the stored vectors of the rows for which HasVector is true.
+	Vectors []byte
+	// vectorOffsets counts components, and has one more element than the batch has rows. It is empty in formatFixedList.
 	vectorOffsets []int32
 	attributes    binaryColumn
 }
@@ -51,41 +60,43 @@ func (b *Batch) GetRow(row int) record.Row {
 	if b.IsDeleted(row) {
 		return record.Row{Key: b.GetKey(row), Deleted: true}
 	}
-	return record.Row{Key: b.GetKey(row), Attributes: b.GetAttributes(row), Vector: arrow.GetBytes(b.getVector(row))}
+	return record.Row{Key: b.GetKey(row), Attributes: b.GetAttributes(row), Vector: b.getVector(row)}
 }
 
-func (b *Batch) getVector(row int) []float32 {
+// GetVectorCount returns the number of vectors in Vectors.
+func (b *Batch) GetVectorCount() int { return b.getComponentCount() / b.dimension }
+
+func (b *Batch) getComponentCount() int { return len(b.Vectors) / b.componentSize }
+
+func (b *Batch) getVector(row int) []byte {
+	start := row * b.dimension
 	if b.format == formatVariableList {
-		return b.Vectors[b.vectorOffsets[row]:b.vectorOffsets[row+1]]
+		start = int(b.vectorOffsets[row])
 	}
-	dimension := len(b.Vectors) / b.RowCount()
-	return b.Vectors[row*dimension : (row+1)*dimension]
+	return b.Vectors[start*b.componentSize : (start+b.dimension)*b.componentSize]
 }
 
-func (b *Batch) reset(f format) {
-	b.format, b.Positions, b.deleted, b.Vectors, b.vectorOffsets = f, b.Positions[:0], b.deleted[:0], b.Vectors[:0], b.vectorOffsets[:0]
-	if f == formatVariableList {
+func (b *Batch) reset(f batchFormat) {
+	b.batchFormat, b.Positions, b.deleted, b.Vectors, b.vectorOffsets = f, b.Positions[:0], b.deleted[:0], b.Vectors[:0], b.vectorOffsets[:0]
+	if f.format == formatVariableList {
 		b.vectorOffsets = append(b.vectorOffsets, 0)
 	}
 	b.keys.reset()
 	b.attributes.reset()
 }
 
-func (b *Batch) appendRow(position uint64, row record.Row, dimension int) {
+func (b *Batch) appendRow(position uint64, row record.Row) {
 	if b.RowCount()%8 == 0 {
 		b.deleted = append(b.deleted, 0)
 	}
 	bitutil.SetBitTo(b.deleted, b.RowCount(), row.Deleted)
-	if start := len(b.Vectors); b.format.storesVector(row.Deleted) {
-		b.Vectors = slices.Grow(b.Vectors, dimension)[:start+dimension]
-		if row.Deleted {
-			clear(b.Vectors[start:])
-		} else {
-			copy(arrow.GetBytes(b.Vectors[start:]), row.Vector)
-		}
+	if !row.Deleted {
+		b.Vectors = append(b.Vectors, row.Vector...)
+	} else if b.format.storesVector(true) {
+		b.Vectors = append(b.Vectors, make([]byte, b.dimension*b.componentSize)...)
 	}
 	if b.format == formatVariableList {
-		b.vectorOffsets = append(b.vectorOffsets, int32(len(b.Vectors)))
+		b.vectorOffsets = append(b.vectorOffsets, int32(b.getComponentCount()))
 	}
 	b.Positions = append(b.Positions, position)
 	b.keys.appendValue(row.Key)
@@ -97,18 +108,18 @@ func (c *KeyColumns) getKeyBuffers() [][]byte {
 }
 
 func (b *Batch) getLayout() batchLayout {
-	return batchLayout{b.format, int64(b.RowCount()), int64(len(b.keys.data)), int64(len(b.Vectors)), int64(len(b.attributes.data))}
+	return batchLayout{b.batchFormat, int64(b.RowCount()), int64(len(b.keys.data)), int64(len(b.Vectors)), int64(len(b.attributes.data))}
 }
 
 // validateVectorOffsets requires one vector for each insert, and none for a tombstone.
-func (b *Batch) validateVectorOffsets(dimension int) error {
+func (b *Batch) validateVectorOffsets() error {
 	expected := 0
 	for row, offset := range b.vectorOffsets {
-		if int(offset) != expected || row == b.RowCount() && expected != len(b.Vectors) {
-			return fmt.Errorf("%w: vector offset of row %d is %d, expected %d of %d components", ErrCorrupt, row, offset, expected, len(b.Vectors))
+		if int(offset) != expected || row == b.RowCount() && expected != b.getComponentCount() {
+			return fmt.Errorf("%w: vector offset of row %d is %d, expected %d of %d components", ErrCorrupt, row, offset, expected, b.getComponentCount())
 		}
 		if row < b.RowCount() && !b.IsDeleted(row) {
-			expected += dimension
+			expected += b.dimension
 		}
 	}
 	return nil
@@ -179,7 +190,7 @@ func decodeKeyColumns(cursor bufferCursor, layout batchLayout, start, end uint64
 	return columns, columns.keys.validate("key")
 }
 
-func decodeBatch(body []byte, layout batchLayout, dimension int, start, end uint64) (Batch, error) {
+func decodeBatch(body []byte, layout batchLayout, start, end uint64) (Batch, error) {
 	columns, err := decodeKeyColumns(body, layout, start, end)
 	if err != nil {
 		return Batch{}, err
@@ -187,10 +198,10 @@ func decodeBatch(body []byte, layout batchLayout, dimension int, start, end uint
 	cursor := bufferCursor(body[layout.getKeySectionSize():])
 	batch := Batch{
 		KeyColumns:    columns,
-		format:        layout.format,
+		batchFormat:   layout.batchFormat,
 		vectorOffsets: arrow.GetData[int32](cursor.takeBuffer(layout.getVectorOffsetsSize())),
-		Vectors:       arrow.GetData[float32](cursor.takeBuffer(4 * layout.componentCount)),
+		Vectors:       cursor.takeBuffer(layout.vectorBytes),
 		attributes:    cursor.takeBinaryColumn(layout.rowCount, layout.attributeBytes),
 	}
-	return batch, errors.Join(batch.validateVectorOffsets(dimension), batch.attributes.validate("attributes"))
+	return batch, errors.Join(batch.validateVectorOffsets(), batch.attributes.validate("attributes"))
 }

@@ -3,10 +3,11 @@ package segment
 import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // format is the stored format version.
-type format uint32
+type format uint16
 
 const (
 	// formatFixedList stores vectors in a fixed-size list column, with zeros for a tombstone.
@@ -15,8 +16,9 @@ const (
 	formatVariableList format = 2
 )
 
-func selectFormat(version feature.Version) format {
-	if version >= feature.Version2 {
+// selectFormat needs no version for a 16-bit type, whose collection was created at feature version 2.
+func selectFormat(version feature.Version, vectorType vectortype.Type) format {
+	if version >= feature.Version2 || vectorType != vectortype.Float32 {
 		return formatVariableList
 	}
 	return formatFixedList
@@ -25,18 +27,19 @@ func selectFormat(version feature.Version) format {
 func (f format) storesVector(isDeleted bool) bool { return !isDeleted || f == formatFixedList }
 
 // getFixedRowSize returns the bytes of a row without its key and attributes: a position, offsets and the vector.
-func (f format) getFixedRowSize(dimension int, isDeleted bool) int {
+func (f format) getFixedRowSize(vectorSize int, isDeleted bool) int {
 	size := 16
 	if f == formatVariableList {
 		size += 4
 	}
 	if f.storesVector(isDeleted) {
-		size += 4 * dimension
+		size += vectorSize
 	}
 	return size
 }
 
 // GetRowSize returns the bytes that row adds to a segment that is written at a feature version.
-func GetRowSize(version feature.Version, dimension int, row record.Row) int {
-	return selectFormat(version).getFixedRowSize(dimension, row.Deleted) + len(row.Key) + len(row.Attributes)
+func GetRowSize(version feature.Version, recordFormat record.Format, row record.Row) int {
+	vectorType := recordFormat.VectorType
+	return selectFormat(version, vectorType).getFixedRowSize(vectorType.GetSize(recordFormat.Dimension), row.Deleted) + len(row.Key) + len(row.Attributes)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // The index lies between Arrow's end-of-stream marker and its footer, where Arrow readers never
@@ -44,13 +45,15 @@ type trailer struct {
 	Collection, Start, End            uint64
 	ShardIndex, Dimension, BatchCount uint32
 	Format                            format
+	VectorType                        vectortype.Type
+	Reserved                          uint8
 	Magic                             [8]byte
 }
 
 // batchLayout determines the offset of every buffer in a batch body.
 type batchLayout struct {
-	format                                             format
-	rowCount, keyBytes, componentCount, attributeBytes int64
+	batchFormat
+	rowCount, keyBytes, vectorBytes, attributeBytes int64
 }
 
 func padSize(size int64) int64 { return (size + alignment - 1) &^ (alignment - 1) }
@@ -68,7 +71,7 @@ func (l batchLayout) getVectorOffsetsSize() int64 {
 }
 
 func (l batchLayout) getAttributeColumnOffset() int64 {
-	return l.getKeySectionSize() + padSize(l.getVectorOffsetsSize()) + padSize(4*l.componentCount)
+	return l.getKeySectionSize() + padSize(l.getVectorOffsetsSize()) + padSize(l.vectorBytes)
 }
 
 func (l batchLayout) getBodySize() int64 {
@@ -83,7 +86,7 @@ func encodeIndex(header Header, f format, entries []indexEntry) ([]byte, error) 
 	}
 	data, err = binary.Append(data, binary.LittleEndian, trailer{
 		Collection: header.Shard.Collection, ShardIndex: header.Shard.Index, Start: header.Start, End: header.End,
-		Dimension: uint32(header.Dimension), BatchCount: uint32(len(entries)), Format: f, Magic: trailerMagic,
+		Dimension: uint32(header.Dimension), BatchCount: uint32(len(entries)), Format: f, VectorType: header.VectorType, Magic: trailerMagic,
 	})
 	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), err
 }
@@ -97,8 +100,8 @@ type index struct {
 }
 
 func (x *index) getLayout(e indexEntry) batchLayout {
-	componentCount := int64(e.RowCount-e.OmittedVectorCount) * int64(x.Dimension)
-	return batchLayout{x.format, int64(e.RowCount), int64(e.KeyBytes), componentCount, int64(e.AttributeBytes)}
+	vectorBytes := int64(e.RowCount-e.OmittedVectorCount) * int64(x.getVectorSize())
+	return batchLayout{x.getBatchFormat(x.format), int64(e.RowCount), int64(e.KeyBytes), vectorBytes, int64(e.AttributeBytes)}
 }
 
 // sliceFunc returns size bytes of a file, from offset. The range is inside the file.
@@ -126,7 +129,7 @@ func readIndex(slice sliceFunc, fileSize int64) (index, error) {
 		return index{}, err
 	}
 	result := index{format: stored.Format, entries: make([]indexEntry, stored.BatchCount), indexOffset: indexOffset, checksumOffset: footerOffset - checksumSize}
-	result.Header = Header{shard.ID{Collection: stored.Collection, Index: stored.ShardIndex}, int(stored.Dimension), stored.Start, stored.End}
+	result.Header = Header{shard.ID{Collection: stored.Collection, Index: stored.ShardIndex}, int(stored.Dimension), stored.VectorType, stored.Start, stored.End}
 	result.Size, result.Checksum = fileSize, binary.LittleEndian.Uint64(checksums[checksumSize:])
 	if err := result.validate(); err != nil {
 		return index{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -169,8 +172,8 @@ func readTrailer(slice sliceFunc, offset int64) (stored trailer, err error) {
 	if stored.Magic != trailerMagic {
 		return trailer{}, fmt.Errorf("%w: index magic is %q, expected %q", ErrCorrupt, stored.Magic, trailerMagic)
 	}
-	if stored.Format != formatFixedList && stored.Format != formatVariableList {
-		return trailer{}, fmt.Errorf("%w: unsupported format version %d", ErrCorrupt, stored.Format)
+	if stored.Reserved != 0 || stored.Format != formatVariableList && (stored.Format != formatFixedList || stored.VectorType != vectortype.Float32) {
+		return trailer{}, fmt.Errorf("%w: unsupported format version %d with vector type %v and reserved byte %d", ErrCorrupt, stored.Format, stored.VectorType, stored.Reserved)
 	}
 	return stored, nil
 }

@@ -85,7 +85,7 @@ func (r *KeyReader) VisitRowSizes(visit func(columns *KeyColumns, sizes []int32)
 	return r.scanKeys(true, func(columns *KeyColumns, attributeOffsets []int32) error {
 		sizes = sizes[:0]
 		for row := range columns.RowCount() {
-			sizes = append(sizes, int32(r.format.getFixedRowSize(r.Dimension, columns.IsDeleted(row))+len(columns.GetKey(row))))
+			sizes = append(sizes, int32(r.format.getFixedRowSize(r.getVectorSize(), columns.IsDeleted(row))+len(columns.GetKey(row))))
 			if attributeOffsets != nil {
 				sizes[row] += min(max(attributeOffsets[row+1]-attributeOffsets[row], 0), record.MaxFieldSize)
 			}

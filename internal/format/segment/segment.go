@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // ErrCorrupt is wrapped by every error that is caused by the content of a segment, not by I/O.
@@ -20,15 +21,18 @@ var ErrCorrupt = errors.New("corrupt segment")
 
 // Header identifies the rows of a segment.
 type Header struct {
-	Shard     shard.ID
-	Dimension int
+	Shard      shard.ID
+	Dimension  int
+	VectorType vectortype.Type
 	// The positions of the rows lie in (Start, End].
 	Start, End uint64
 }
 
+func (h Header) getVectorSize() int { return h.VectorType.GetSize(h.Dimension) }
+
 func (h Header) validate() error {
-	if h.Dimension < 1 || h.Dimension > math.MaxUint16 || h.Start >= h.End {
-		return fmt.Errorf("invalid header: dimension %d, range (%d, %d]", h.Dimension, h.Start, h.End)
+	if h.Dimension < 1 || h.Dimension > math.MaxUint16 || !h.VectorType.IsValid() || h.Start >= h.End {
+		return fmt.Errorf("invalid header: dimension %d, vector type %v, range (%d, %d]", h.Dimension, h.VectorType, h.Start, h.End)
 	}
 	return nil
 }
@@ -50,8 +54,8 @@ func (m Metadata) Describe() manifest.Segment {
 }
 
 // Verify checks that the segment is the one that entry, from the manifest of shardID, describes.
-func (m Metadata) Verify(shardID shard.ID, dimension int, entry manifest.Segment) error {
-	expected := Metadata{Header{shardID, dimension, entry.Start, entry.End}, entry.RowCount, entry.Size, entry.Checksum}
+func (m Metadata) Verify(shardID shard.ID, dimension int, vectorType vectortype.Type, entry manifest.Segment) error {
+	expected := Metadata{Header{shardID, dimension, vectorType, entry.Start, entry.End}, entry.RowCount, entry.Size, entry.Checksum}
 	if m != expected {
 		return fmt.Errorf("%w: file is %+v, expected %+v", ErrCorrupt, m, expected)
 	}
@@ -85,7 +89,7 @@ func Decode(data []byte) (*File, error) {
 	file := &File{Metadata: index.Metadata, Batches: make([]Batch, len(index.entries))}
 	lastPosition := index.Start
 	for batchIndex, entry := range index.entries {
-		batch, err := decodeBatch(data[entry.BodyOffset:], index.getLayout(entry), index.Dimension, lastPosition, index.End)
+		batch, err := decodeBatch(data[entry.BodyOffset:], index.getLayout(entry), lastPosition, index.End)
 		if err != nil {
 			return nil, fmt.Errorf("batch %d: %w", batchIndex, err)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 var featureVersions = []feature.Version{feature.Version1, feature.Version2}
@@ -114,7 +115,9 @@ func readRowsWithArrow(data []byte) (rows []testRow, err error) {
 				attributes: string(batch.Column(4).(*array.Binary).Value(index)),
 			}
 			if start, end := vectors.ValueOffsets(index); !row.deleted {
-				row.vector = string(arrow.GetBytes(vectors.ListValues().(*array.Float32).Float32Values()[start:end]))
+				components := vectors.ListValues()
+				size := int64(components.DataType().(arrow.FixedWidthDataType).Bytes())
+				row.vector = string(components.Data().Buffers()[1].Bytes()[start*size : end*size])
 			}
 			rows = append(rows, row)
 		}
@@ -125,13 +128,13 @@ func readRowsWithArrow(data []byte) (rows []testRow, err error) {
 func TestAllReadersReturnTheWrittenRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		start := rapid.Uint64Max(1<<40).Draw(t, "start")
-		header := Header{shard.ID{Collection: 7, Index: 3}, rapid.IntRange(1, 9).Draw(t, "dimension"), start, start + 1}
+		header := Header{shard.ID{Collection: 7, Index: 3}, rapid.IntRange(1, 9).Draw(t, "dimension"), vectortype.Type(rapid.IntRange(0, 2).Draw(t, "vector_type")), start, start + 1}
 		var expected []testRow
 		for range rapid.IntRange(0, 150).Draw(t, "row_count") {
 			row := testRow{position: header.End, key: rapid.String().Draw(t, "key"), deleted: rapid.Bool().Draw(t, "deleted")}
 			if !row.deleted {
 				row.attributes = string(rapid.SliceOf(rapid.Byte()).Draw(t, "attributes"))
-				row.vector = string(rapid.SliceOfN(rapid.Byte(), 4*header.Dimension, 4*header.Dimension).Draw(t, "vector"))
+				row.vector = string(rapid.SliceOfN(rapid.Byte(), header.getVectorSize(), header.getVectorSize()).Draw(t, "vector"))
 			}
 			expected = append(expected, row)
 			header.End += rapid.Uint64Range(1, 3).Draw(t, "gap")
@@ -145,10 +148,11 @@ func TestAllReadersReturnTheWrittenRows(t *testing.T) {
 		}
 		file, err := Decode(data)
 		require.NoError(t, err)
-		require.NoError(t, file.Verify(header.Shard, header.Dimension, entry))
-		require.ErrorIs(t, file.Verify(shard.ID{Collection: 7, Index: 4}, header.Dimension, entry), ErrCorrupt)
+		require.NoError(t, file.Verify(header.Shard, header.Dimension, header.VectorType, entry))
+		require.ErrorIs(t, file.Verify(shard.ID{Collection: 7, Index: 4}, header.Dimension, header.VectorType, entry), ErrCorrupt)
+		require.ErrorIs(t, file.Verify(header.Shard, header.Dimension, (header.VectorType+1)%3, entry), ErrCorrupt)
 		entry.Checksum++
-		require.ErrorIs(t, file.Verify(header.Shard, header.Dimension, entry), ErrCorrupt)
+		require.ErrorIs(t, file.Verify(header.Shard, header.Dimension, header.VectorType, entry), ErrCorrupt)
 	})
 }
 
@@ -160,7 +164,7 @@ func encodeSample(t require.TestingT, version feature.Version, dimension, rowCou
 			rows[index].attributes, rows[index].vector = "abc", string(bytes.Repeat([]byte{byte(index)}, 4*dimension))
 		}
 	}
-	data, _ := encodeRows(t, Header{shard.ID{Collection: 1}, dimension, 0, uint64(rowCount + 1)}, version, bodySize, rows)
+	data, _ := encodeRows(t, Header{shard.ID{Collection: 1}, dimension, vectortype.Float32, 0, uint64(rowCount + 1)}, version, bodySize, rows)
 	return data
 }
 
@@ -207,9 +211,9 @@ func TestDecodeAliasesBoundedBatches(t *testing.T) {
 	file, err := Decode(data)
 	require.NoError(t, err)
 	require.Len(t, file.Batches, 3)
-	require.NotZero(t, file.Batches[0].Vectors[768])
+	require.NotZero(t, file.Batches[0].Vectors[4*768])
 	clear(data)
-	require.Zero(t, file.Batches[0].Vectors[768])
+	require.Zero(t, file.Batches[0].Vectors[4*768])
 }
 
 func TestKeyWithDamagedOffsetIsNil(t *testing.T) {
@@ -301,5 +305,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(encodeSample(f, version, 1, 0, 100))
 		f.Add(encodeSample(f, version, 2, 5, 100))
 	}
+	data, _ := encodeRows(f, Header{Dimension: 3, VectorType: vectortype.Float16, End: 2}, feature.Latest, 100, []testRow{{position: 1, vector: "123456"}, {position: 2, deleted: true}})
+	f.Add(data)
 	f.Fuzz(checkHostileSegment)
 }

@@ -99,5 +99,5 @@ func (x *index) readBatch(read ReadFunc, buffer *[]byte, entry indexEntry, lastP
 	if err := compareChecksum("value section", xxhash.Sum64(body[layout.getKeySectionSize():]), entry.ValueChecksum); err != nil {
 		return Batch{}, err
 	}
-	return decodeBatch(body, layout, x.Dimension, lastPosition, x.End)
+	return decodeBatch(body, layout, lastPosition, x.End)
 }

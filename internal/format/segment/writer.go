@@ -46,17 +46,17 @@ type Writer struct {
 // NewWriter returns a writer of one segment, in the latest format that version allows.
 // It makes several small writes per batch, so output should be buffered.
 func NewWriter(output io.Writer, header Header, version feature.Version) *Writer {
-	w := &Writer{header: header, format: selectFormat(version), keyOutput: io.Discard, targetBodySize: TargetBatchSize, lastPosition: header.Start}
+	w := &Writer{header: header, format: selectFormat(version, header.VectorType), keyOutput: io.Discard, targetBodySize: TargetBatchSize, lastPosition: header.Start}
 	if w.err = header.validate(); w.err != nil {
 		return w
 	}
 	w.output = hashingWriter{destination: output, digest: xxhash.New()}
 	w.batch = batchPool.Get().(*Batch)
-	w.batch.reset(w.format)
+	w.batch.reset(header.getBatchFormat(w.format))
 	// Growing a new batch row by row would allocate about five times its final size.
-	batchRowCount := min(header.End-header.Start, uint64(TargetBatchSize/(4*header.Dimension)+1))
-	w.batch.Vectors = slices.Grow(w.batch.Vectors, int(batchRowCount)*header.Dimension)
-	w.schema = buildArrowSchema(w.format, header.Dimension)
+	batchRowCount := min(header.End-header.Start, uint64(TargetBatchSize/header.getVectorSize()+1))
+	w.batch.Vectors = slices.Grow(w.batch.Vectors, int(batchRowCount)*header.getVectorSize())
+	w.schema = buildArrowSchema(w.format, header)
 	w.arrowWriter, w.err = ipc.NewFileWriter(&w.output, ipc.WithSchema(w.schema))
 	return w
 }
@@ -69,7 +69,7 @@ func (w *Writer) Append(position uint64, row record.Row) error {
 	if w.err != nil {
 		return w.err
 	}
-	w.batch.appendRow(position, row, w.header.Dimension)
+	w.batch.appendRow(position, row)
 	w.lastPosition = position
 	w.rowCount++
 	if w.batch.getLayout().getBodySize() >= w.targetBodySize {
@@ -82,8 +82,8 @@ func (w *Writer) validateRow(position uint64, row record.Row) error {
 	switch {
 	case position <= w.lastPosition || position > w.header.End:
 		return fmt.Errorf("position %d is outside (%d, %d]", position, w.lastPosition, w.header.End)
-	case !row.Deleted && len(row.Vector) != 4*w.header.Dimension:
-		return fmt.Errorf("position %d has %d vector bytes, expected %d", position, len(row.Vector), 4*w.header.Dimension)
+	case !row.Deleted && len(row.Vector) != w.header.getVectorSize():
+		return fmt.Errorf("position %d has %d vector bytes, expected %d", position, len(row.Vector), w.header.getVectorSize())
 	case max(len(row.Key), len(row.Attributes)) > record.MaxFieldSize:
 		return fmt.Errorf("position %d has %d key bytes and %d attribute bytes; the limit is %d",
 			position, len(row.Key), len(row.Attributes), record.MaxFieldSize)
@@ -101,12 +101,12 @@ func (w *Writer) writeBatch() error {
 	w.entries = append(w.entries, indexEntry{
 		BodyOffset: uint64(w.output.size - layout.getBodySize()),
 		RowCount:   uint32(layout.rowCount), KeyBytes: uint32(layout.keyBytes), AttributeBytes: uint32(layout.attributeBytes),
-		OmittedVectorCount: uint32(batch.RowCount() - len(batch.Vectors)/w.header.Dimension),
+		OmittedVectorCount: uint32(batch.RowCount() - batch.GetVectorCount()),
 		KeyChecksum:        hashBuffers(batch.getKeyBuffers()...),
-		ValueChecksum:      hashBuffers(arrow.GetBytes(batch.vectorOffsets), arrow.GetBytes(batch.Vectors), arrow.GetBytes(batch.attributes.offsets), batch.attributes.data),
+		ValueChecksum:      hashBuffers(arrow.GetBytes(batch.vectorOffsets), batch.Vectors, arrow.GetBytes(batch.attributes.offsets), batch.attributes.data),
 	})
 	w.writeKeySection(w.entries[len(w.entries)-1])
-	batch.reset(w.format)
+	batch.reset(batch.batchFormat)
 	return nil
 }
 

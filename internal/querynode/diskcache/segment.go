@@ -84,7 +84,7 @@ func (c *Cache) newSegmentLoad(shardID shard.ID, space vector.Space, entry manif
 
 // getMaxVectorCount is far below the row count in a segment of tombstones.
 func (l *segmentLoad) getMaxVectorCount() int64 {
-	return min(l.entry.RowCount, l.entry.Size/int64(4*l.space.Dimension))
+	return min(l.entry.RowCount, l.entry.Size/int64(l.space.GetVectorSize()))
 }
 
 func (l *segmentLoad) mapOrDownloadFile(ctx context.Context) (*replica.Segment, error) {
@@ -150,7 +150,7 @@ func (l *segmentLoad) verifySegment(data []byte) (file *segment.File, verified c
 	accessErr := accessMapping(func() {
 		verified = checkedRange{data, crc32.Checksum(data, checksumTable)}
 		if file, err = segment.Decode(data); err == nil {
-			err = file.Verify(l.shardID, l.space.Dimension, l.entry)
+			err = file.Verify(l.shardID, l.space.Dimension, l.space.Type, l.entry)
 		}
 	})
 	return file, verified, errors.Join(accessErr, err)

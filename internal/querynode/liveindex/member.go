@@ -13,13 +13,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // rowEncoder is the buffers of one goroutine.
 type rowEncoder struct {
 	encoder *ivf.Encoder
 	entry   []byte
+	values  []float32
 }
 
 // member is the entries of one shard in one generation. It has one writer at a time.
@@ -60,14 +60,14 @@ func (m *member) addRecord(firstPosition uint64, committed record.Record) {
 	position := firstPosition - 1
 	for _, row := range committed.Rows() {
 		if position++; position > lastCovered && !row.Deleted {
-			m.encodeRow(encoder, position, vector.AsFloats(row.Vector), row.Key, row.Attributes)
+			m.encodeRow(encoder, position, row.Vector, row.Key, row.Attributes)
 		}
 	}
 	m.lastCovered.Store(max(position, lastCovered))
 }
 
-func (m *member) encodeRow(encoder *rowEncoder, position uint64, values []float32, key, attributes []byte) {
-	list := encoder.encoder.EncodeRow(values, encoder.entry)
+func (m *member) encodeRow(encoder *rowEncoder, position uint64, storedVector, key, attributes []byte) {
+	list := encoder.encoder.EncodeRow(m.generation.collection.space.Type.Decode(storedVector, &encoder.values), encoder.entry)
 	m.generation.lists.Add(m.slot, &postings.Row{Position: position, List: list, Entry: encoder.entry, Key: key, Attributes: attributes})
 }
 
@@ -139,7 +139,7 @@ func (m *member) encodeStoredRows(ctx context.Context, view *replica.View, end u
 		if err := verifier.VerifyRow(row); err != nil {
 			return err
 		}
-		m.encodeRow(encoder, row.GetPosition(), row.GetVector(), row.GetKey(), row.GetAttributes())
+		m.encodeRow(encoder, row.GetPosition(), row.GetStoredVector(), row.GetKey(), row.GetAttributes())
 		m.generation.collection.metrics.reassignedRows.Inc()
 	}
 	m.lastCovered.Store(end)

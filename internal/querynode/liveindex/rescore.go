@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 const (
@@ -43,11 +41,11 @@ func (p *readaheadPolicy) recordBatch(rowCount int, duration time.Duration) {
 }
 
 // computeDistances is the collection's postings.DistanceFunc.
-func (c *Collection) computeDistances(query []float32, vectors [][]float32, distances []float32) {
+func (c *Collection) computeDistances(query []float32, vectors [][]byte, distances []float32) {
 	start := time.Now()
 	if c.readahead.shouldRequestPages() {
 		for _, values := range vectors {
-			requestPages(vector.AsBytes(values))
+			requestPages(values)
 		}
 	}
 	c.space.ComputeDistances(query, vectors, distances)

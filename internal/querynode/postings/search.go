@@ -52,7 +52,7 @@ type Result struct {
 }
 
 // DistanceFunc writes the exact distance from query to each of vectors.
-type DistanceFunc func(query []float32, vectors [][]float32, distances []float32)
+type DistanceFunc func(query []float32, vectors [][]byte, distances []float32)
 
 // Searcher holds the buffers of one search at a time.
 type Searcher struct {
@@ -63,7 +63,7 @@ type Searcher struct {
 	rescoredRowCount int
 
 	ownMatches []match
-	vectors    [][]float32
+	vectors    [][]byte
 	distances  []float32
 }
 
@@ -203,7 +203,7 @@ func (s *Searcher) rescoreMatches(matches []match) {
 	s.vectors = s.vectors[:0]
 	for index := range matches {
 		if !matches[index].isRescored {
-			s.vectors = append(s.vectors, matches[index].row.GetVector())
+			s.vectors = append(s.vectors, matches[index].row.GetStoredVector())
 		}
 	}
 	s.distances = slices.Grow(s.distances[:0], len(s.vectors))[:len(s.vectors)]

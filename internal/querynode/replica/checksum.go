@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // checksumRowCount trades 4 bytes of heap per checksum against the bytes read to verify one row (journal/cache-scrub.md).
@@ -33,10 +31,10 @@ func getVectorChecksumsSize(rowCount int) int {
 }
 
 // encodeVectorChecksums returns a checksum per vector, so that verifying a hit reads no other row's vector.
-func encodeVectorChecksums(vectors []float32, dimension int) []byte {
-	encoded := make([]byte, 0, getVectorChecksumsSize(len(vectors)/dimension))
-	for row := range slices.Chunk(vectors, dimension) {
-		encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(vector.AsBytes(row), checksumTable))
+func encodeVectorChecksums(vectors []byte, vectorSize int) []byte {
+	encoded := make([]byte, 0, getVectorChecksumsSize(len(vectors)/vectorSize))
+	for row := range slices.Chunk(vectors, vectorSize) {
+		encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(row, checksumTable))
 	}
 	return encoded[:cap(encoded)]
 }
@@ -94,14 +92,12 @@ func (p *part) prefetchRow(row int) byte {
 	if p.checksums == nil {
 		return sum
 	}
-	data := p.getVectorBytes(row)
+	data := p.block.GetStoredVector(row)
 	for offset := 0; offset < len(data); offset += vectorAlignment {
 		sum += data[offset]
 	}
 	return sum + data[len(data)-1] + p.checksums.vectorValues[row*crc32.Size] + byte(p.checksums.values[row/checksumRowCount])
 }
-
-func (p *part) getVectorBytes(row int) []byte { return vector.AsBytes(p.getVector(row)) }
 
 // VerifyPosition is VerifyRow for a position that is live in view.
 func (v *RowVerifier) VerifyPosition(view View, position uint64) error {
@@ -122,7 +118,7 @@ func (v *RowVerifier) verifyPartRow(p *part, row int, reportDamage func(error)) 
 	if p.checksums == nil {
 		return nil
 	}
-	actual := crc32.Checksum(p.getVectorBytes(row), checksumTable)
+	actual := crc32.Checksum(p.block.GetStoredVector(row), checksumTable)
 	if expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:]); actual != expected {
 		return p.reportMismatch(row, actual, expected, reportDamage)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // newSpilledReplica applies the first rowCount single-row records of m, and moves them to the spill file data.
@@ -89,7 +88,7 @@ func TestEveryDamagedByteOfASpilledRowIsDetected(t *testing.T) {
 			if new(replica.RowVerifier).VerifyPosition(view, position) == nil {
 				expected, actual := m.log.GetRow(position), view.GetRow(position)
 				require.Equal(t, slices.Concat(expected.Key, expected.Attributes, expected.Vector),
-					slices.Concat(actual.Key, actual.Attributes, vector.AsBytes(actual.Vector)), "offset %d", offset)
+					slices.Concat(actual.Key, actual.Attributes, actual.Vector), "offset %d", offset)
 				verifiedCount++
 			}
 		}

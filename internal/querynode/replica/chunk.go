@@ -35,7 +35,7 @@ type Chunk struct {
 	firstPosition  uint64
 	vectorSize     int
 	vectorsStart   int
-	vectors        []float32
+	vectors        []byte
 	codes          []byte
 	block          *vector.Block
 	attributeIndex *attributeindex.Index
@@ -53,7 +53,7 @@ type Chunk struct {
 func getChunkOffsets(space vector.Space, capacity int) (codesStart, vectorsStart, vectorsEnd int) {
 	codesStart = (capacity*slotSize + vectorAlignment - 1) &^ (vectorAlignment - 1)
 	vectorsStart = codesStart + space.GetCodeSize(capacity)
-	return codesStart, vectorsStart, vectorsStart + capacity*4*space.Dimension
+	return codesStart, vectorsStart, vectorsStart + capacity*space.GetVectorSize()
 }
 
 // getChunkCapacity returns how many rows fit in size bytes, without their keys and attributes.
@@ -71,8 +71,8 @@ func newChunk(space vector.Space, firstPosition uint64, capacity int, data []byt
 	codesStart, vectorsStart, vectorsEnd := getChunkOffsets(space, capacity)
 	c := &Chunk{
 		space: space, data: data, firstPosition: firstPosition,
-		vectorSize: 4 * space.Dimension, vectorsStart: vectorsStart, fieldsStart: len(data),
-		codes: data[codesStart:vectorsStart], vectors: vector.AsFloats(data[vectorsStart:vectorsEnd]),
+		vectorSize: space.GetVectorSize(), vectorsStart: vectorsStart, fieldsStart: len(data),
+		codes: data[codesStart:vectorsStart], vectors: data[vectorsStart:vectorsEnd],
 	}
 	c.block = vector.NewBlock(space, c.vectors, c.codes)
 	c.attributeIndex = attributeindex.New(capacity)
@@ -109,7 +109,7 @@ func (c *Chunk) hasCapacity(write *record.Row) bool {
 	if !write.Deleted {
 		vectorBytes += c.vectorSize
 	}
-	return vectorBytes <= 4*len(c.vectors) && c.vectorsStart+vectorBytes+getFieldSize(write) <= c.fieldsStart
+	return vectorBytes <= len(c.vectors) && c.vectorsStart+vectorBytes+getFieldSize(write) <= c.fieldsStart
 }
 
 // appendWrite requires hasCapacity.

@@ -33,7 +33,6 @@ type part struct {
 	// endRow is openEndRow in the last chunk if it is in memory, where it may still grow.
 	endRow         int
 	fields         rowFields
-	vectors        []float32
 	block          *vector.Block
 	attributeIndex *attributeindex.Index
 	// checksums is nil for a chunk in memory.
@@ -43,11 +42,6 @@ type part struct {
 const openEndRow = -1
 
 func (p *part) getPosition(row int) uint64 { return p.fields.getPosition(row) }
-
-func (p *part) getVector(row int) []float32 {
-	dimension := p.block.GetDimension()
-	return p.vectors[row*dimension:][:dimension:dimension]
-}
 
 // getEndRow resolves openEndRow for a view at applied.
 func (p *part) getEndRow(applied uint64) int {
@@ -90,7 +84,6 @@ func newLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) *layou
 			startRow:       startRow,
 			endRow:         c.getRowCount(),
 			fields:         c,
-			vectors:        c.vectors,
 			block:          c.block,
 			attributeIndex: c.attributeIndex,
 			checksums:      c.checksums,

@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -36,10 +37,14 @@ type model struct {
 }
 
 func newModel(dimension, keyCount int, hashMask uint64) *model {
+	return newTypedModel(vectortype.Float32, dimension, keyCount, hashMask)
+}
+
+func newTypedModel(vectorType vectortype.Type, dimension, keyCount int, hashMask uint64) *model {
 	m := &model{
-		space:            vector.Space{Dimension: dimension, Metric: vector.L2},
+		space:            vector.Space{Dimension: dimension, Metric: vector.L2, Type: vectorType},
 		keyCount:         keyCount,
-		log:              replicatest.Log{Dimension: dimension, FeatureVersion: feature.Latest},
+		log:              replicatest.Log{Dimension: dimension, VectorType: vectorType, FeatureVersion: feature.Latest},
 		manifests:        []manifest.Manifest{{}},
 		objects:          make(map[manifest.SegmentID][]byte),
 		droppedPositions: make(map[uint64]bool),
@@ -59,7 +64,7 @@ func (m *model) newInsert(keyIndex, value, attributeSize int) record.Row {
 	for index := range values {
 		values[index] = float32(value + index)
 	}
-	return record.Row{Key: formatKey(keyIndex), Vector: vector.AsBytes(values), Attributes: bytes.Repeat([]byte{byte(value)}, attributeSize)}
+	return record.Row{Key: formatKey(keyIndex), Vector: m.space.Type.AppendEncoded(nil, values), Attributes: bytes.Repeat([]byte{byte(value)}, attributeSize)}
 }
 
 func (m *model) getLatestManifest() manifest.Manifest { return m.manifests[len(m.manifests)-1] }
@@ -202,7 +207,8 @@ func TestViewsEqualReplayedLog(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		// The masks leave all, three and none of the hash bits. Set bits make probe sequences wrap around.
 		hashMask := rapid.SampledFrom([]uint64{0, ^uint64(7 << 29), ^uint64(0)}).Draw(t, "hashMask")
-		m := newModel(rapid.SampledFrom([]int{1, 3, 200}).Draw(t, "dimension"), rapid.IntRange(1, 100).Draw(t, "keyCount"), hashMask)
+		vectorType := vectortype.Type(rapid.IntRange(0, 2).Draw(t, "vectorType"))
+		m := newTypedModel(vectorType, rapid.SampledFrom([]int{1, 3, 200}).Draw(t, "dimension"), rapid.IntRange(1, 100).Draw(t, "keyCount"), hashMask)
 		m.log.FeatureVersion = rapid.SampledFrom([]feature.Version{feature.Latest, feature.Version1}).Draw(t, "featureVersion")
 		for range 3 {
 			t.Repeat(m.getActions())

@@ -82,9 +82,8 @@ func (r *Replica) Apply(firstPosition uint64, committed record.Record) error {
 	if firstPosition != r.applied+1 {
 		return fmt.Errorf("record starts at position %d, expected %d", firstPosition, r.applied+1)
 	}
-	if committed.Dimension() != r.config.Space.Dimension {
-		return fmt.Errorf("record at position %d has dimension %d, expected %d",
-			firstPosition, committed.Dimension(), r.config.Space.Dimension)
+	if err := committed.CheckVectors(r.config.Space.Dimension, r.config.Space.Type); err != nil {
+		return fmt.Errorf("record at position %d has %w", firstPosition, err)
 	}
 	for _, row := range committed.Rows() {
 		if r.activeChunk == nil || !r.activeChunk.hasCapacity(&row) {
@@ -151,7 +150,7 @@ func (r *Replica) AcquireView() View {
 		superseded:   r.superseded.snapshot(),
 		applied:      r.applied,
 		liveRowCount: r.index.keyCount,
-		dimension:    r.config.Space.Dimension,
+		space:        &r.config.Space,
 		reportDamage: r.config.ReportDamage,
 		damage:       r.damage,
 	}

@@ -22,7 +22,7 @@ func TestApplyRejectsGapRepeatAndWrongDimension(t *testing.T) {
 	require.ErrorContains(t, m.replica.Apply(1, m.log.GetRecordAfter(0)), "position 1, expected 2")
 	require.ErrorContains(t, m.replica.Apply(3, m.log.GetRecordAfter(0)), "position 3, expected 2")
 	other := record.Build(3, []record.Write{{Rows: []record.Row{{Key: formatKey(0), Deleted: true}}}})
-	require.ErrorContains(t, m.replica.Apply(2, other), "dimension 3, expected 2")
+	require.ErrorContains(t, m.replica.Apply(2, other), "dimension 3 and vector type float32, expected 2")
 	m.checkReplica(t)
 }
 
@@ -146,7 +146,7 @@ func (n *benchmarkNode) applyRow(b *testing.B) {
 	}
 	row := &n.writes[0].Rows[0]
 	row.Key = strconv.AppendInt(row.Key[:0], int64(keyIndex), 10)
-	n.buffer = record.Append(n.buffer[:0], 64, n.writes)
+	n.buffer = record.Format{Dimension: 64}.Append(n.buffer[:0], n.writes)
 	committed, err := record.Decode(n.buffer)
 	if target := n.replicas[keyIndex%len(n.replicas)]; err == nil {
 		err = target.Apply(target.Applied()+1, committed)

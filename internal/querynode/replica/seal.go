@@ -18,7 +18,7 @@ func (v View) CanWriteSeal(entry manifest.Segment) bool {
 // those of the stored object if its flush node has the same encoder and feature version,
 // so the caller must verify them.
 func (v View) WriteSeal(output io.Writer, shardID shard.ID, entry manifest.Segment, version feature.Version) error {
-	writer := segment.NewWriter(output, segment.Header{Shard: shardID, Dimension: v.dimension, Start: entry.Start, End: entry.End}, version)
+	writer := segment.NewWriter(output, segment.Header{Shard: shardID, Dimension: v.space.Dimension, VectorType: v.space.Type, Start: entry.Start, End: entry.End}, version)
 	for index, c := range v.layout.chunks {
 		lastPosition := entry.End
 		if index+1 < len(v.layout.chunks) {

@@ -26,7 +26,7 @@ func GetBatchCodeSize(space vector.Space, rowCount int) int {
 // GetSegmentCodeSize returns the number of bytes that WriteSegmentCodes writes.
 func GetSegmentCodeSize(space vector.Space, file *segment.File) (size int) {
 	for index := range file.Batches {
-		size += GetBatchCodeSize(space, len(file.Batches[index].Vectors)/space.Dimension)
+		size += GetBatchCodeSize(space, file.Batches[index].GetVectorCount())
 	}
 	return size
 }
@@ -37,7 +37,7 @@ func WriteSegmentCodes(output io.Writer, space vector.Space, file *segment.File)
 		if err := space.WriteCodes(output, file.Batches[index].Vectors); err != nil {
 			return err
 		}
-		if _, err := output.Write(encodeVectorChecksums(file.Batches[index].Vectors, space.Dimension)); err != nil {
+		if _, err := output.Write(encodeVectorChecksums(file.Batches[index].Vectors, space.GetVectorSize())); err != nil {
 			return err
 		}
 	}
@@ -52,7 +52,7 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 		batch := &file.Batches[index]
 		s.batches = append(s.batches, batch)
 		if len(batch.Vectors) > 0 {
-			codeSize := GetBatchCodeSize(space, len(batch.Vectors)/space.Dimension)
+			codeSize := GetBatchCodeSize(space, batch.GetVectorCount())
 			s.parts = append(s.parts, newSealedPart(space, batch, codes[:codeSize]))
 			codes = codes[codeSize:]
 		}
@@ -67,11 +67,10 @@ func NewSegment(space vector.Space, description manifest.Segment, file *segment.
 }
 
 func newSealedPart(space vector.Space, batch *segment.Batch, codes []byte) part {
-	rowCount := len(batch.Vectors) / space.Dimension
+	rowCount := batch.GetVectorCount()
 	rows, checksumsStart := newSealedRows(batch, rowCount), space.GetCodeSize(rowCount)
 	return part{
 		fields:         rows,
-		vectors:        batch.Vectors,
 		block:          vector.OpenBlock(space, batch.Vectors, codes[:checksumsStart]),
 		attributeIndex: attributeindex.New(rowCount),
 		checksums:      computeRowChecksums(rows, rowCount, codes[checksumsStart:]),

@@ -47,7 +47,7 @@ func SpillChunks(chunks []*Chunk, scratch *[]byte, storeData func([]byte) ([]byt
 	spilled.rowCount.Store(merged.rowCount.Load())
 	spilled.deleteCount.Store(merged.deleteCount.Load())
 	spilled.block = vector.OpenBlock(merged.space, spilled.vectors, spilled.codes)
-	spilled.checksums = computeRowChecksums(merged, merged.getRowCount(), encodeVectorChecksums(merged.vectors, merged.space.Dimension))
+	spilled.checksums = computeRowChecksums(merged, merged.getRowCount(), encodeVectorChecksums(merged.vectors, merged.vectorSize))
 	return spilled, nil
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -51,8 +52,16 @@ func (r StoredRow) GetKey() []byte { return r.part.fields.GetKey(r.row) }
 // GetAttributes returns the row's encoded attributes, without verifying them.
 func (r StoredRow) GetAttributes() []byte { return r.part.fields.GetAttributes(r.row) }
 
-// GetVector returns the row's vector, without verifying it.
-func (r StoredRow) GetVector() []float32 { return r.part.getVector(r.row) }
+// GetStoredVector returns the row's vector in the collection's vector type, without verifying it.
+func (r StoredRow) GetStoredVector() []byte { return r.part.block.GetStoredVector(r.row) }
+
+// GetVectorType returns the type of GetStoredVector.
+func (r StoredRow) GetVectorType() vectortype.Type { return r.part.block.GetVectorType() }
+
+// GetVector is GetStoredVector as float32. For a 16-bit type it allocates.
+func (r StoredRow) GetVector() []float32 {
+	return r.GetVectorType().Decode(r.GetStoredVector(), new([]float32))
+}
 
 // PrefetchFields starts to load the row's key and attributes. The result has no meaning, but keeps the loads.
 func (r StoredRow) PrefetchFields() byte { return r.part.fields.PrefetchRow(r.row) }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -14,7 +15,7 @@ type View struct {
 	superseded   positionSet
 	applied      uint64
 	liveRowCount int64
-	dimension    int
+	space        *vector.Space
 	reportDamage func(error)
 	damage       *atomic.Pointer[error]
 }
@@ -22,7 +23,8 @@ type View struct {
 // Row is the content of one insert.
 type Row struct {
 	Key, Attributes []byte
-	Vector          []float32
+	// Vector has the type that View.GetVectorType returns.
+	Vector []byte
 }
 
 // Retain allows one more Release. The view must still be valid.
@@ -42,6 +44,9 @@ func (v View) GetDamage() error {
 	return nil
 }
 
+// GetVectorType returns the type of the stored vectors.
+func (v View) GetVectorType() vectortype.Type { return v.space.Type }
+
 // LiveRowCount returns the number of keys whose latest write is an insert.
 func (v View) LiveRowCount() int64 { return v.liveRowCount }
 
@@ -55,7 +60,7 @@ func (v View) GetRow(position uint64) Row {
 }
 
 func (p *part) getRow(row int) Row {
-	return Row{Key: p.fields.GetKey(row), Attributes: p.fields.GetAttributes(row), Vector: p.getVector(row)}
+	return Row{Key: p.fields.GetKey(row), Attributes: p.fields.GetAttributes(row), Vector: p.block.GetStoredVector(row)}
 }
 
 // SourceRows gives access to the rows of one vector.Source, as of its view.

@@ -28,7 +28,7 @@ func newVisibleRows(random *rand.Rand, count int) (rows visibleRows) {
 
 func buildFullBlock(space Space, vectors []float32) *Block {
 	rowCount := len(vectors) / space.Dimension
-	block := NewBlock(space, vectors, make([]byte, space.GetCodeSize(rowCount)))
+	block := NewBlock(space, space.Type.AppendEncoded(nil, vectors), make([]byte, space.GetCodeSize(rowCount)))
 	block.Extend(rowCount)
 	return block
 }
@@ -116,7 +116,7 @@ func BenchmarkWriteCodes(b *testing.B) {
 			b.Run(fmt.Sprintf("dimension=%d/%s", dimension, name), func(b *testing.B) {
 				activateSketchKernel(b, kernel)
 				for b.Loop() {
-					require.NoError(b, space.WriteCodes(io.Discard, vectors))
+					require.NoError(b, space.WriteCodes(io.Discard, AsBytes(vectors)))
 				}
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rowCount), "ns/row")
 			})

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // codeBuffer holds the codes of at least sketchRowCount rows of any dimension.
@@ -15,10 +16,10 @@ type codeBuffer [maxTileSize]byte
 
 var codeBuffers = sync.Pool{New: func() any { return new(codeBuffer) }}
 
-// Block is a run of row-major vectors with their quantized codes.
+// Block is a run of row-major stored vectors with their quantized codes.
 type Block struct {
 	space   Space
-	storage []float32
+	storage []byte
 	// A panel is written once, when its last row or the block's last row is added, so that a search
 	// never reads memory that the writer is changing.
 	panels   []panelLine
@@ -49,22 +50,22 @@ func (s Space) getSketchesSize(rowCount int) int {
 }
 
 // WriteCodes writes the GetCodeSize bytes that OpenBlock needs for vectors.
-func (s Space) WriteCodes(writer io.Writer, vectors []float32) error {
+func (s Space) WriteCodes(writer io.Writer, vectors []byte) error {
 	if s.OmitsCodes {
 		return nil
 	}
-	if err := writeLines(writer, vectors, s.Dimension, s.getPanelsSize, s.encodePanels); err != nil || !hasSketches(len(vectors)/s.Dimension) {
+	if err := writeLines(writer, vectors, s.GetVectorSize(), s.getPanelsSize, s.encodePanels); err != nil || !hasSketches(len(vectors)/s.GetVectorSize()) {
 		return err
 	}
 	encoder := s.newSketchEncoder(s.Centers.getCenters().getLatestIndex())
-	return writeLines(writer, vectors, s.Dimension, s.getSketchesSize, encoder.encodeSketches)
+	return writeLines(writer, vectors, s.GetVectorSize(), s.getSketchesSize, encoder.encodeSketches)
 }
 
-func writeLines[Line any](writer io.Writer, vectors []float32, dimension int, getSize func(rowCount int) int, encode func([]Line, []float32)) error {
+func writeLines[Line any](writer io.Writer, vectors []byte, vectorSize int, getSize func(rowCount int) int, encode func([]Line, []byte)) error {
 	buffer := codeBuffers.Get().(*codeBuffer)
 	defer codeBuffers.Put(buffer)
-	for chunk := range slices.Chunk(vectors, len(buffer)/getSize(sketchRowCount)*sketchRowCount*dimension) {
-		codes := buffer[:getSize(len(chunk)/dimension)]
+	for chunk := range slices.Chunk(vectors, len(buffer)/getSize(sketchRowCount)*sketchRowCount*vectorSize) {
+		codes := buffer[:getSize(len(chunk)/vectorSize)]
 		clear(codes)
 		encode(cast.Slice[Line](codes), chunk)
 		if _, err := writer.Write(codes); err != nil {
@@ -76,23 +77,32 @@ func writeLines[Line any](writer io.Writer, vectors []float32, dimension int, ge
 
 // OpenBlock returns a full block over vectors and the output of WriteCodes, without copying either.
 // Scans are fastest if codes is aligned to 64 bytes.
-func OpenBlock(space Space, vectors []float32, codes []byte) *Block {
+func OpenBlock(space Space, vectors []byte, codes []byte) *Block {
 	block := NewBlock(space, vectors, codes)
-	block.quantizedRowCount, block.sketchedRowCount = block.getEncodedEnds(len(vectors)/space.Dimension, true)
+	block.quantizedRowCount, block.sketchedRowCount = block.getEncodedEnds(len(vectors)/space.GetVectorSize(), true)
 	return block
 }
 
 // NewBlock returns an empty block over storage, whose length is its capacity. One writer extends it
 // while searches read its earlier rows. codes has the GetCodeSize of the capacity, and any content.
-func NewBlock(space Space, storage []float32, codes []byte) *Block {
-	panelsSize := min(space.getPanelsSize(len(storage)/space.Dimension), space.GetCodeSize(len(storage)/space.Dimension))
+func NewBlock(space Space, storage []byte, codes []byte) *Block {
+	capacity := len(storage) / space.GetVectorSize()
+	panelsSize := min(space.getPanelsSize(capacity), space.GetCodeSize(capacity))
 	block := &Block{space: space, storage: storage, panels: cast.Slice[panelLine](codes[:panelsSize]), sketches: cast.Slice[sketchLine](codes[panelsSize:])}
-	block.finalRowCount.Store(int64(len(storage) / space.Dimension))
+	block.finalRowCount.Store(int64(capacity))
 	return block
 }
 
-// GetDimension returns the number of components of a row.
-func (b *Block) GetDimension() int { return b.space.Dimension }
+// GetVectorType returns the type of the stored vectors.
+func (b *Block) GetVectorType() vectortype.Type { return b.space.Type }
+
+// GetStoredVector returns the vector of a row.
+func (b *Block) GetStoredVector(row int) []byte { return b.getVectors(row, row+1) }
+
+func (b *Block) getVectors(startRow, endRow int) []byte {
+	size := b.space.GetVectorSize()
+	return b.storage[startRow*size : endRow*size : endRow*size]
+}
 
 // Extend makes the rows below rowCount searchable. They must not change afterwards.
 func (b *Block) Extend(rowCount int) { b.encodeRows(b.getEncodedEnds(rowCount, b.isFinal(rowCount))) }
@@ -105,7 +115,7 @@ func (b *Block) Freeze(rowCount int) {
 
 func (b *Block) encodeRows(quantizedEnd, sketchedEnd int) {
 	if start := b.quantizedRowCount; start < quantizedEnd {
-		b.space.encodePanels(b.getPanels(start), b.storage[start*b.space.Dimension:quantizedEnd*b.space.Dimension])
+		b.space.encodePanels(b.getPanels(start), b.getVectors(start, quantizedEnd))
 		b.quantizedRowCount = quantizedEnd
 	}
 	if b.sketchedRowCount < sketchedEnd {
@@ -119,7 +129,7 @@ func (b *Block) extendSketches(start, end int) {
 	if start > 0 {
 		centerIndex = int(cast.Pointer[sketchHeader](&b.sketches[0]).centerIndex)
 	}
-	b.space.newSketchEncoder(centerIndex).encodeSketches(b.getSketches(start, end), b.storage[start*b.space.Dimension:end*b.space.Dimension])
+	b.space.newSketchEncoder(centerIndex).encodeSketches(b.getSketches(start, end), b.getVectors(start, end))
 }
 
 func (b *Block) isFinal(rowCount int) bool { return int64(rowCount) == b.finalRowCount.Load() }

@@ -98,12 +98,12 @@ func TestSketchKeepsRowInTheWorstDirections(t *testing.T) {
 // requireFoundAtExactDistance searches the last row of block for each valid query, alone and in a batch.
 func requireFoundAtExactDistance(t *testing.T, block *Block, vectors ...[]float32) {
 	t.Helper()
-	space, row := block.space, len(block.storage)/block.space.Dimension-1
+	space, row := block.space, len(block.storage)/block.space.GetVectorSize()-1
 	sources := []Source{{Block: block, Start: row, End: row + 1, Rows: visibleRows{}}}
 	var queries []Query
 	for _, vector := range vectors {
 		if space.Validate(vector) == nil {
-			queries = append(queries, Query{Vector: vector, TopK: 1, MaxDistance: new(computeOracleDistance(space.Metric, vector, block.storage[row*space.Dimension:]))})
+			queries = append(queries, Query{Vector: vector, TopK: 1, MaxDistance: new(computeOracleDistance(space.Metric, vector, AsFloats(block.GetStoredVector(row))))})
 		}
 	}
 	for _, batch := range append(slices.Collect(slices.Chunk(queries, 1)), queries) {
@@ -185,7 +185,7 @@ func TestFrozenBlockEncodesRowsOfPartialPanel(t *testing.T) {
 	const capacity, rowCount = sketchRowCount - 1, 50
 	space, random := Space{Dimension: 768, Metric: Cosine}, rand.New(rand.NewPCG(1, 0))
 	vectors := generateVectors(random, space, distributions["gaussian"], nil, capacity+1)
-	block := NewBlock(space, vectors[space.Dimension:], make([]byte, space.GetCodeSize(capacity)))
+	block := NewBlock(space, AsBytes(vectors[space.Dimension:]), make([]byte, space.GetCodeSize(capacity)))
 	queries := []Query{{Vector: vectors[:space.Dimension], TopK: 1, MaxDistance: new(float32(0.1))}}
 	sources := []Source{{Block: block, End: rowCount}}
 	block.Extend(rowCount)

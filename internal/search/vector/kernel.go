@@ -1,32 +1,59 @@
 package vector
 
+import (
+	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
+)
+
 // groupSize is the number of float32 distances that a kernel computes together.
 const groupSize = 4
 
 // pairList holds the operands and results of float32 distances.
 type pairList struct {
 	space Space
-	// queries and rows are row-major vectors.
-	queries, rows []float32
-	// scatteredRows replaces rows unless it is nil.
-	scatteredRows [][]float32
-	pairs         [maxCandidateCount]candidate
-	count         int
+	// queries are row-major vectors.
+	queries []float32
+	pairs   [maxCandidateCount]candidate
+	// rows[i] is the row of pairs[i]. It aliases the stored vector if that is float32, and otherwise decodedRows.
+	rows        [maxCandidateCount][]float32
+	decodedRows []float32
+	count       int
 	// sums holds squared distances for L2, and dot products otherwise. squaredNorms are those of the rows.
 	sums, squaredNorms [maxCandidateCount]float32
 }
 
 // getVectors returns the operands of the pair at index. The last pair repeats to fill a group.
 func (l *pairList) getVectors(index int) (query, row []float32) {
-	pair, dimension := l.pairs[min(index, l.count-1)], l.space.Dimension
-	return l.queries[pair.query*dimension:][:dimension], l.getRowStart(pair.row)[:dimension]
+	index, dimension := min(index, l.count-1), l.space.Dimension
+	return l.queries[l.pairs[index].query*dimension:][:dimension], l.rows[index][:dimension]
 }
 
-func (l *pairList) getRowStart(row int) []float32 {
-	if l.scatteredRows != nil {
-		return l.scatteredRows[row]
+// loadRow sets the row of the pair at index. Decoding it first gives all vector types the same kernels and the same bits.
+func (l *pairList) loadRow(index int, stored []byte) {
+	if l.space.Type == vectortype.Float32 {
+		l.rows[index] = AsFloats(stored)[:l.space.Dimension]
+		return
 	}
-	return l.rows[row*l.space.Dimension:]
+	if size := maxCandidateCount * l.space.Dimension; len(l.decodedRows) < size {
+		l.decodedRows = make([]float32, size)
+	}
+	l.rows[index] = l.space.Type.AppendDecoded(l.decodedRows[index*l.space.Dimension:][:0], stored[:l.space.GetVectorSize()])
+}
+
+// pairLists keeps the buffers of decoded rows between searches.
+var pairLists = sync.Pool{New: func() any { return new(pairList) }}
+
+func acquirePairList(space Space, queries []float32) *pairList {
+	list := pairLists.Get().(*pairList)
+	list.space, list.queries, list.count = space, queries, 0
+	return list
+}
+
+func (l *pairList) release() {
+	l.space, l.queries = Space{}, nil
+	clear(l.rows[:])
+	pairLists.Put(l)
 }
 
 // kernel is the implementation of the inner loops for one instruction set.

@@ -37,9 +37,10 @@ func computeOracleDistance(metric Metric, query, row []float32) float32 {
 
 func searchOracle(space Space, query Query, sources []Source) []Hit {
 	hits := []Hit{}
+	var buffer []float32
 	for index, source := range sources {
 		for row := source.Start; row < source.End; row++ {
-			distance := computeOracleDistance(space.Metric, query.Vector, source.Block.storage[row*space.Dimension:][:space.Dimension])
+			distance := computeOracleDistance(space.Metric, query.Vector, space.Type.Decode(source.Block.GetStoredVector(row), &buffer))
 			if source.Rows.IsVisible(row) && (query.Accept == nil || query.Accept(index, row)) && (query.MaxDistance == nil || distance <= *query.MaxDistance) {
 				hits = append(hits, Hit{index, row, distance})
 			}
@@ -154,5 +155,6 @@ func generateVectors(random *rand.Rand, space Space, fill distribution, center [
 			vector[random.IntN(len(vector))] = 1
 		}
 	}
+	space.Type.Round(vectors)
 	return vectors
 }

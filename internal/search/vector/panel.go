@@ -34,12 +34,12 @@ func quantize(vector []float32, codes []uint32, stride int, padded *[]float32) q
 }
 
 // encodePanels fills panels from vectors, whose first row starts a panel.
-func (s Space) encodePanels(panels []panelLine, vectors []float32) {
-	lineCount := s.getPanelLineCount()
-	var padded []float32
-	for row := range len(vectors) / s.Dimension {
+func (s Space) encodePanels(panels []panelLine, vectors []byte) {
+	lineCount, vectorSize := s.getPanelLineCount(), s.GetVectorSize()
+	var decoded, padded []float32
+	for row := range len(vectors) / vectorSize {
 		panel, column := panels[row/PanelRowCount*lineCount:][:lineCount], row%PanelRowCount
-		quantized := quantize(vectors[row*s.Dimension:][:s.Dimension], cast.Slice[uint32](panel)[column:], PanelRowCount, &padded)
+		quantized := quantize(s.Type.Decode(vectors[row*vectorSize:][:vectorSize], &decoded), cast.Slice[uint32](panel)[column:], PanelRowCount, &padded)
 		scale, slack, bias := s.computeRowTerms(quantized)
 		terms := panel[lineCount-termLineCount:]
 		terms[scaleLine][column] = math.Float32bits(scale)

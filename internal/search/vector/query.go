@@ -16,7 +16,7 @@ type Source struct {
 
 // Query is one search.
 type Query struct {
-	// Vector must pass Space.Validate.
+	// Vector is a result of Space.RoundQuery.
 	Vector []float32
 	TopK   int
 	// MaxDistance, if not nil, is an inclusive bound on the distance of a hit.

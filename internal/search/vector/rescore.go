@@ -10,7 +10,7 @@ type candidate struct{ query, row int }
 
 // rescorer is a worker's state for the two float32 stages.
 type rescorer struct {
-	candidates     pairList
+	candidates     *pairList
 	estimateBypass bypass
 	hits           [maxCandidateCount]Hit
 	prefetchedRows tileMask
@@ -35,6 +35,9 @@ func (w *worker) rescoreCandidates() {
 	if pairs := w.candidates.pairs[:count]; count < maxCandidateCount || pairs[count-1].row != pairs[0].row+count-1 {
 		w.prefetchRows(pairs)
 	}
+	for index, candidate := range w.candidates.pairs[:count] {
+		w.candidates.loadRow(index, w.block.GetStoredVector(candidate.row))
+	}
 	if w.skippedStages&estimateStage == 0 && !w.estimateBypass.shouldSkip() {
 		w.discardByEstimate()
 		w.estimateBypass.recordResult(w.candidates.count < count)
@@ -45,25 +48,25 @@ func (w *worker) rescoreCandidates() {
 
 // prefetchRows touches the rows of candidates that the tile has not yet read.
 func (w *worker) prefetchRows(candidates []candidate) {
-	var buffer [maxCandidateCount][]float32
+	var buffer [maxCandidateCount][]byte
 	rows := buffer[:0]
 	for _, candidate := range candidates {
 		offset := uint(candidate.row - w.firstRow)
 		if element, bit := &w.prefetchedRows[offset/64], uint64(1)<<(offset%64); *element&bit == 0 {
-			*element, rows = *element|bit, append(rows, w.candidates.getRowStart(candidate.row)[:w.space.Dimension])
+			*element, rows = *element|bit, append(rows, w.block.GetStoredVector(candidate.row))
 		}
 	}
 	TouchSlices(rows)
 }
 
 func (w *worker) discardByEstimate() {
-	list, margin, remainingCount := &w.candidates, float32(w.space.getRoundingMargin()), 0
+	list, margin, remainingCount := w.candidates, float32(w.space.getRoundingMargin()), 0
 	activeKernel.estimateSums(list)
 	for index, candidate := range list.pairs[:list.count] {
 		collector := &w.collectors[candidate.query]
 		sum, squaredNorm := list.sums[index], list.squaredNorms[index]
 		maxError := w.space.boundTermMagnitudes(float32(collector.wideNorm), sum, squaredNorm)*margin + underflowMargin
-		list.pairs[remainingCount] = candidate
+		list.pairs[remainingCount], list.rows[remainingCount] = candidate, list.rows[index]
 		if w.space.computeDistance(collector.orderedSquaredNorm, sum, squaredNorm)-maxError <= collector.getThreshold() {
 			remainingCount++
 		}
@@ -73,7 +76,7 @@ func (w *worker) discardByEstimate() {
 
 // collectHits computes exact distances, and locks a collector once for each run of its candidates.
 func (w *worker) collectHits() {
-	activeKernel.computeSums(&w.candidates)
+	activeKernel.computeSums(w.candidates)
 	candidates, hits := w.candidates.pairs[:w.candidates.count], w.hits[:0]
 	for index, candidate := range candidates {
 		collector := &w.collectors[candidate.query]

@@ -102,6 +102,7 @@ func (s *Scanner) scanTiles(ctx context.Context, shared *scan) {
 	defer stop()
 	parallel.Workers{Count: min(cap(s.workerSlots), len(shared.tiles))}.Run(func() {
 		worker := newWorker(shared)
+		defer worker.candidates.release()
 		for scanning.Err() == nil {
 			select {
 			case s.workerSlots <- struct{}{}:

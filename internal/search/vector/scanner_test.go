@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count int) []float32) []Source {
@@ -29,7 +31,7 @@ func drawSources(t *rapid.T, random *rand.Rand, space Space, generate func(count
 			rows.keys[row], rows.hidden[row] = fmt.Appendf(nil, "%x", random.Uint64()), random.Float64() < hiddenShare
 		}
 		space.OmitsCodes = random.IntN(4) == 0
-		block, end := NewBlock(space, generate(capacity), bytes.Repeat([]byte{0xff}, space.GetCodeSize(capacity))), capacity
+		block, end := NewBlock(space, space.Type.AppendEncoded(nil, generate(capacity)), bytes.Repeat([]byte{0xff}, space.GetCodeSize(capacity))), capacity
 		if random.IntN(2) == 0 {
 			end = random.IntN(capacity + 1)
 		}
@@ -97,6 +99,7 @@ func TestSearchMatchesOracle(t *testing.T) {
 		space := Space{
 			Dimension: rapid.OneOf(rapid.IntRange(1, 130), rapid.IntRange(1, 4096), rapid.SampledFrom([]int{64, 768, 4096})).Draw(t, "dimension"),
 			Metric:    rapid.SampledFrom([]Metric{L2, Cosine, Dot}).Draw(t, "metric"),
+			Type:      rapid.SampledFrom(vectorTypes).Draw(t, "vectorType"),
 			Centers:   new(CenterTracker),
 		}
 		fill := distributions[rapid.SampledFrom(slices.Sorted(maps.Keys(distributions))).Draw(t, "distribution")]
@@ -157,6 +160,29 @@ func TestExtrapolationRarelyRepeatsScanOfShuffledRows(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, incompleteCount, 1)
+}
+
+func TestRoundQueryChecksTheRoundedVector(t *testing.T) {
+	for _, test := range []struct {
+		vectorType vectortype.Type
+		query      []float32
+		expected   string
+	}{
+		{vectortype.Float16, []float32{1, -65520}, "component 1 is -65520, which overflows float16; the largest magnitude is 65504"},
+		{vectortype.BFloat16, []float32{math.MaxFloat32, 1}, "component 0 is 3.4028235e+38, which overflows bfloat16"},
+		{vectortype.BFloat16, []float32{1e19, 1e19}, "overflows float32 distances"},
+		{vectortype.Float16, []float32{1, float32(math.NaN())}, "component 1 is NaN, expected a finite float16"},
+		{vectortype.Float16, []float32{1e-9, -2e-8}, "the largest component, 1, is -2e-08, which rounds to 0 as float16"},
+		{vectortype.BFloat16, []float32{1e-43, 0}, "rounds to 0 as bfloat16"},
+	} {
+		_, err := Space{Dimension: 2, Metric: Cosine, Type: test.vectorType}.RoundQuery(test.query)
+		require.ErrorContains(t, err, test.expected)
+	}
+	query := []float32{65519, 0.1, 1e-9}
+	rounded, err := Space{Dimension: 3, Metric: Cosine, Type: vectortype.Float16}.RoundQuery(query)
+	require.NoError(t, err)
+	require.Equal(t, []float32{65504, 0.099975586, 0}, rounded)
+	require.Equal(t, []float32{65519, 0.1, 1e-9}, query)
 }
 
 func TestValidateNamesTheCause(t *testing.T) {

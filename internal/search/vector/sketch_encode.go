@@ -38,16 +38,16 @@ func (s Space) newSketchEncoder(centerIndex int) *sketchEncoder {
 }
 
 // encodeSketches fills panels from vectors, whose first row starts a panel.
-func (e *sketchEncoder) encodeSketches(panels []sketchLine, vectors []float32) {
+func (e *sketchEncoder) encodeSketches(panels []sketchLine, vectors []byte) {
 	kernel, stepCount, levelStep, unit := activeSketchKernel, e.getSketchStepCount(), float32(e.getLevelStep()), float32(e.getDeficitUnit())
-	hasPrefix := e.getPrefixStepCount() > 0
+	hasPrefix, vectorSize := e.getPrefixStepCount() > 0, e.GetVectorSize()
 	for ; len(vectors) > 0; panels = panels[sketchHeaderLineCount+stepCount:] {
-		e.Centers.addSample(vectors[:e.Dimension])
+		e.Centers.addSample(e.loadRow(vectors[:vectorSize]))
 		header := cast.Pointer[sketchHeader](&panels[0])
 		*header = sketchHeader{sketchSummary: sketchSummary{norms: emptyNormRange, residualNorms: emptyNormRange, centerIndex: int32(e.centerIndex)}}
-		for row := range min(sketchRowCount, len(vectors)/e.Dimension) {
-			vectors = vectors[copy(cast.Slice[float32](e.residual)[:e.Dimension], vectors):]
-			clear(cast.Slice[float32](e.residual)[e.Dimension:])
+		for row := range min(sketchRowCount, len(vectors)/vectorSize) {
+			e.loadRow(vectors[:vectorSize])
+			vectors = vectors[vectorSize:]
 			norm, residualNorm := kernel.subtractCenter(e.residual, e.center)
 			scale, suffixNorm := 1/max(residualNorm, minSketchNorm), float32(0)
 			if hasPrefix {
@@ -66,6 +66,13 @@ func (e *sketchEncoder) encodeSketches(panels []sketchLine, vectors []float32) {
 			packLevels(panels[sketchHeaderLineCount:][:stepCount], column, e.levels)
 		}
 	}
+}
+
+// loadRow decodes a stored vector into residual, and returns it without the padding.
+func (e *sketchEncoder) loadRow(stored []byte) []float32 {
+	residual := cast.Slice[float32](e.residual)
+	clear(residual[e.Dimension:])
+	return e.Type.AppendDecoded(residual[:0], stored)
 }
 
 // packLevels packs eight steps at a time, so levels needs eight bytes of padding.

@@ -4,8 +4,10 @@ package vector
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // Metric selects a distance function. The values equal those of metapb.Metric.
@@ -28,10 +30,12 @@ const (
 	minCosineSquaredNorm = 1e-30
 )
 
-// Space is the dimension and metric of a collection.
+// Space is the dimension, metric and vector type of a collection.
 type Space struct {
 	Dimension int
 	Metric    Metric
+	// Type is that of the stored rows. Distances are computed from their exact float32 values.
+	Type vectortype.Type
 	// Centers is optional. Searches are fastest if they share one with all blocks of the collection.
 	Centers *CenterTracker
 	// OmitsCodes is set for blocks that store no codes or sketches. Searches of them are as exact, but slower. It has
@@ -39,14 +43,31 @@ type Space struct {
 	OmitsCodes bool
 }
 
-// Validate returns an error unless vector has a finite distance to every other valid vector.
+// GetVectorSize returns the size in bytes of a stored vector.
+func (s Space) GetVectorSize() int { return s.Type.GetSize(s.Dimension) }
+
+// RoundQuery validates query, and returns it rounded to the vector type. It does not modify query.
+func (s Space) RoundQuery(query []float32) ([]float32, error) {
+	if err := s.Validate(query); err != nil || s.Type == vectortype.Float32 {
+		return query, err
+	}
+	query = slices.Clone(query)
+	s.Type.Round(query)
+	return query, nil
+}
+
+// Validate returns an error unless vector, once rounded to the vector type, has a finite distance to every other valid vector.
 func (s Space) Validate(vector []float32) error {
 	if len(vector) != s.Dimension {
 		return fmt.Errorf("dimension is %d, expected %d", len(vector), s.Dimension)
 	}
-	squaredNorm := ComputeWideSquaredNorm(vector)
+	squaredNorm := s.computeRoundedSquaredNorm(vector)
 	if squaredNorm <= maxSquaredNorm {
 		if s.Metric == Cosine && squaredNorm < minCosineSquaredNorm {
+			if largest := vectortype.FindMaxMagnitude(vector); squaredNorm == 0 && largest > 0 {
+				index := slices.IndexFunc(vector, func(value float32) bool { return max(value, -value) == largest })
+				return fmt.Errorf("the largest component, %d, is %v, which rounds to 0 as %v; the cosine metric requires a nonzero vector", index, vector[index], s.Type)
+			}
 			return fmt.Errorf("norm is %g; the cosine metric requires a nonzero vector with a norm of at least %g",
 				math.Sqrt(squaredNorm), math.Sqrt(minCosineSquaredNorm))
 		}
@@ -54,10 +75,26 @@ func (s Space) Validate(vector []float32) error {
 	}
 	for index, value := range vector {
 		if math.IsNaN(float64(value)) || math.IsInf(float64(value), 0) {
-			return fmt.Errorf("component %d is %v, expected a finite float32", index, value)
+			return fmt.Errorf("component %d is %v, expected a finite %v", index, value, s.Type)
+		}
+		if math.IsInf(float64(s.Type.RoundValue(value)), 0) {
+			return fmt.Errorf("component %d is %v, which overflows %v; the largest magnitude is %v", index, value, s.Type, s.Type.GetMaxValue())
 		}
 	}
 	return fmt.Errorf("norm is %.4g, which overflows float32 distances; the maximum is %.4g", math.Sqrt(squaredNorm), math.Sqrt(maxSquaredNorm))
+}
+
+func (s Space) computeRoundedSquaredNorm(vector []float32) (squaredNorm float64) {
+	if s.Type == vectortype.Float32 {
+		return ComputeWideSquaredNorm(vector)
+	}
+	var buffer [256]float32
+	for chunk := range slices.Chunk(vector, len(buffer)) {
+		rounded := buffer[:copy(buffer[:], chunk)]
+		s.Type.Round(rounded)
+		squaredNorm += ComputeWideSquaredNorm(rounded)
+	}
+	return squaredNorm
 }
 
 // ComputeWideSquaredNorm sums in float64, which cannot overflow on finite input.

@@ -16,8 +16,8 @@ const octetSize = int(unsafe.Sizeof(octet{}))
 type vectorGroup struct{ first, second, third, fourth *float32 }
 
 func (l *pairList) getFirstComponents(index int) (query, row *float32) {
-	pair := &l.pairs[min(index, l.count-1)]
-	return &l.queries[pair.query*l.space.Dimension], &l.getRowStart(pair.row)[0]
+	index = min(index, l.count-1)
+	return &l.queries[l.pairs[index].query*l.space.Dimension], &l.rows[index][0]
 }
 
 func (l *pairList) getGroup(start int) (queries, rows vectorGroup) {

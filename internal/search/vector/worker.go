@@ -78,7 +78,7 @@ func newWorker(shared *scan) *worker {
 		kernelOperands: new(kernelOperands), scan: shared,
 		codeStates: make([]codeScanState, len(shared.quads)), cutoffs: make([]cachedCutoff, len(shared.collectors)),
 	}
-	w.candidates.space, w.candidates.queries = shared.space, shared.queryVectors
+	w.candidates = acquirePairList(shared.space, shared.queryVectors)
 	if activeSketchKernel != nil {
 		w.deficitUnit = shared.space.getDeficitUnit()
 		if shared.skippedStages&prefixStage == 0 {
@@ -98,7 +98,7 @@ func (w *worker) scanTile(tileIndex int) {
 	source := &w.sources[w.source]
 	w.firstRow, w.block = w.getFirstRow(), source.Block
 	w.tileMask.selectTile(w.tile)
-	w.candidates.rows, w.prefetchedRows = w.block.storage, tileMask{}
+	w.prefetchedRows = tileMask{}
 	quantizedEnd, sketchedEnd := w.block.getEncodedEnds(source.End, w.block.isFinal(source.End))
 	sketchedEnd = min(w.end, sketchedEnd)
 	w.sketches, w.unsketchedRowCount = w.block.getSketches(w.firstRow, sketchedEnd), w.end-sketchedEnd
@@ -256,7 +256,7 @@ func (w *worker) getPanels() []panelLine {
 	if len(w.tilePanels) == 0 {
 		lineCount := w.codedPanelCount * w.space.getPanelLineCount()
 		w.tilePanels = slices.Grow(w.tilePanels, lineCount)[:lineCount]
-		w.space.encodePanels(w.tilePanels, w.block.storage[w.firstRow*w.space.Dimension:w.end*w.space.Dimension])
+		w.space.encodePanels(w.tilePanels, w.block.getVectors(w.firstRow, w.end))
 	}
 	return w.tilePanels
 }

@@ -7,18 +7,26 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // Shard accesses the objects of one shard.
 type Shard struct {
-	Store     objectstore.Store
-	ID        shard.ID
-	Dimension int
+	Store      objectstore.Store
+	ID         shard.ID
+	Dimension  int
+	VectorType vectortype.Type
 	// FeatureVersion selects the format of new segments. Zero selects the first.
 	FeatureVersion feature.Version
+}
+
+// NewShard returns the shard of a collection at index, with a zero FeatureVersion.
+func NewShard(store objectstore.Store, schema *metapb.Collection, index uint32) Shard {
+	return Shard{Store: store, ID: shard.ID{Collection: schema.Id, Index: index}, Dimension: int(schema.Dimension), VectorType: vectortype.Type(schema.VectorType)}
 }
 
 // ListObjects returns the shard's segments and manifest copies.
@@ -30,7 +38,7 @@ func (s Shard) ListObjects(ctx context.Context) (manifest.Listing, error) {
 // CreateSegment stores the rows that appendRows writes, with the semantics of objectstore.Store.Create.
 func (s Shard) CreateSegment(ctx context.Context, id manifest.SegmentID, appendRows func(*segment.Writer) error) (entry manifest.Segment, err error) {
 	err = s.Store.Create(ctx, id.GetObjectKey(s.ID), func(output io.Writer) (err error) {
-		writer := segment.NewWriter(output, segment.Header{Shard: s.ID, Dimension: s.Dimension, Start: id.Start, End: id.End}, s.FeatureVersion)
+		writer := segment.NewWriter(output, segment.Header{Shard: s.ID, Dimension: s.Dimension, VectorType: s.VectorType, Start: id.Start, End: id.End}, s.FeatureVersion)
 		if err := appendRows(writer); err != nil {
 			return err
 		}
@@ -52,7 +60,7 @@ func (s Shard) OpenSegment(ctx context.Context, entry manifest.Segment) (*segmen
 		}
 		return nil, err
 	}
-	return reader, reader.Verify(s.ID, s.Dimension, entry)
+	return reader, reader.Verify(s.ID, s.Dimension, s.VectorType, entry)
 }
 
 func (s Shard) openObject(ctx context.Context, key string, size int64) (*segment.StreamReader, error) {
@@ -71,7 +79,7 @@ func (s Shard) VerifySeal(ctx context.Context, id manifest.SegmentID) (manifest.
 	reader, err := s.openObject(ctx, key, size)
 	if err == nil {
 		entry.Checksum = reader.Checksum
-		err = reader.Verify(s.ID, s.Dimension, entry)
+		err = reader.Verify(s.ID, s.Dimension, s.VectorType, entry)
 	}
 	if err == nil {
 		err = reader.VerifyFile()

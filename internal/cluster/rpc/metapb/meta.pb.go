@@ -73,6 +73,56 @@ func (Metric) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{0}
 }
 
+// A type other than float32 needs feature version 2.
+type VectorType int32
+
+const (
+	VectorType_VECTOR_TYPE_FLOAT32  VectorType = 0
+	VectorType_VECTOR_TYPE_FLOAT16  VectorType = 1
+	VectorType_VECTOR_TYPE_BFLOAT16 VectorType = 2
+)
+
+// Enum value maps for VectorType.
+var (
+	VectorType_name = map[int32]string{
+		0: "VECTOR_TYPE_FLOAT32",
+		1: "VECTOR_TYPE_FLOAT16",
+		2: "VECTOR_TYPE_BFLOAT16",
+	}
+	VectorType_value = map[string]int32{
+		"VECTOR_TYPE_FLOAT32":  0,
+		"VECTOR_TYPE_FLOAT16":  1,
+		"VECTOR_TYPE_BFLOAT16": 2,
+	}
+)
+
+func (x VectorType) Enum() *VectorType {
+	p := new(VectorType)
+	*p = x
+	return p
+}
+
+func (x VectorType) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (VectorType) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_rpc_metapb_meta_proto_enumTypes[1].Descriptor()
+}
+
+func (VectorType) Type() protoreflect.EnumType {
+	return &file_internal_cluster_rpc_metapb_meta_proto_enumTypes[1]
+}
+
+func (x VectorType) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use VectorType.Descriptor instead.
+func (VectorType) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{1}
+}
+
 // Cluster is created by bootstrap. metastore compares encoded values, so it can have no further field.
 type Cluster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -263,7 +313,8 @@ type Collection struct {
 	ShardCount     uint32 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	SealIntervalNs int64  `protobuf:"varint,6,opt,name=seal_interval_ns,json=sealIntervalNs,proto3" json:"seal_interval_ns,omitempty"`
 	// Shard s is replicated by Raft group s % log_group_count.
-	LogGroupCount uint32 `protobuf:"varint,7,opt,name=log_group_count,json=logGroupCount,proto3" json:"log_group_count,omitempty"`
+	LogGroupCount uint32     `protobuf:"varint,7,opt,name=log_group_count,json=logGroupCount,proto3" json:"log_group_count,omitempty"`
+	VectorType    VectorType `protobuf:"varint,12,opt,name=vector_type,json=vectorType,proto3,enum=veclog.meta.VectorType" json:"vector_type,omitempty"`
 	// The log of shard s starts after initial_positions[s]. It is empty unless the collection was
 	// recovered, in which case sealed segments hold the earlier positions.
 	InitialPositions []uint64 `protobuf:"varint,15,rep,packed,name=initial_positions,json=initialPositions,proto3" json:"initial_positions,omitempty"`
@@ -348,6 +399,13 @@ func (x *Collection) GetLogGroupCount() uint32 {
 		return x.LogGroupCount
 	}
 	return 0
+}
+
+func (x *Collection) GetVectorType() VectorType {
+	if x != nil {
+		return x.VectorType
+	}
+	return VectorType_VECTOR_TYPE_FLOAT32
 }
 
 func (x *Collection) GetInitialPositions() []uint64 {
@@ -822,7 +880,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\x12'\n" +
 	"\x0ffeature_version\x18\b \x01(\rR\x0efeatureVersion\x12-\n" +
 	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\x12,\n" +
-	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\"\x9b\x02\n" +
+	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\"\xd5\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -832,7 +890,9 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
 	"shardCount\x12(\n" +
 	"\x10seal_interval_ns\x18\x06 \x01(\x03R\x0esealIntervalNs\x12&\n" +
-	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x12+\n" +
+	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x128\n" +
+	"\vvector_type\x18\f \x01(\x0e2\x17.veclog.meta.VectorTypeR\n" +
+	"vectorType\x12+\n" +
 	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\"\xa5\x01\n" +
 	"\tPlacement\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.veclog.meta.GroupPlacementR\x06groups\x123\n" +
@@ -870,7 +930,12 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\tMETRIC_L2\x10\x01\x12\x11\n" +
 	"\rMETRIC_COSINE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"METRIC_DOT\x10\x03B@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
+	"METRIC_DOT\x10\x03*X\n" +
+	"\n" +
+	"VectorType\x12\x17\n" +
+	"\x13VECTOR_TYPE_FLOAT32\x10\x00\x12\x17\n" +
+	"\x13VECTOR_TYPE_FLOAT16\x10\x01\x12\x18\n" +
+	"\x14VECTOR_TYPE_BFLOAT16\x10\x02B@Z>github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_metapb_meta_proto_rawDescOnce sync.Once
@@ -884,35 +949,37 @@ func file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_meta_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_cluster_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_rpc_metapb_meta_proto_goTypes = []any{
 	(Metric)(0),                 // 0: veclog.meta.Metric
-	(*Cluster)(nil),             // 1: veclog.meta.Cluster
-	(*Node)(nil),                // 2: veclog.meta.Node
-	(*Collection)(nil),          // 3: veclog.meta.Collection
-	(*Placement)(nil),           // 4: veclog.meta.Placement
-	(*Mirrors)(nil),             // 5: veclog.meta.Mirrors
-	(*MirrorGroup)(nil),         // 6: veclog.meta.MirrorGroup
-	(*GroupPlacement)(nil),      // 7: veclog.meta.GroupPlacement
-	(*ShardPlacement)(nil),      // 8: veclog.meta.ShardPlacement
-	(*Move)(nil),                // 9: veclog.meta.Move
-	(*RecordedCheckpoints)(nil), // 10: veclog.meta.RecordedCheckpoints
-	(*RestoreState)(nil),        // 11: veclog.meta.RestoreState
+	(VectorType)(0),             // 1: veclog.meta.VectorType
+	(*Cluster)(nil),             // 2: veclog.meta.Cluster
+	(*Node)(nil),                // 3: veclog.meta.Node
+	(*Collection)(nil),          // 4: veclog.meta.Collection
+	(*Placement)(nil),           // 5: veclog.meta.Placement
+	(*Mirrors)(nil),             // 6: veclog.meta.Mirrors
+	(*MirrorGroup)(nil),         // 7: veclog.meta.MirrorGroup
+	(*GroupPlacement)(nil),      // 8: veclog.meta.GroupPlacement
+	(*ShardPlacement)(nil),      // 9: veclog.meta.ShardPlacement
+	(*Move)(nil),                // 10: veclog.meta.Move
+	(*RecordedCheckpoints)(nil), // 11: veclog.meta.RecordedCheckpoints
+	(*RestoreState)(nil),        // 12: veclog.meta.RestoreState
 }
 var file_internal_cluster_rpc_metapb_meta_proto_depIdxs = []int32{
-	0, // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
-	7, // 1: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
-	8, // 2: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
-	5, // 3: veclog.meta.Placement.mirrors:type_name -> veclog.meta.Mirrors
-	6, // 4: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
-	9, // 5: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
-	9, // 6: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
+	1,  // 1: veclog.meta.Collection.vector_type:type_name -> veclog.meta.VectorType
+	8,  // 2: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
+	9,  // 3: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
+	6,  // 4: veclog.meta.Placement.mirrors:type_name -> veclog.meta.Mirrors
+	7,  // 5: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
+	10, // 6: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
+	10, // 7: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_meta_proto_init() }
@@ -925,7 +992,7 @@ func file_internal_cluster_rpc_metapb_meta_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_meta_proto_rawDesc), len(file_internal_cluster_rpc_metapb_meta_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,

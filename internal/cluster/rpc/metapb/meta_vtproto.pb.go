@@ -77,6 +77,7 @@ func (m *Collection) CloneVT() *Collection {
 	r.ShardCount = m.ShardCount
 	r.SealIntervalNs = m.SealIntervalNs
 	r.LogGroupCount = m.LogGroupCount
+	r.VectorType = m.VectorType
 	if rhs := m.InitialPositions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -374,6 +375,9 @@ func (this *Collection) EqualVT(that *Collection) bool {
 		return false
 	}
 	if this.LogGroupCount != that.LogGroupCount {
+		return false
+	}
+	if this.VectorType != that.VectorType {
 		return false
 	}
 	if len(this.InitialPositions) != len(that.InitialPositions) {
@@ -849,6 +853,11 @@ func (m *Collection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.VectorType != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VectorType))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.LogGroupCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogGroupCount))
@@ -1419,6 +1428,9 @@ func (m *Collection) SizeVT() (n int) {
 	}
 	if m.LogGroupCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogGroupCount))
+	}
+	if m.VectorType != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VectorType))
 	}
 	if len(m.InitialPositions) > 0 {
 		l = 0
@@ -2171,6 +2183,25 @@ func (m *Collection) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VectorType", wireType)
+			}
+			m.VectorType = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VectorType |= VectorType(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3884,6 +3915,25 @@ func (m *Collection) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VectorType", wireType)
+			}
+			m.VectorType = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VectorType |= VectorType(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -662,10 +662,13 @@ func (x *GetRequest) GetOmitVectors() bool {
 }
 
 type Row struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Vector        []float32              `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
-	Attributes    []byte                 `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Set for a float32 collection.
+	Vector     []float32 `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	Attributes []byte    `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// The stored bytes of a 16-bit vector.
+	PackedVector  []byte `protobuf:"bytes,4,opt,name=packed_vector,json=packedVector,proto3" json:"packed_vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +720,13 @@ func (x *Row) GetVector() []float32 {
 func (x *Row) GetAttributes() []byte {
 	if x != nil {
 		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Row) GetPackedVector() []byte {
+	if x != nil {
+		return x.PackedVector
 	}
 	return nil
 }
@@ -1724,13 +1734,14 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"GetRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12!\n" +
-	"\fomit_vectors\x18\x03 \x01(\bR\vomitVectors\"O\n" +
+	"\fomit_vectors\x18\x03 \x01(\bR\vomitVectors\"t\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fR\n" +
-	"attributes\"h\n" +
+	"attributes\x12#\n" +
+	"\rpacked_vector\x18\x04 \x01(\fR\fpackedVector\"h\n" +
 	"\vGetResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04rows\x18\x02 \x03(\v2\x11.veclog.query.RowR\x04rows\"J\n" +

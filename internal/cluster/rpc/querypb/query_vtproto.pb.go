@@ -284,6 +284,11 @@ func (m *Row) CloneVT() *Row {
 		copy(tmpBytes, rhs)
 		r.Attributes = tmpBytes
 	}
+	if rhs := m.PackedVector; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PackedVector = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -979,6 +984,9 @@ func (this *Row) EqualVT(that *Row) bool {
 		}
 	}
 	if string(this.Attributes) != string(that.Attributes) {
+		return false
+	}
+	if string(this.PackedVector) != string(that.PackedVector) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2137,6 +2145,13 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PackedVector) > 0 {
+		i -= len(m.PackedVector)
+		copy(dAtA[i:], m.PackedVector)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PackedVector)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Attributes) > 0 {
 		i -= len(m.Attributes)
 		copy(dAtA[i:], m.Attributes)
@@ -3293,6 +3308,10 @@ func (m *Row) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Vector)*4)) + len(m.Vector)*4
 	}
 	l = len(m.Attributes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PackedVector)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5351,6 +5370,40 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 			m.Attributes = append(m.Attributes[:0], dAtA[iNdEx:postIndex]...)
 			if m.Attributes == nil {
 				m.Attributes = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedVector", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackedVector = append(m.PackedVector[:0], dAtA[iNdEx:postIndex]...)
+			if m.PackedVector == nil {
+				m.PackedVector = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -9133,6 +9186,37 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Attributes = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedVector", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackedVector = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

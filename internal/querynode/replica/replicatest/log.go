@@ -9,14 +9,15 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // Log is the whole committed log of one shard.
 type Log struct {
-	ShardID   shard.ID
-	Dimension int
+	ShardID    shard.ID
+	Dimension  int
+	VectorType vectortype.Type
 	// FeatureVersion selects the format of EncodeSegment.
 	FeatureVersion feature.Version
 	// rows[i] has position i+1.
@@ -31,7 +32,7 @@ func (l *Log) Head() uint64 { return uint64(len(l.rows)) }
 
 // Append commits rows as one record.
 func (l *Log) Append(rows ...record.Row) {
-	l.records = append(l.records, record.Build(l.Dimension, []record.Write{{Rows: rows}}))
+	l.records = append(l.records, record.Format{Dimension: l.Dimension, VectorType: l.VectorType}.Build([]record.Write{{Rows: rows}}))
 	l.recordStarts = append(l.recordStarts, l.Head())
 	l.rows = append(l.rows, rows...)
 }
@@ -102,7 +103,7 @@ func (l *Log) CheckView(view replica.View) error {
 func (l *Log) checkRow(actual replica.Row, position uint64) error {
 	expected := l.GetRow(position)
 	if !bytes.Equal(actual.Key, expected.Key) || !bytes.Equal(actual.Attributes, expected.Attributes) ||
-		!bytes.Equal(vector.AsBytes(actual.Vector), expected.Vector) {
+		!bytes.Equal(actual.Vector, expected.Vector) {
 		return fmt.Errorf("row at position %d is %v, expected %v", position, actual, expected)
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 // A nil isStored selects every row.
 func (l *Log) EncodeSegment(id manifest.SegmentID, isStored func(position uint64) bool) (manifest.Segment, []byte, error) {
 	var buffer bytes.Buffer
-	writer := segment.NewWriter(&buffer, segment.Header{Shard: l.ShardID, Dimension: l.Dimension, Start: id.Start, End: id.End}, l.FeatureVersion)
+	writer := segment.NewWriter(&buffer, segment.Header{Shard: l.ShardID, Dimension: l.Dimension, VectorType: l.VectorType, Start: id.Start, End: id.End}, l.FeatureVersion)
 	for position := id.Start + 1; position <= id.End; position++ {
 		if isStored == nil || isStored(position) {
 			if err := writer.Append(position, l.GetRow(position)); err != nil {
@@ -67,7 +67,7 @@ func (s *SegmentSet) addSegment(entry manifest.Segment, data []byte) error {
 	buffer, free := s.Allocator.Copy(data)
 	file, err := segment.Decode(buffer)
 	if err == nil {
-		err = file.Verify(s.ShardID, s.Space.Dimension, entry)
+		err = file.Verify(s.ShardID, s.Space.Dimension, s.Space.Type, entry)
 	}
 	var codes *bytes.Buffer
 	if err == nil {

@@ -1,0 +1,11 @@
+//go:build !(goexperiment.simd && amd64 && !go1.27)
+
+package vectortype
+
+func detectInstructionSet() instructionSet { return portable }
+
+func findMaxMagnitudeSIMD([]float32) (maxBits uint32, count int) { return 0, 0 }
+
+func (Type) encodeHalvesSIMD([]uint16, []float32) int { return 0 }
+
+func (Type) decodeHalvesSIMD([]float32, []uint16) int { return 0 }
