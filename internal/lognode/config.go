@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
@@ -81,11 +82,11 @@ func (c *Config) resolve(memoryLimit node.ByteSize) error {
 	if c.WorkerCount < 1 {
 		return fmt.Errorf("workers is %d, expected at least 1", c.WorkerCount)
 	}
-	if c.FailureTimeout < tickInterval {
-		return fmt.Errorf("failure-timeout is %s, expected at least %s", c.FailureTimeout, tickInterval)
+	if c.FailureTimeout < group.TickInterval {
+		return fmt.Errorf("failure-timeout is %s, expected at least %s", c.FailureTimeout, group.TickInterval)
 	}
-	if c.CommitInterval < 0 || c.CommitInterval > tickInterval/4 {
-		return fmt.Errorf("wal-commit-interval is %s, expected 0 to %s", c.CommitInterval, tickInterval/4)
+	if c.CommitInterval < 0 || c.CommitInterval > group.TickInterval/4 {
+		return fmt.Errorf("wal-commit-interval is %s, expected 0 to %s", c.CommitInterval, group.TickInterval/4)
 	}
 	if c.MaxQueryLag <= 0 {
 		return fmt.Errorf("max-query-lag is %s, expected a positive duration", c.MaxQueryLag)

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
@@ -27,25 +27,21 @@ func (n *logNode) openVerifiedStore(ctx context.Context) error {
 		return err
 	}
 	// The registration can itself cause a placement, which no earlier disk has seen.
-	placedIDs := slices.Sorted(maps.Keys(n.runtime.Catalog.Snapshot().Placements))
+	check := &diskcheck.Check{PlacedIDs: slices.Sorted(maps.Keys(n.runtime.Catalog.Snapshot().Placements))}
 	if err := n.runtime.ServeUnready(); err != nil {
 		return err
 	}
-	registered, syncCounter, err := n.runtime.Meta.GetLogDisk(ctx, n.name)
-	if err == nil && registered != nil {
-		err = n.checkDisk(ctx, registered, syncCounter)
+	if check.Registered, check.SyncCounter, err = n.runtime.Meta.GetLogDisk(ctx, n.name); err == nil {
+		err = n.checkDisk(ctx, check)
 	}
-	if errors.Is(err, errOldDisk) {
-		// A peer may be the only witness, so no copy of the registered disk can be trusted later.
-		if n.store.GetIdentity().StoreID == registered.StoreId {
-			syncCounter = math.MaxUint64
-		}
+	if errors.Is(err, diskcheck.ErrOldDisk) {
+		check.RejectStore(n.store.GetIdentity())
 		err = n.replaceStore(err)
 	}
 	if err != nil {
 		return err
 	}
-	return n.registerDisk(ctx, registered, syncCounter, placedIDs)
+	return n.registerDisk(ctx, check)
 }
 
 func (n *logNode) openStore() error {
@@ -67,7 +63,7 @@ func (n *logNode) openStore() error {
 	if stored, expected := store.GetIdentity().ClusterID, n.runtime.Catalog.Snapshot().ClusterID; stored != "" && stored != expected {
 		return fmt.Errorf("directory %s belongs to cluster %s, but the meta nodes serve cluster %s", directory, stored, expected)
 	}
-	if err := n.state.load(store.GetMetadata(), n.name); err != nil {
+	if err := n.syncCounters.Load(store.GetMetadata(), n.name); err != nil {
 		return fmt.Errorf("directory %s: %w", directory, err)
 	}
 	return nil

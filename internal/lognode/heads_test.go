@@ -8,6 +8,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
 func (c *testCluster) isConfirmed(versions logclient.HeadVersions) bool {
@@ -67,7 +68,7 @@ func TestIdleGroupsSendFewMessagesAndStillFailOver(t *testing.T) {
 		if count := c.getMetric(c.nodes[0], "veclog_log_sent_messages_total"); count != messageCount {
 			messageCount, changeTime = count, time.Now()
 		}
-		return time.Since(changeTime) > 2*ticksPerSlowTick*tickInterval
+		return time.Since(changeTime) > 2*group.MaintenanceInterval
 	})
 	c.killNode(c.findLeader(collection, 0))
 	for shardIndex := range uint32(groupCount) {

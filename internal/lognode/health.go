@@ -13,7 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/health/sensor"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
@@ -33,7 +33,7 @@ func (n *logNode) registerHealthChecks() {
 		return result
 	}
 	n.runtime.AddReadinessCheck(func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, health.HungDiskDuration+tickInterval)
+		ctx, cancel := context.WithTimeout(ctx, health.HungDiskDuration+group.TickInterval)
 		defer cancel()
 		if duration := time.Duration(measureDisk(ctx, readinessProbeInterval).DurationNs); duration >= health.HungDiskDuration {
 			return fmt.Errorf("a disk write has taken %s", duration.Round(time.Millisecond))
@@ -51,8 +51,9 @@ func (n *logNode) registerHealthChecks() {
 
 // checkQuorums fails once a replica has had no leader for longer than an election takes, as on a node that is cut off.
 func (n *logNode) checkQuorums(ctx context.Context) error {
-	leaderless, err := collectFromGroups(ctx, n, func(g *group) (struct{}, bool) {
-		return struct{}{}, g.lacksLeader() && !g.isCatchingUp() && !g.collection.frozen.Load()
+	leaderless, err := collectFromGroups(ctx, n, func(g *group.Group) (struct{}, bool) {
+		replica := group.GetStatus(g)
+		return struct{}{}, replica.LacksLeader && !replica.IsCatchingUp && !replica.IsFrozen
 	})
 	if len(leaderless) > 0 {
 		return node.ErrNoQuorum
@@ -80,81 +81,32 @@ func (n *logNode) writeProbeFile() error {
 
 func (n *logNode) listUnavailablePeers() (names []string) {
 	for name := range n.runtime.Catalog.Snapshot().LiveNodes {
-		if p := n.findPeer(name); p != nil && !p.isAvailable() {
+		if p := n.host.Peers.Find(name); p != nil && !p.IsAvailable() {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
-// ledGroupReport describes a group as of a commit index that its followers are expected to reach.
-type ledGroupReport struct {
-	*nodepb.LogGroupHealth
-	group         *group
-	expectedIndex uint64
-	awaitsVoter   bool
-}
-
 // inspectLedGroups gives the followers until ctx ends to sync the entries that are committed at the call.
 func (n *logNode) inspectLedGroups(ctx context.Context) (groups []*nodepb.LogGroupHealth) {
-	var latest []ledGroupReport
+	var latest []group.HealthReport
 	for isComplete := false; !isComplete; {
-		expectedIndexes := map[*group]uint64{}
+		expectedIndexes := map[*group.Group]uint64{}
 		for _, report := range latest {
-			expectedIndexes[report.group] = report.expectedIndex
+			expectedIndexes[report.Group] = report.ExpectedIndex
 		}
-		reports, err := collectFromGroups(ctx, n, func(g *group) (ledGroupReport, bool) {
-			if !g.isServing() {
-				return ledGroupReport{}, false
-			}
-			if expectedIndex, exists := expectedIndexes[g]; exists {
-				return g.describeHealth(expectedIndex), true
-			}
-			return g.describeHealth(g.commitIndex), true
+		reports, err := collectFromGroups(ctx, n, func(g *group.Group) (group.HealthReport, bool) {
+			return group.ReportHealth(g, expectedIndexes[g])
 		})
 		if err != nil {
 			break
 		}
 		latest = reports
-		isComplete = !slices.ContainsFunc(reports, func(report ledGroupReport) bool { return report.awaitsVoter }) || wait.Sleep(ctx, syncPollInterval) != nil
+		isComplete = !slices.ContainsFunc(reports, func(report group.HealthReport) bool { return report.AwaitsVoter }) || wait.Sleep(ctx, syncPollInterval) != nil
 	}
 	for _, report := range latest {
 		groups = append(groups, report.LogGroupHealth)
 	}
 	return groups
-}
-
-func (g *group) describeHealth(expectedIndex uint64) ledGroupReport {
-	report := ledGroupReport{LogGroupHealth: &nodepb.LogGroupHealth{CollectionId: g.id.Collection}, group: g, expectedIndex: expectedIndex}
-	for _, member := range g.listMembers(expectedIndex) {
-		switch {
-		case member.Learner || member.lost || !member.available:
-		case member.caughtUp:
-			report.SyncedNodes = append(report.SyncedNodes, member.Node)
-		default:
-			report.awaitsVoter = true
-		}
-	}
-	for _, s := range g.shards {
-		report.Shards = append(report.Shards, &nodepb.LogShardHealth{
-			Shard: s.id.Index, CheckpointAgeNs: int64(s.stall.GetAge(time.Now())), IsCheckpointOverdue: s.stall.IsStalled(),
-			InsertRefusal: g.node.admission.predictRefusal(g, s),
-		})
-	}
-	return report
-}
-
-// predictRefusal returns the message with which the shard would refuse an insert like the last one that it refused,
-// or "". A full queue is left out: it empties within milliseconds.
-func (a *admissionControl) predictRefusal(g *group, s *shardLog) string {
-	switch verdict := a.checkSize(g, s, s.refusedSize); {
-	case verdict.indexRefusal != nil:
-		return verdict.indexRefusal.message
-	case verdict.insertReason != admission.Admitted && verdict.insertReason != admission.Queue:
-		return a.refusals[verdict.insertReason].message
-	case !a.insertLimits.AdmitsRetryEntry(verdict.retryEntries):
-		return a.refusals[admission.RetryEntries].message
-	default:
-		return ""
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
 func disableRetention(config *Config) { config.RetentionTime = 0 }
@@ -195,7 +196,7 @@ func TestPacedReplayReachesTheHeadDuringWrites(t *testing.T) {
 	for range 100 {
 		appendKey(func(key string) logclient.Write { return newLargeWrite(0, key) })
 	}
-	time.Sleep(minReplayLag)
+	time.Sleep(group.MinReplayLag)
 	appendSmallWrite := func() { appendKey(func(key string) logclient.Write { return newWrite(0, key) }) }
 	appendSmallWrite()
 	collector := c.subscribe(collection, 0, 0)

@@ -1,70 +1,49 @@
 // Package lognode implements the log role: it replicates the shard logs with Raft, assigns positions,
 // deduplicates retries, and serves subscriptions and confirmed heads. docs/log.md describes the design.
+//
+// The protocols are in the subpackages, above all group. This package runs them with real I/O.
 package lognode
 
 import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/relay"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/peer"
 )
 
-// logNode is the state that the workers, peers and RPC handlers of one process share.
+// logNode runs a group.Host in a process: it supplies the goroutines, timers, connections and files.
 type logNode struct {
 	name      string
 	config    *Config
 	runtime   *node.Runtime
 	logger    *slog.Logger
-	workers   []*worker
+	host      *group.Host
 	scheduler *scheduler
-	startTime time.Time
 
-	// started is closed once the disk is verified. The next four fields do not change afterwards.
-	started   chan struct{}
-	store     *logstore.Store
-	disk      *metapb.LogDisk
-	metrics   metrics
-	admission *admissionControl
-
-	// stopping is set when the node begins to hand over.
-	stopping atomic.Bool
-	// slowDiskUntil is the uptime until which the disk counts as slow.
-	slowDiskUntil atomic.Int64
-	// catchingUpUntil is the uptime until which the node counts as receiving a backlog.
-	catchingUpUntil atomic.Int64
-	// allGroupsActiveUntil is the uptime until which no group counts as idle.
-	allGroupsActiveUntil atomic.Int64
-	// unopened holds the stored replicas whose collection the catalog has not listed; absence deletes
-	// nothing. Only applyCatalog uses it after the start.
-	unopened map[logstore.GroupID]*logstore.Group
+	// started is closed once the disk is verified. The next two fields do not change afterwards.
+	started chan struct{}
+	store   *logstore.Store
+	disk    *metapb.LogDisk
 
 	// ctx ends when the node stops serving. abort ends it with the error that Run returns.
 	ctx   context.Context
 	abort context.CancelCauseFunc
 
-	catalog        atomic.Pointer[catalogView]
-	state          nodeState
-	checkpoints    checkpointTable
-	leaderWatchers leaderWatchers
-	leaderLoad     leaderLoad
-	usage          nodeUsage
-	quarantines    quarantineCache
-	replayPacer    admission.ReplayPacer
-
-	peersMutex sync.Mutex
-	peers      map[string]*peer
+	syncCounters diskcheck.Counters
+	quarantines  quarantineCache
 }
 
 // Run serves the log role until ctx ends or the disk fails.
@@ -89,35 +68,37 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 }
 
 func newLogNode(runtime *node.Runtime, config *Config) *logNode {
-	n := &logNode{
-		name:           runtime.Name,
-		config:         config,
-		runtime:        runtime,
-		logger:         runtime.Logger,
-		scheduler:      newScheduler(config.WorkerCount),
-		startTime:      time.Now(),
-		started:        make(chan struct{}),
-		unopened:       map[logstore.GroupID]*logstore.Group{},
-		checkpoints:    checkpointTable{checkpoints: map[shard.ID]uint64{}},
-		leaderWatchers: leaderWatchers{terms: map[wait.Signal]map[logstore.GroupID]uint64{}},
-		peers:          map[string]*peer{},
-	}
+	n := &logNode{name: runtime.Name, config: config, runtime: runtime, logger: runtime.Logger, started: make(chan struct{})}
 	n.ctx, n.abort = context.WithCancelCause(context.Background())
-	n.catalog.Store(&catalogView{collections: map[uint64]*collection{}})
-	for index := range config.WorkerCount {
-		n.workers = append(n.workers, newWorker(n, index))
-	}
+	n.host = group.NewHost(group.Config{
+		Name: n.name, WorkerCount: config.WorkerCount, Seed: rand.Uint64(), Logger: n.logger,
+		CommitNoticeDelay: config.CommitNoticeDelay, RetentionBytes: int64(config.RetentionSize), RetentionTime: config.RetentionTime,
+	}, environment{n})
+	n.scheduler = newScheduler(n.host)
 	return n
 }
 
+// environment implements group.Environment.
+type environment struct{ node *logNode }
+
+func (environment) Now() time.Time                           { return time.Now() }
+func (environment) AfterFunc(delay time.Duration, f func())  { time.AfterFunc(delay, f) }
+func (e environment) QueueTask(w *group.Worker, task func()) { e.node.scheduler.queueTask(w, task) }
+func (e environment) StartRounds()                           { e.node.scheduler.wakeHelper(false) }
+func (e environment) Abort(cause error)                      { e.node.abort(cause) }
+
+func (e environment) Connect(p *group.Peer) group.Link {
+	n := e.node
+	getSyncCounter := func() *peerpb.SyncCounter { return diskcheck.GetOwnCounter(n.store) }
+	return peer.Connect(n.ctx, peer.Config{Runtime: n.runtime, FailureTimeout: n.config.FailureTimeout, GetSyncCounter: getSyncCounter}, p)
+}
+
 func (n *logNode) serve(ctx context.Context) error {
-	n.admission = newAdmissionControl(n)
-	n.metrics = registerMetrics(n)
-	for _, storage := range n.store.ListGroups() {
-		n.unopened[storage.ID()] = storage
-	}
+	limits := n.config.buildAdmissionLimits(n.store.GetUsage().CapacityBytes)
+	n.host.Start(n.store, n.disk, limits, group.NewMetrics(n.runtime.Metrics))
+	registerGauges(n)
 	snapshot := n.runtime.Catalog.Snapshot()
-	n.applyCatalog(snapshot)
+	n.host.Catalog.Apply(snapshot)
 	close(n.started)
 	n.registerHealthChecks()
 
@@ -125,22 +106,41 @@ func (n *logNode) serve(ctx context.Context) error {
 	defer tasks.Wait()
 	defer n.abort(nil)
 	tasks.Go(func() { n.scheduler.run(n.ctx) })
-	tasks.Go(func() { n.runPeriodically(tickInterval, n.tickWorkers) })
-	tasks.Go(func() { n.runPeriodically(tickInterval, n.sampleLeaderLoad) })
+	tasks.Go(func() { n.runPeriodically(group.TickInterval, n.tickHost) })
 	tasks.Go(func() { n.followCatalog(snapshot) })
-	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.observeManifest) })
+	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.host.Catalog.ObserveManifest) })
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })
 	tasks.Go(func() { n.runPeriodically(pressureCheckInterval, n.relieveLogPressure) })
 	tasks.Go(n.publishSyncCounters)
 	tasks.Go(n.reportReadiness)
 	select {
 	case <-ctx.Done():
-		n.handOver()
+		n.transferAllLeaderships()
 		return nil
 	case <-n.store.Failed():
 		return n.store.Err()
 	case <-n.ctx.Done():
 		return context.Cause(n.ctx)
+	}
+}
+
+func (n *logNode) tickHost() {
+	n.scheduler.wakeHelper(true)
+	n.host.Tick()
+}
+
+// followCatalog applies every catalog snapshot after the given one.
+func (n *logNode) followCatalog(snapshot *metastore.Snapshot) {
+	for {
+		select {
+		case <-snapshot.Changed():
+		case <-n.ctx.Done():
+			return
+		}
+		snapshot = n.runtime.Catalog.Snapshot()
+		if hasDropped := n.host.Catalog.Apply(snapshot); hasDropped {
+			n.quarantines.replicas.Store(nil)
+		}
 	}
 }
 
@@ -169,35 +169,25 @@ func (n *logNode) runPeriodically(interval time.Duration, task func()) {
 	}
 }
 
-// getUptime is a monotonic time that fits in an atomic integer.
-func (n *logNode) getUptime() time.Duration { return time.Since(n.startTime) }
-
-func (n *logNode) getWorker(id logstore.GroupID) *worker {
-	return n.workers[(id.Collection+uint64(id.Index))%uint64(len(n.workers))]
-}
-
-// postToGroups runs task for every open replica, on the replica's worker.
-func (n *logNode) postToGroups(task func(*group)) {
-	for _, w := range n.workers {
-		w.post(func() {
-			for _, g := range w.groups {
-				task(g)
-			}
-		})
+func (n *logNode) connectPeer(name string) (peerpb.PeerClient, error) {
+	connection, err := n.runtime.Connect(name)
+	if err != nil {
+		return nil, err
 	}
+	return peerpb.NewPeerClient(connection), nil
 }
 
 // collectFromGroups runs inspect for every open replica, on the replica's worker, and returns the values
 // that it reports as included.
-func collectFromGroups[T any](ctx context.Context, n *logNode, inspect func(*group) (value T, included bool)) ([]T, error) {
+func collectFromGroups[T any](ctx context.Context, n *logNode, inspect func(*group.Group) (value T, included bool)) ([]T, error) {
 	if err := n.waitUntilStarted(ctx); err != nil {
 		return nil, err
 	}
-	results := make(chan []T, len(n.workers))
-	for _, w := range n.workers {
-		w.post(func() {
+	results := make(chan []T, len(n.host.Workers))
+	for _, w := range n.host.Workers {
+		w.Post(func() {
 			var values []T
-			for _, g := range w.groups {
+			for g := range w.ListGroups() {
 				if value, included := inspect(g); included {
 					values = append(values, value)
 				}
@@ -206,7 +196,7 @@ func collectFromGroups[T any](ctx context.Context, n *logNode, inspect func(*gro
 		})
 	}
 	var values []T
-	for range n.workers {
+	for range n.host.Workers {
 		select {
 		case result := <-results:
 			values = append(values, result...)

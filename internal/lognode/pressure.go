@@ -9,58 +9,26 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
 // A group's log is pinned from the oldest unsealed row of any of its shards, so a cold shard with a long seal
 // interval pins all that a busy shard writes. Each replica therefore requests seals when its own node runs short.
 const (
-	pressureCheckInterval = ticksPerSlowTick * tickInterval
+	pressureCheckInterval = group.MaintenanceInterval
 	// sealRequestTimeout only ends the wait. A flush node keeps the request.
 	sealRequestTimeout = time.Second
 )
 
-// pinnedGroup lists the shards that pin a group's log, with their heads.
-type pinnedGroup struct {
-	group     *group
-	size      admission.LogSize
-	shards    []uint32
-	positions []uint64
-}
-
-func (u *nodeUsage) addPinnedLog(added, removed admission.LogSize) {
-	if added != removed {
-		u.pinnedBytes.Add(added.Bytes - removed.Bytes)
-		u.pinnedEntryCount.Add(added.EntryCount - removed.EntryCount)
-	}
-}
-
-func (g *group) setPinnedLog(lastFlushed *mark) {
-	pinned := admission.LogSize{Bytes: g.appliedBytes - lastFlushed.appliedBytes, EntryCount: int64(g.appliedIndex - lastFlushed.index)}
-	g.node.usage.addPinnedLog(pinned, g.pinned)
-	g.pinned = pinned
-}
-
-func (n *logNode) getPinnedLimit() admission.LogSize {
-	return n.admission.insertLimits.GetPinnedLimit(n.usage.walBytes.Load(), n.usage.freeDiskBytes.Load())
-}
-
 // relieveLogPressure seals the groups that pin the most, until the others pin half of the limit.
 func (n *logNode) relieveLogPressure() {
-	limit := n.getPinnedLimit()
+	limit := n.host.GetPinnedLimit()
 	// The node's total only avoids the visit to every group. Maintenance can lower it before the workers answer.
-	total := admission.LogSize{Bytes: n.usage.pinnedBytes.Load(), EntryCount: n.usage.pinnedEntryCount.Load()}
+	total := admission.LogSize{Bytes: n.host.Usage.PinnedBytes.Load(), EntryCount: n.host.Usage.PinnedEntryCount.Load()}
 	if total.GetFraction(limit) < 1 {
 		return
 	}
-	groups, err := collectFromGroups(n.ctx, n, func(g *group) (pinnedGroup, bool) {
-		pinned := pinnedGroup{group: g, size: g.pinned}
-		for _, s := range g.shards {
-			if s.checkpoint < s.head && !g.collection.frozen.Load() {
-				pinned.shards, pinned.positions = append(pinned.shards, s.id.Index), append(pinned.positions, s.head)
-			}
-		}
-		return pinned, g.pinned != admission.LogSize{}
-	})
+	groups, err := collectFromGroups(n.ctx, n, group.DescribePinnedLog)
 	if err == nil {
 		n.requestSeals(selectGroupsToSeal(groups, limit))
 	}
@@ -68,13 +36,15 @@ func (n *logNode) relieveLogPressure() {
 
 // selectGroupsToSeal returns no group if groups together pin less than limit. Otherwise it returns those that
 // pin the most, until the rest pin at most half of limit. It reorders groups.
-func selectGroupsToSeal(groups []pinnedGroup, limit admission.LogSize) []pinnedGroup {
-	slices.SortFunc(groups, func(a, b pinnedGroup) int { return cmp.Compare(a.size.GetFraction(limit), b.size.GetFraction(limit)) })
+func selectGroupsToSeal(groups []group.PinnedLog, limit admission.LogSize) []group.PinnedLog {
+	slices.SortFunc(groups, func(a, b group.PinnedLog) int {
+		return cmp.Compare(a.Size.GetFraction(limit), b.Size.GetFraction(limit))
+	})
 	var total admission.LogSize
 	unsealedCount := 0
 	for _, pinned := range groups {
-		total.Bytes += pinned.size.Bytes
-		total.EntryCount += pinned.size.EntryCount
+		total.Bytes += pinned.Size.Bytes
+		total.EntryCount += pinned.Size.EntryCount
 		if total.GetFraction(limit) <= 0.5 {
 			unsealedCount++
 		}
@@ -86,21 +56,20 @@ func selectGroupsToSeal(groups []pinnedGroup, limit admission.LogSize) []pinnedG
 }
 
 // requestSeals ignores failures, because the next check repeats the requests.
-func (n *logNode) requestSeals(groups []pinnedGroup) {
+func (n *logNode) requestSeals(groups []group.PinnedLog) {
 	type destination struct {
 		node         string
 		collectionID uint64
 	}
 	requests := map[destination]*flushpb.SealRequest{}
 	for _, pinned := range groups {
-		placements := pinned.group.collection.placement.Load().Shards
-		for index, shardIndex := range pinned.shards {
-			key := destination{placements[shardIndex].FlushNode, pinned.group.id.Collection}
+		for index, shardIndex := range pinned.Shards {
+			key := destination{pinned.FlushNodes[index], pinned.CollectionID}
 			if requests[key] == nil {
 				requests[key] = &flushpb.SealRequest{CollectionId: key.collectionID}
 			}
 			request := requests[key]
-			request.Shards, request.Positions = append(request.Shards, shardIndex), append(request.Positions, pinned.positions[index])
+			request.Shards, request.Positions = append(request.Shards, shardIndex), append(request.Positions, pinned.Positions[index])
 		}
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, sealRequestTimeout)
@@ -108,7 +77,7 @@ func (n *logNode) requestSeals(groups []pinnedGroup) {
 	var calls sync.WaitGroup
 	for key, request := range requests {
 		if connection, err := n.runtime.Connect(key.node); err == nil {
-			n.metrics.pressureSeals.Add(float64(len(request.Shards)))
+			n.host.GetMetrics().PressureSeals.Add(float64(len(request.Shards)))
 			calls.Go(func() { _, _ = flushpb.NewFlushClient(connection).Seal(ctx, request) })
 		}
 	}

@@ -15,6 +15,8 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
 )
 
@@ -50,7 +52,7 @@ func quarantineWAL(dataDirectory string, now time.Time) (path string, err error)
 }
 
 // quarantinedReplicas maps the name of each readable quarantined WAL to its replicas.
-type quarantinedReplicas map[string]map[logstore.GroupID]logstore.SalvagedGroup
+type quarantinedReplicas map[string]map[shard.GroupID]logstore.SalvagedGroup
 
 // quarantineCache holds the quarantinedReplicas from a recovery's first request until a collection is dropped.
 type quarantineCache struct {
@@ -96,7 +98,7 @@ func (s *peerServer) DescribeQuarantines(_ context.Context, request *peerpb.Desc
 			}
 			description := &peerpb.ReplicaDescription{Group: id.Index, Quarantine: name}
 			if err := describeSalvagedGroup(description, replica, request); err != nil {
-				return nil, status.Errorf(codes.Unavailable, "read group %s of %s: %v", formatGroupID(id), name, err)
+				return nil, status.Errorf(codes.Unavailable, "read group %s of %s: %v", id, name, err)
 			}
 			response.Replicas = append(response.Replicas, description)
 		}
@@ -110,7 +112,7 @@ func describeSalvagedGroup(description *peerpb.ReplicaDescription, replica logst
 	if err != nil {
 		return err
 	}
-	state, err := decodeState(snapshot.Data)
+	state, err := group.DecodeState(snapshot.Data)
 	if err != nil {
 		return err
 	}
@@ -120,13 +122,13 @@ func describeSalvagedGroup(description *peerpb.ReplicaDescription, replica logst
 		committed[slot], last[slot] = shardState.Position, shardState.Position
 	}
 	description.AppliedPositions, description.LastPositions = committed, last
-	return replica.VisitEntries(decodeBeforeVisit(func(entry *raftpb.Entry, records []positionedRecord) error {
+	return replica.VisitEntries(logentry.DecodeBeforeVisit(func(entry *raftpb.Entry, records []logentry.Record) error {
 		description.LastIndex, description.LastTerm = entry.GetIndex(), entry.GetTerm()
 		isCommitted := entry.GetIndex() <= replica.GetCommitIndex()
 		for _, r := range records {
-			slot := r.shardIndex / request.LogGroupCount
-			if r.firstPosition == last[slot]+1 || isCommitted && r.firstPosition <= request.Checkpoints[r.shardIndex]+1 {
-				if last[slot] = r.getLastPosition(); isCommitted {
+			slot := r.ShardIndex / request.LogGroupCount
+			if r.FirstPosition == last[slot]+1 || isCommitted && r.FirstPosition <= request.Checkpoints[r.ShardIndex]+1 {
+				if last[slot] = r.GetLastPosition(); isCommitted {
 					committed[slot] = last[slot]
 				}
 			}
@@ -135,15 +137,15 @@ func describeSalvagedGroup(description *peerpb.ReplicaDescription, replica logst
 	}))
 }
 
-func (n *logNode) visitQuarantinedEntries(request *peerpb.ReadFrozenLogRequest, visit entryVisitor) error {
+func (n *logNode) visitQuarantinedEntries(request *peerpb.ReadFrozenLogRequest, visit logentry.Visitor) error {
 	quarantines, err := n.loadQuarantines()
 	if err != nil {
 		return err
 	}
-	if c := n.getCollection(request.CollectionId); c != nil {
-		id := logstore.GroupID{Collection: request.CollectionId, Index: shard.GetLogGroup(request.Shard, c.schema.LogGroupCount)}
+	if c := n.host.Catalog.GetCollection(request.CollectionId); c != nil {
+		id := shard.GroupID{Collection: request.CollectionId, Index: shard.GetLogGroup(request.Shard, c.GetSchema().LogGroupCount)}
 		if replica, exists := quarantines[request.Quarantine][id]; exists {
-			return replica.VisitEntries(decodeBeforeVisit(visit))
+			return replica.VisitEntries(logentry.DecodeBeforeVisit(visit))
 		}
 	}
 	return status.Errorf(codes.FailedPrecondition, "%q of node %s holds no replica of shard %d", request.Quarantine, n.name, request.Shard)

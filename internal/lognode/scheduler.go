@@ -5,6 +5,10 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
 // maxRoundCost is the expected work at which a round takes no further worker. Below it, one goroutine is
@@ -14,6 +18,9 @@ const maxRoundCost = 500 * time.Microsecond
 // scheduler runs the workers that have tasks on as few goroutines as the load allows. A worker is in at most
 // one round at a time, and its output is flushed before its next round.
 type scheduler struct {
+	host *group.Host
+	// workers is parallel to host.Workers.
+	workers []*worker
 	// grants passes the right to run rounds to a helper goroutine. It has capacity for one per worker.
 	grants  chan struct{}
 	outputs sync.Pool
@@ -30,8 +37,29 @@ type scheduler struct {
 	stopped       bool
 }
 
-func newScheduler(workerCount int) *scheduler {
-	return &scheduler{grants: make(chan struct{}, workerCount), outputs: sync.Pool{New: func() any { return newRoundOutput() }}}
+// worker is the task queue of a group.Worker.
+type worker struct {
+	*group.Worker
+	submittedBytes *semaphore.Weighted
+
+	// scheduler.mutex guards the scheduling fields.
+	tasks []func()
+	// isScheduled is set while the worker is ready or in a round.
+	isScheduled bool
+	// cost is the moving average of lastDuration.
+	cost time.Duration
+
+	// The remaining fields belong to the goroutine that runs the worker's round.
+	runningTasks []func()
+	lastDuration time.Duration
+}
+
+func newScheduler(host *group.Host) *scheduler {
+	s := &scheduler{host: host, grants: make(chan struct{}, len(host.Workers)), outputs: sync.Pool{New: func() any { return &group.Output{} }}}
+	for _, w := range host.Workers {
+		s.workers = append(s.workers, &worker{Worker: w, submittedBytes: semaphore.NewWeighted(maxSubmittedBytes)})
+	}
+	return s
 }
 
 // run serves the grants until ctx ends. No round runs after it has returned.
@@ -53,7 +81,8 @@ func (s *scheduler) run(ctx context.Context) {
 }
 
 // queueTask must be followed by a call of wakeHelper or runOnCaller.
-func (s *scheduler) queueTask(w *worker, task func()) {
+func (s *scheduler) queueTask(target *group.Worker, task func()) {
+	w := s.workers[target.GetIndex()]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	w.tasks = append(w.tasks, task)
@@ -104,17 +133,18 @@ func (s *scheduler) isHeavilyLoaded() bool {
 
 // runRound runs some ready workers, and reports whether the caller's right to run rounds continues.
 func (s *scheduler) runRound() bool {
-	output := s.outputs.Get().(*roundOutput)
+	output := s.outputs.Get().(*group.Output)
 	defer s.outputs.Put(output)
 	workers := s.takeReady(make([]*worker, 0, 8))
 	s.wakeHelper(false)
 	now := time.Now()
 	for _, w := range workers {
-		now = w.runRound(now, output)
+		w.RunRound(now, w.runningTasks, output)
+		clear(w.runningTasks)
+		w.runningTasks, w.lastDuration = w.runningTasks[:0], time.Since(now)
+		now = now.Add(w.lastDuration)
 	}
-	if len(workers) > 0 {
-		output.flush(workers[0].node)
-	}
+	output.Flush(s.host)
 	return s.finishRound(workers)
 }
 

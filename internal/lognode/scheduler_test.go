@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 )
 
 func startTestWorkers(t *testing.T, count int) *logNode {
-	n := &logNode{scheduler: newScheduler(count)}
-	for index := range count {
-		n.workers = append(n.workers, newWorker(n, index))
-	}
+	n := newLogNode(&node.Runtime{}, &Config{WorkerCount: count})
 	var running sync.WaitGroup
 	running.Go(func() { n.scheduler.run(t.Context()) })
 	t.Cleanup(running.Wait)
@@ -29,9 +28,9 @@ func TestSchedulerRunsEveryTaskInOrder(t *testing.T) {
 	pending.Add(workerCount * senderCount * taskCount)
 	for sender := range senderCount {
 		go func() {
-			tasks := newDispatcher(n.workers, func(task *func()) { (*task)() })
+			tasks := newDispatcher(n.scheduler, func(task *func()) { (*task)() })
 			for sequence := range taskCount {
-				for index, w := range n.workers {
+				for index, w := range n.host.Workers {
 					task := func() {
 						sequences[index][sender] = append(sequences[index][sender], sequence)
 						if sequence%50 == 0 {
@@ -40,7 +39,7 @@ func TestSchedulerRunsEveryTaskInOrder(t *testing.T) {
 						pending.Done()
 					}
 					if sender%2 == 0 {
-						w.post(task)
+						w.Post(task)
 					} else {
 						tasks.add(w, task, 0)
 					}
@@ -63,12 +62,12 @@ func TestSchedulerRunsEveryTaskInOrder(t *testing.T) {
 func TestForcedWakeupBypassesBlockedRound(t *testing.T) {
 	n := startTestWorkers(t, 2)
 	blocked, released := make(chan struct{}), make(chan struct{})
-	n.workers[0].post(func() {
+	n.host.Workers[0].Post(func() {
 		close(blocked)
 		<-released
 	})
 	<-blocked
-	n.workers[1].post(func() { close(released) })
+	n.host.Workers[1].Post(func() { close(released) })
 	n.scheduler.wakeHelper(true)
 	<-released
 }

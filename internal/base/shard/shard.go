@@ -19,6 +19,14 @@ func (id ID) String() string {
 	return fmt.Sprintf("%s/%d", FormatCollectionID(id.Collection), id.Index)
 }
 
+// GroupID identifies one Raft group of one collection's log.
+type GroupID struct {
+	Collection uint64
+	Index      uint32
+}
+
+func (id GroupID) String() string { return ID(id).String() }
+
 // FormatCollectionID returns the form of a collection ID used in the API, object names and metadata keys.
 func FormatCollectionID(collectionID uint64) string {
 	return fmt.Sprintf("%016x", collectionID)

@@ -19,6 +19,19 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	}
 }
 
+// Repeat calls run until ctx ends. Between two calls it waits for the delay that run has returned, or until it
+// receives from interrupt, which may be nil.
+func Repeat(ctx context.Context, run func() (delay time.Duration, interrupt <-chan struct{})) {
+	for ctx.Err() == nil {
+		delay, interrupt := run()
+		select {
+		case <-time.After(delay):
+		case <-interrupt:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Signal wakes one goroutine. Notifications that it has not yet received coalesce.
 type Signal chan struct{}
 

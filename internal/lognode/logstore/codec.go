@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
@@ -38,7 +39,7 @@ type walRecord struct {
 	key         uint64
 	hardState   HardState
 	index, term uint64
-	groupID     GroupID
+	groupID     shard.GroupID
 	replicaID   uint64
 	// body is an entry's type and data, or an encoded pb.Snapshot.
 	body wal.Span
@@ -101,7 +102,7 @@ func (d *recordDecoder) decodeRecord() (walRecord, error) {
 	case kindTruncate, kindReset:
 		record.index, record.term = d.decodeInteger(), d.decodeInteger()
 		collection, groupIndex := d.decodeInteger(), d.decodeInteger()
-		record.groupID = GroupID{Collection: collection, Index: uint32(groupIndex)}
+		record.groupID = shard.GroupID{Collection: collection, Index: uint32(groupIndex)}
 		record.replicaID, record.body = d.decodeInteger(), d.decodeBody()
 		d.isMalformed = d.isMalformed || groupIndex > math.MaxUint32
 	case kindDelete:

@@ -10,19 +10,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
 // entryOverhead bounds what protobuf adds to an entry's body, so Entries never exceeds its maxSize.
 const entryOverhead = 32
-
-// GroupID names a Raft group.
-type GroupID struct {
-	Collection uint64
-	Index      uint32
-}
-
-func (id GroupID) String() string { return fmt.Sprintf("%d/%d", id.Collection, id.Index) }
 
 // HardState is pb.HardState as a comparable value.
 type HardState struct {
@@ -34,7 +27,7 @@ type HardState struct {
 type Group struct {
 	store     *Store
 	key       uint64
-	id        GroupID
+	id        shard.GroupID
 	replicaID uint64
 	liveBytes atomic.Int64
 
@@ -59,7 +52,7 @@ type Group struct {
 var _ raft.Storage = (*Group)(nil)
 
 // ID returns the name of the Raft group.
-func (g *Group) ID() GroupID { return g.id }
+func (g *Group) ID() shard.GroupID { return g.id }
 
 // ReplicaID returns this replica's Raft node ID.
 func (g *Group) ReplicaID() uint64 { return g.replicaID }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
 )
 
@@ -29,7 +30,7 @@ type modelGroup struct {
 	Entries                              []modelEntry
 }
 
-type modelState map[GroupID]modelGroup
+type modelState map[shard.GroupID]modelGroup
 
 func readState(t *testing.T, store *Store) modelState {
 	state := modelState{}
@@ -58,7 +59,7 @@ func readState(t *testing.T, store *Store) modelState {
 type modelDriver struct {
 	random *rand.Rand
 	store  *Store
-	groups map[GroupID]*Group
+	groups map[shard.GroupID]*Group
 	// history holds the state after each operation. Recovery must yield one of history[durableIndex:].
 	history      []modelState
 	durableIndex atomic.Int64
@@ -71,7 +72,7 @@ func (d *modelDriver) generateData() string {
 func (d *modelDriver) runOperation() error {
 	state := maps.Clone(d.history[len(d.history)-1])
 	// Low indexes are busy, and high ones are idle for long enough to be copied forward.
-	id := GroupID{Collection: 7, Index: uint32(d.random.IntN(1 + d.random.IntN(1+d.random.IntN(6))))}
+	id := shard.GroupID{Collection: 7, Index: uint32(d.random.IntN(1 + d.random.IntN(1+d.random.IntN(6))))}
 	model, exists := state[id]
 	var err error
 	switch choice := d.random.IntN(100); {
@@ -168,7 +169,7 @@ func TestRecoveryAfterPowerLossMatchesModel(t *testing.T) {
 			if !slices.ContainsFunc(candidates, func(candidate modelState) bool { return reflect.DeepEqual(candidate, state) }) {
 				require.Equal(t, candidates[0], state, "seed %d: the recovered state is neither the acknowledged nor a later one", seed)
 			}
-			driver := &modelDriver{random: random, store: store, groups: map[GroupID]*Group{}, history: []modelState{state}}
+			driver := &modelDriver{random: random, store: store, groups: map[shard.GroupID]*Group{}, history: []modelState{state}}
 			fileSystem.LosePowerAfter(random.IntN(300))
 			driver.runUntilPowerLoss(t)
 			copiedBytes += store.GetUsage().CopiedBytes

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
@@ -25,13 +26,13 @@ type salvageReplay struct {
 }
 
 // Salvage reads the groups of the WAL in directory without modifying it. It omits a group whose snapshot is lost.
-func Salvage(directory string) (map[GroupID]SalvagedGroup, error) {
+func Salvage(directory string) (map[shard.GroupID]SalvagedGroup, error) {
 	replay := salvageReplay{store: &Store{groupsByKey: map[uint64]*Group{}, liveBytesByFile: map[uint32]int64{}, isRecovering: true}}
 	log, err := wal.Salvage(directory, replay.applyPayload, func() { replay.unconfirmed = maps.Clone(replay.store.groupsByKey) })
 	if err != nil {
 		return nil, err
 	}
-	groups := map[GroupID]SalvagedGroup{}
+	groups := map[shard.GroupID]SalvagedGroup{}
 	// If a deletion is lost, the later of a group's two replicas has the higher key.
 	for _, key := range slices.Sorted(maps.Keys(replay.store.groupsByKey)) {
 		if group := replay.store.groupsByKey[key]; key != metadataKey && group.snapshot.body.File != 0 {

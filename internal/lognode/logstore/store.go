@@ -18,6 +18,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
@@ -52,7 +53,7 @@ type Usage struct {
 
 // Store holds a node's Raft group replicas. Its methods may be called concurrently.
 type Store struct {
-	log       *wal.Log
+	log       Log
 	reclaimer sync.WaitGroup
 
 	liveBytes, entryCount, copiedBytes atomic.Int64
@@ -66,7 +67,7 @@ type Store struct {
 	// membershipMutex orders the records of CreateGroup and DeleteGroup as it orders their changes
 	// to groupsByID. It is acquired before mutex, and never by the writer goroutine.
 	membershipMutex sync.Mutex
-	groupsByID      map[GroupID]*Group
+	groupsByID      map[shard.GroupID]*Group
 
 	mutex sync.Mutex
 	// groupsByKey also holds the groups whose deletion is queued but not durable.
@@ -77,27 +78,55 @@ type Store struct {
 	isRecovering    bool
 }
 
-// Open initializes config.Directory, or recovers the groups in it.
-func Open(config Config) (*Store, error) {
-	startTime := time.Now()
-	s := &Store{groupsByID: map[GroupID]*Group{}, groupsByKey: map[uint64]*Group{}, liveBytesByFile: map[uint32]int64{}, isRecovering: true}
+// Log is the write-ahead log under a Store. *wal.Log implements it and describes the methods.
+type Log interface {
+	Append(maxSize int, encode func(buffer []byte) []byte, done func(error))
+	AppendExclusive(maxSize int, encode func(buffer []byte) []byte) error
+	ReleaseFiles(firstFile uint32) error
+	Sync() error
+	Prefetch(count int, getSpan func(index int) wal.Span)
+	Read(span wal.Span) ([]byte, error)
+	GetIdentity() Identity
+	SetClusterID(clusterID string) error
+	GetUsage() wal.Usage
+	Fail(err error)
+	Failed() <-chan struct{}
+	Err() error
+	Close() error
+}
+
+// Recover returns the Store whose records openLog replays. Unlike Open, it starts no goroutine and reclaims no space.
+func Recover(openLog func(wal.ApplyFunc) (Log, error)) (*Store, error) {
+	s := &Store{groupsByID: map[shard.GroupID]*Group{}, groupsByKey: map[uint64]*Group{}, liveBytesByFile: map[uint32]int64{}, isRecovering: true}
 	s.metadataGroup = &Group{store: s, key: metadataKey}
 	s.groupsByKey[metadataKey] = s.metadataGroup
 	var err error
-	s.log, err = wal.Open(wal.Config{
-		Directory:      config.Directory,
-		FileSystem:     config.FileSystem,
-		FileSize:       config.FileSize,
-		CacheBytes:     config.CacheBytes,
-		BufferedWrites: config.BufferedWrites,
-		CommitInterval: config.CommitInterval,
-		Faults:         config.Faults,
-	}, s.applyPayload)
+	s.log, err = openLog(s.applyPayload)
 	if err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(s.finishRecovery(), s.loadMetadata()); err != nil {
 		return nil, errors.Join(err, s.log.Close())
+	}
+	return s, nil
+}
+
+// Open initializes config.Directory, or recovers the groups in it.
+func Open(config Config) (*Store, error) {
+	startTime := time.Now()
+	s, err := Recover(func(apply wal.ApplyFunc) (Log, error) {
+		return wal.Open(wal.Config{
+			Directory:      config.Directory,
+			FileSystem:     config.FileSystem,
+			FileSize:       config.FileSize,
+			CacheBytes:     config.CacheBytes,
+			BufferedWrites: config.BufferedWrites,
+			CommitInterval: config.CommitInterval,
+			Faults:         config.Faults,
+		}, apply)
+	})
+	if err != nil {
+		return nil, err
 	}
 	syncCounter := s.GetIdentity().SyncCounter
 	if config.Logger != nil {
@@ -120,7 +149,7 @@ func (s *Store) ListGroups() []*Group {
 // CreateGroup adds a replica whose log starts after initial, or is empty if initial is nil. The
 // group is usable at once, and is durable before any later append completes. It atomically replaces
 // an existing replica of the same group, as if by DeleteGroup.
-func (s *Store) CreateGroup(id GroupID, replicaID uint64, initial *pb.Snapshot) (*Group, error) {
+func (s *Store) CreateGroup(id shard.GroupID, replicaID uint64, initial *pb.Snapshot) (*Group, error) {
 	s.membershipMutex.Lock()
 	defer s.membershipMutex.Unlock()
 	if err := s.Err(); err != nil {

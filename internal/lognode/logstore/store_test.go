@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
 )
@@ -33,7 +34,7 @@ func openStore(t testing.TB, config Config) *Store {
 }
 
 func createGroup(t testing.TB, store *Store, index int) *Group {
-	group, err := store.CreateGroup(GroupID{Collection: 1, Index: uint32(index)}, 1, nil)
+	group, err := store.CreateGroup(shard.GroupID{Collection: 1, Index: uint32(index)}, 1, nil)
 	require.NoError(t, err)
 	return group
 }
@@ -53,7 +54,7 @@ func appendAndWait(t *testing.T, group *Group, entries ...*pb.Entry) {
 
 func TestStorageContract(t *testing.T) {
 	store := openStore(t, Config{FileSystem: crashfs.New()})
-	group, err := store.CreateGroup(GroupID{}, 9, newSnapshot(10, 2, "state"))
+	group, err := store.CreateGroup(shard.GroupID{}, 9, newSnapshot(10, 2, "state"))
 	require.NoError(t, err)
 	hardState, confState, err := group.InitialState()
 	require.NoError(t, err)

@@ -24,10 +24,10 @@ const (
 	scoreThreshold  = time.Second
 	// maxSampleScore keeps a single pause from reaching scoreThreshold.
 	maxSampleScore = 300 * time.Millisecond
-	// stepInterval is the slow time after a release at which more groups are released.
+	// stepInterval is the slow time after a transfer at which more groups are transferred.
 	stepInterval = 700 * time.Millisecond
 
-	// Released groups return after a delay, which grows each time that the node proves slow again.
+	// Transferred groups return after a delay, which grows each time that the node proves slow again.
 	minReturnDelay    = 10 * time.Second
 	maxReturnDelay    = 10 * time.Minute
 	returnDelayFactor = 3
@@ -57,14 +57,14 @@ type Detector struct {
 	samples        [windowSampleCount]Load
 	lastSampleTime time.Duration
 	score          time.Duration
-	// stepCount is the number of releases since score was last 0.
+	// stepCount is the number of transfer steps since score was last 0.
 	stepCount               int
 	returnDelay, returnTime time.Duration
 }
 
 // AddSample records the node's load since the previous call, and returns how many of its
-// ledGroupCount leaderships it should release now.
-func (d *Detector) AddSample(now time.Duration, sample Load, peers []Load, ledGroupCount int) (releaseCount int) {
+// ledGroupCount leaderships it should transfer now.
+func (d *Detector) AddSample(now time.Duration, sample Load, peers []Load, ledGroupCount int) (transferCount int) {
 	copy(d.samples[:], d.samples[1:])
 	d.samples[windowSampleCount-1] = sample
 	elapsed := min(now-d.lastSampleTime, maxSampleScore)

@@ -26,7 +26,7 @@ type simulationResult struct {
 	groupCounts []int
 }
 
-// simulateHour runs three nodes. A released group goes to a much faster node, and returns when its node allows it.
+// simulateHour runs three nodes. A transferred group goes to a much faster node, and returns when its node allows it.
 func simulateHour(seed uint64, getLatency latencyModel) simulationResult {
 	random, detectors := rand.New(rand.NewPCG(seed, 0)), make([]Detector, 3)
 	result := simulationResult{groupCounts: slices.Repeat([]int{groupsPerNode}, len(detectors))}

@@ -1,6 +1,10 @@
 package codec
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
 
 // minReferencedSize is the payload size below which a copy is cheaper than a separate buffer.
 const minReferencedSize = 1 << 10
@@ -41,4 +45,9 @@ func (m *PayloadMessage) MarshalBuffers() ([][]byte, error) {
 		buffers = append(buffers, copied)
 	}
 	return buffers, nil
+}
+
+// FindFieldNumber returns the value of PayloadMessage.Field for the field of message with the given name.
+func FindFieldNumber(message proto.Message, name protoreflect.Name) protowire.Number {
+	return message.ProtoReflect().Descriptor().Fields().ByName(name).Number()
 }

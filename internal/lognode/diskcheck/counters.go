@@ -1,0 +1,87 @@
+package diskcheck
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"sync"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+)
+
+const nodeStateFormatVersion = 1
+
+// Counters holds the peers' sync counters, as the metadata of the node's WAL. A change
+// becomes durable with the WAL's next write.
+type Counters struct {
+	mutex sync.Mutex
+	// The SyncCounter values in stored are immutable.
+	stored *peerpb.NodeState
+	store  *logstore.Store
+}
+
+// Load reads the metadata of a store, and verifies that the store belongs to nodeName.
+func (s *Counters) Load(data []byte, nodeName string) error {
+	stored := &peerpb.NodeState{FormatVersion: nodeStateFormatVersion, Node: nodeName, SyncCounters: map[string]*peerpb.SyncCounter{}}
+	if err := stored.UnmarshalVT(data); err != nil {
+		return fmt.Errorf("decode node state: %w", err)
+	}
+	if stored.FormatVersion != nodeStateFormatVersion {
+		return fmt.Errorf("node state has unsupported format version %d", stored.FormatVersion)
+	}
+	if stored.Node != nodeName {
+		return fmt.Errorf("the WAL belongs to node %q, but --name is %q", stored.Node, nodeName)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stored = stored
+	return nil
+}
+
+// Attach must precede every change.
+func (s *Counters) Attach(store *logstore.Store) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.store = store
+	s.saveLocked()
+}
+
+func (s *Counters) saveLocked() {
+	data, err := s.stored.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("diskcheck: encode node state, which has no required field: %v", err))
+	}
+	s.store.SetMetadata(data)
+}
+
+// List returns the last counter of each peer.
+func (s *Counters) List() map[string]*peerpb.SyncCounter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.stored.SyncCounters)
+}
+
+// Get returns the zero value for a node without a recorded counter.
+func (s *Counters) Get(nodeName string) *peerpb.SyncCounter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return cmp.Or(s.stored.SyncCounters[nodeName], &peerpb.SyncCounter{})
+}
+
+// Record notes the counter that accompanied a peer's messages.
+func (s *Counters) Record(nodeName string, counter *peerpb.SyncCounter) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	recorded := s.stored.SyncCounters[nodeName]
+	if counter != nil && (counter.StoreId != recorded.GetStoreId() || counter.Value > recorded.GetValue()) {
+		s.stored.SyncCounters[nodeName] = counter
+		s.saveLocked()
+	}
+}
+
+// GetOwnCounter returns the counter that accompanies the messages of the node that runs on store.
+func GetOwnCounter(store *logstore.Store) *peerpb.SyncCounter {
+	identity := store.GetIdentity()
+	return &peerpb.SyncCounter{StoreId: identity.StoreID, Value: identity.SyncCounter}
+}

@@ -1,0 +1,54 @@
+package group
+
+import (
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// An idle group gets only one slow tick in ticksPerIdleTick, which spreads out its heartbeats.
+// It is never suspended entirely, so a missed activation only delays work (journal/idle-collections.md).
+const (
+	// ticksPerIdleTick is well below the election timeout of a follower that is still active.
+	ticksPerIdleTick = 6 * ticksPerSlowTick
+	// ticksPerIdleMaintenance delays only the end of the retention time and the expiry of retry entries.
+	ticksPerIdleMaintenance = 4 * ticksPerIdleTick
+	// activeTicks is the time from the last event until a group is idle.
+	activeTicks = 20
+	// peerChangeActiveDuration exceeds the longest election timeout, which backs up the failure detector.
+	peerChangeActiveDuration = (2*electionTicks + 2) * ticksPerSlowTick * TickInterval
+)
+
+type activityState struct {
+	isRequested    atomic.Bool
+	remainingTicks int
+	// appliedIndex and placement are as of the previous tick.
+	appliedIndex uint64
+	placement    *metapb.Placement
+}
+
+// activate may be called from any goroutine.
+func (g *Group) activate() { g.activity.isRequested.Store(true) }
+
+// updateActivity runs on each worker tick, and reports whether the group is active.
+func (g *Group) updateActivity() bool {
+	state, placement := &g.activity, g.collection.placement.Load()
+	hasWork := g.leaderID == raft.None || g.isServing() && len(g.leader.proposals.batches) > 0 || g.role == raft.StateLeader && !g.isServing()
+	if state.isRequested.Swap(false) || hasWork || g.state.appliedIndex != state.appliedIndex || placement != state.placement {
+		state.remainingTicks, state.appliedIndex, state.placement = activeTicks, g.state.appliedIndex, placement
+	}
+	state.remainingTicks = max(state.remainingTicks-1, 0)
+	return state.remainingTicks > 0
+}
+
+// activateAllGroups follows a change of a peer's availability.
+func (h *Host) activateAllGroups() {
+	h.allGroupsActiveUntil.Store(int64(h.GetUptime() + peerChangeActiveDuration))
+}
+
+func (h *Host) areAllGroupsActive() bool {
+	return h.GetUptime() < time.Duration(h.allGroupsActiveUntil.Load()) || h.isLeaderIneligible()
+}

@@ -1,0 +1,218 @@
+package group
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+)
+
+// Catalog holds the collections that the metadata has placed, and their checkpoints. Calls of Apply must be serial.
+// The other methods may be called from any goroutine.
+type Catalog struct {
+	host *Host
+	view atomic.Pointer[catalogView]
+	// unopened holds the stored replicas whose collection the catalog has not listed; absence deletes nothing.
+	unopened    map[shard.GroupID]*logstore.Group
+	random      *rand.Rand
+	checkpoints checkpointTable
+}
+
+func (t *Catalog) init(host *Host, random *rand.Rand) {
+	t.host, t.random, t.unopened = host, random, map[shard.GroupID]*logstore.Group{}
+	t.checkpoints.checkpoints = map[shard.ID]uint64{}
+	t.view.Store(&catalogView{collections: map[uint64]*Collection{}})
+}
+
+// catalogView is the immutable result of applying a catalog snapshot. Its two parts change together, so a
+// node that has reported a drop routes no later request or Raft message to the collection's replicas.
+type catalogView struct {
+	collections map[uint64]*Collection
+	dropped     map[uint64]bool
+}
+
+// Collection locates this node's replicas of one collection. It is safe for concurrent use.
+type Collection struct {
+	schema    *metapb.Collection
+	placement atomic.Pointer[metapb.Placement]
+	// frozen is set by a recovery, and is never cleared.
+	frozen atomic.Bool
+	// groups is indexed by group. Only a group's worker stores its element, which is nil without a replica.
+	groups []atomic.Pointer[Group]
+	usage  ReplicaUsage
+	// headVersion increases after a change of a committedHead, and before another node can learn of the change.
+	// It starts at a random positive value, so that no version of an earlier process is current.
+	headVersion atomic.Uint64
+	// indexRefusal is the last insert refusal that a query node has reported, or nil.
+	indexRefusal atomic.Pointer[reportedRefusal]
+}
+
+// GetSchema returns the collection's immutable settings.
+func (c *Collection) GetSchema() *metapb.Collection { return c.schema }
+
+// IsFrozen reports whether a recovery has frozen the collection.
+func (c *Collection) IsFrozen() bool { return c.frozen.Load() }
+
+// GetGroup returns nil if c is nil or the node holds no such replica.
+func (c *Collection) GetGroup(index uint32) *Group {
+	if c == nil || index >= c.schema.LogGroupCount {
+		return nil
+	}
+	return c.groups[index].Load()
+}
+
+// GetGroupOfShard returns nil if c is nil or the node holds no replica of the shard.
+func (c *Collection) GetGroupOfShard(shardIndex uint32) *Group {
+	if c == nil || shardIndex >= c.schema.ShardCount {
+		return nil
+	}
+	return c.GetGroup(shard.GetLogGroup(shardIndex, c.schema.LogGroupCount))
+}
+
+// GetCollection returns nil for a collection that is unknown, unplaced or dropped.
+func (t *Catalog) GetCollection(id uint64) *Collection { return t.view.Load().collections[id] }
+
+func (t *Catalog) explainMissingGroup(collectionID uint64) *failure {
+	if t.view.Load().dropped[collectionID] {
+		return failureDropped
+	}
+	return failureNotLeader
+}
+
+// ListGroups iterates over the open replicas. It may be called from any goroutine.
+func (t *Catalog) ListGroups() iter.Seq[*Group] {
+	return func(yield func(*Group) bool) {
+		for _, c := range t.view.Load().collections {
+			for index := range c.groups {
+				if g := c.groups[index].Load(); g != nil && !yield(g) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ListMissingReplicas returns the placements that assign this node a replica that it does not hold.
+func (t *Catalog) ListMissingReplicas() (missing []*metapb.GroupPlacement) {
+	for _, c := range t.view.Load().collections {
+		for index, placement := range c.placement.Load().Groups {
+			if c.groups[index].Load() == nil && slices.Contains(placement.Nodes, t.host.config.Name) {
+				missing = append(missing, placement)
+			}
+		}
+	}
+	return missing
+}
+
+// Apply opens, creates and deletes replicas. A collection's start is queued on the workers before any
+// message can be routed to it, and its deletion after messages have ceased to create replicas.
+// It reports whether it has dropped a collection.
+func (t *Catalog) Apply(snapshot *metastore.Snapshot) (hasDropped bool) {
+	collections := maps.Clone(t.view.Load().collections)
+	for id, schema := range snapshot.Collections {
+		placement := snapshot.Placements[id]
+		if len(placement.GetGroups()) != int(schema.LogGroupCount) {
+			continue
+		}
+		if collections[id] == nil {
+			collections[id] = t.startCollection(schema, placement, snapshot.Frozen[id])
+		}
+		if snapshot.Frozen[id] {
+			t.FreezeCollection(collections[id])
+		}
+		collections[id].placement.Store(placement)
+	}
+	for id, storage := range t.unopened {
+		if snapshot.Dropped[id.Collection] {
+			delete(t.unopened, id)
+			t.host.store.DeleteGroup(storage)
+		}
+	}
+	maps.DeleteFunc(collections, func(id uint64, _ *Collection) bool { return snapshot.Dropped[id] })
+	previous := t.view.Swap(&catalogView{collections: collections, dropped: snapshot.Dropped})
+	for id := range previous.collections {
+		if snapshot.Dropped[id] {
+			t.checkpoints.removeCollection(id)
+			hasDropped = true
+			for _, w := range t.host.Workers {
+				w.Post(func() { w.dropCollection(id) })
+			}
+		}
+	}
+	return hasDropped
+}
+
+func (t *Catalog) startCollection(schema *metapb.Collection, placement *metapb.Placement, isFrozen bool) *Collection {
+	c := &Collection{schema: schema, groups: make([]atomic.Pointer[Group], schema.LogGroupCount)}
+	c.placement.Store(placement)
+	c.frozen.Store(isFrozen)
+	c.headVersion.Store(1 + t.random.Uint64N(1<<63))
+	for index := range c.schema.LogGroupCount {
+		id := shard.GroupID{Collection: c.schema.Id, Index: index}
+		storage, w := t.unopened[id], t.host.GetWorker(id)
+		delete(t.unopened, id)
+		w.Post(func() {
+			if err := w.startGroup(c, id, storage); err != nil {
+				t.host.environment.Abort(fmt.Errorf("open group %s: %w", id, err))
+			}
+		})
+	}
+	return c
+}
+
+// FreezeCollection stops the collection's replicas from changing. The catalog keeps them frozen across a restart.
+func (t *Catalog) FreezeCollection(c *Collection) {
+	c.frozen.Store(true)
+	t.host.postToGroups(func(g *Group) {
+		if g.collection == c {
+			g.endLeadership()
+		}
+	})
+}
+
+// ObserveManifest lets the log of a shard be truncated through its checkpoint.
+func (t *Catalog) ObserveManifest(id shard.ID, current manifest.Manifest) {
+	if t.checkpoints.advance(id, current.Checkpoint) {
+		if g := t.GetCollection(id.Collection).GetGroupOfShard(id.Index); g != nil {
+			g.activate()
+		}
+	}
+}
+
+// checkpointTable holds the highest checkpoint seen for each shard.
+type checkpointTable struct {
+	mutex       sync.Mutex
+	checkpoints map[shard.ID]uint64
+}
+
+func (t *checkpointTable) get(id shard.ID) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.checkpoints[id]
+}
+
+// advance reports whether checkpoint is new.
+func (t *checkpointTable) advance(id shard.ID, checkpoint uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isNew := checkpoint > t.checkpoints[id]
+	if isNew {
+		t.checkpoints[id] = checkpoint
+	}
+	return isNew
+}
+
+func (t *checkpointTable) removeCollection(collectionID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.checkpoints, func(id shard.ID, _ uint64) bool { return id.Collection == collectionID })
+}

@@ -1,0 +1,55 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+)
+
+// idleEnvironment runs neither workers nor probes.
+type idleEnvironment struct{ Environment }
+
+func (idleEnvironment) Now() time.Time     { return time.Time{} }
+func (idleEnvironment) Connect(*Peer) Link { return nil }
+
+// newIdleGroup returns replica 1 of two voters.
+func newIdleGroup(t *testing.T) *Group {
+	h := NewHost(Config{WorkerCount: 1}, idleEnvironment{})
+	storage := raft.NewMemoryStorage()
+	metadata := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{1, 2}}}
+	require.NoError(t, storage.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata}))
+	rawNode, err := raft.NewRawNode(&raft.Config{ID: 1, ElectionTick: electionTicks, HeartbeatTick: 1, MaxInflightMsgs: 1, Storage: storage})
+	require.NoError(t, err)
+	g := &Group{host: h, worker: h.Workers[0], replicaID: 1, raft: rawNode}
+	g.messenger = messenger{group: g, routes: map[uint64]*Peer{2: h.Peers.Get("other")}}
+	return g
+}
+
+func TestPeerWithoutProbeResponseDoesNotCountAsFull(t *testing.T) {
+	g := newIdleGroup(t)
+	g.host.Usage.FreeDiskBytes.Store(1 << 30)
+	require.EqualValues(t, 1<<30, (&admissionControl{usage: &g.host.Usage}).findLeastDiskHeadroom(g))
+}
+
+func TestStoppingNodeIgnoresTransfer(t *testing.T) {
+	g := newIdleGroup(t)
+	for _, isStopping := range []bool{true, false} {
+		g.host.isStopping.Store(isStopping)
+		g.messenger.receiveMessage(g.messenger.routes[2], &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
+		require.Equal(t, !isStopping, g.raft.BasicStatus().RaftState == raft.StateCandidate)
+	}
+}
+
+func TestShutdownDoesNotWaitForAFrozenGroup(t *testing.T) {
+	g := newIdleGroup(t)
+	g.collection, g.state.membership = &Collection{}, &peerpb.Membership{Members: []*peerpb.Member{{ReplicaId: 2, Node: "other"}}}
+	require.NoError(t, g.raft.Campaign())
+	require.True(t, g.ContinueShutdown())
+	g.collection.frozen.Store(true)
+	require.False(t, g.ContinueShutdown())
+}

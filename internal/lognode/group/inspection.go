@@ -1,0 +1,159 @@
+package group
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
+)
+
+// Unless its comment says otherwise, a function of this file must run on the group's worker.
+
+// Status describes a replica for readiness checks.
+type Status struct {
+	IsFrozen bool
+	// LacksLeader and IsCatchingUp are false for a replica that the placement no longer assigns to this node.
+	LacksLeader bool
+	// IsCatchingUp is false for a group without a quorum, because the replica has nothing to catch up with.
+	IsCatchingUp bool
+}
+
+// GetStatus returns the replica's Status.
+func GetStatus(g *Group) Status {
+	result := Status{IsFrozen: g.collection.frozen.Load()}
+	if !slices.Contains(g.GetPlacement().Nodes, g.host.config.Name) {
+		return result
+	}
+	if result.LacksLeader = g.leaderID == raft.None; result.LacksLeader {
+		result.IsCatchingUp = !result.IsFrozen && g.election.leaderlessTicks <= fastElectionTicks
+	} else {
+		member := membership.FindMember(g.state.membership, g.replicaID)
+		result.IsCatchingUp = !result.IsFrozen && (member == nil || member.Learner || g.state.appliedIndex < g.messenger.firstLeaderCommit)
+	}
+	return result
+}
+
+// ListLeaderships describes the groups whose serving leader is on this node. It may be called from any goroutine.
+func ListLeaderships(catalog *Catalog) (leaderships []*logpb.Leadership) {
+	for g := range catalog.ListGroups() {
+		if current := g.servingTerm.Load(); current != nil {
+			leaderships = append(leaderships, &logpb.Leadership{CollectionId: g.id.Collection, Group: g.id.Index, Term: current.term})
+		}
+	}
+	return leaderships
+}
+
+// DescribeReplica describes the applied state. DescribeUnappliedEntries completes the result.
+func DescribeReplica(g *Group) *peerpb.ReplicaDescription {
+	description := &peerpb.ReplicaDescription{
+		Group: g.id.Index, ReplicaId: g.replicaID, AppliedIndex: g.state.appliedIndex, Membership: g.state.membership,
+	}
+	for _, s := range g.state.shards {
+		description.AppliedPositions = append(description.AppliedPositions, s.head)
+		description.LastPositions = append(description.LastPositions, s.head)
+	}
+	return description
+}
+
+// DescribeUnappliedEntries may be called from any goroutine.
+func DescribeUnappliedEntries(g *Group, description *peerpb.ReplicaDescription) (err error) {
+	description.LastIndex = description.AppliedIndex
+	if description.LastTerm, err = g.storage.Term(description.AppliedIndex); err != nil {
+		return err
+	}
+	return logentry.VisitStored(g.storage, description.AppliedIndex+1, func(entry *raftpb.Entry, records []logentry.Record) error {
+		description.LastIndex, description.LastTerm = entry.GetIndex(), entry.GetTerm()
+		for index := range records {
+			description.LastPositions[g.state.getShardSlot(records[index].ShardIndex)] = records[index].GetLastPosition()
+		}
+		if entry.GetType() != raftpb.EntryConfChange {
+			return nil
+		}
+		_, next, err := membership.DecodeChange(entry.Data)
+		description.UnappliedMemberships = append(description.UnappliedMemberships, next)
+		return err
+	})
+}
+
+// ReportMembers describes the members for the coordinator. It returns false unless g is a serving leader with a
+// settled membership.
+func ReportMembers(g *Group) (*metapb.GroupReport, bool) {
+	if !g.isServing() || g.leader.proposals.membershipIndex > g.state.appliedIndex {
+		return nil, false
+	}
+	report := &metapb.GroupReport{Group: g.id.Index}
+	for _, member := range g.leader.listMembers(g.election.expectedMatch) {
+		if member.IsLost {
+			return nil, false
+		}
+		if member.Learner {
+			report.Learners = append(report.Learners, member.Node)
+		} else {
+			report.Voters = append(report.Voters, member.Node)
+		}
+	}
+	return report, true
+}
+
+// HealthReport describes a led group as of a commit index that its followers are expected to reach.
+type HealthReport struct {
+	*nodepb.LogGroupHealth
+	Group         *Group
+	ExpectedIndex uint64
+	AwaitsVoter   bool
+}
+
+// ReportHealth returns false unless g is a serving leader. An expectedIndex of 0 stands for the commit index.
+func ReportHealth(g *Group, expectedIndex uint64) (HealthReport, bool) {
+	if !g.isServing() {
+		return HealthReport{}, false
+	}
+	expectedIndex = cmp.Or(expectedIndex, g.commitIndex)
+	report := HealthReport{LogGroupHealth: &nodepb.LogGroupHealth{CollectionId: g.id.Collection}, Group: g, ExpectedIndex: expectedIndex}
+	for _, member := range g.leader.listMembers(expectedIndex) {
+		switch {
+		case member.Learner || member.IsLost || !member.IsAvailable:
+		case member.IsCaughtUp:
+			report.SyncedNodes = append(report.SyncedNodes, member.Node)
+		default:
+			report.AwaitsVoter = true
+		}
+	}
+	for _, s := range g.state.shards {
+		report.Shards = append(report.Shards, &nodepb.LogShardHealth{
+			Shard: s.id.Index, CheckpointAgeNs: int64(s.stall.GetAge(g.worker.now)), IsCheckpointOverdue: s.stall.IsStalled(),
+			InsertRefusal: g.host.admission.predictRefusal(g, s),
+		})
+	}
+	return report, true
+}
+
+// PinnedLog lists the shards that pin a group's log, with their heads and flush nodes. The slices are parallel.
+type PinnedLog struct {
+	CollectionID uint64
+	Size         admission.LogSize
+	Shards       []uint32
+	Positions    []uint64
+	FlushNodes   []string
+}
+
+// DescribePinnedLog returns false if the group pins nothing.
+func DescribePinnedLog(g *Group) (PinnedLog, bool) {
+	pinned, placements := PinnedLog{CollectionID: g.id.Collection, Size: g.state.pinned}, g.collection.placement.Load().Shards
+	for _, s := range g.state.shards {
+		if s.checkpoint < s.head && !g.collection.frozen.Load() {
+			pinned.Shards, pinned.Positions = append(pinned.Shards, s.id.Index), append(pinned.Positions, s.head)
+			pinned.FlushNodes = append(pinned.FlushNodes, placements[s.id.Index].FlushNode)
+		}
+	}
+	return pinned, g.state.pinned != admission.LogSize{}
+}

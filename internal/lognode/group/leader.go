@@ -1,0 +1,155 @@
+package group
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
+)
+
+// leader is the state of one leadership, from the time that the replica has applied an entry of its own term.
+type leader struct {
+	group     *Group
+	proposals proposalQueue
+	transfer  transferState
+	// queuedBytes is the size of the records that have positions and are not applied.
+	queuedBytes int64
+	// creditedBytes maps a lagging follower to the part of appliedBytes that the replay pacer has credited.
+	creditedBytes map[uint64]int64
+}
+
+// servingTerm is an immutable description of a serving leader's term and configuration.
+type servingTerm struct {
+	term        uint64
+	otherVoters []remoteReplica
+}
+
+type remoteReplica struct {
+	peer      *Peer
+	replicaID uint64
+}
+
+// isServing reports whether the replica leads and has applied every entry of earlier terms.
+func (g *Group) isServing() bool { return g.leader != nil }
+
+// beginLeadership runs when a leader applies the first entry of its term, which is then its last entry.
+func (g *Group) beginLeadership() {
+	g.leader = &leader{group: g, transfer: transferState{backoffTicks: initialBackoffTicks}, creditedBytes: map[uint64]int64{}}
+	g.leader.proposals.lastIndex, g.election.expectedMatch = g.state.appliedIndex, g.state.appliedIndex
+	for _, s := range g.state.shards {
+		s.committedHead.Store(s.head)
+	}
+	g.collection.headVersion.Add(1)
+	g.leader.publishLeadership()
+	g.host.metrics.Elections.Inc()
+	g.host.Balancer.LedGroupCount.Add(1)
+	g.host.LeaderWatchers.Announce(g.id, g.term.Load())
+}
+
+func (g *Group) endLeadership() {
+	if g.servingTerm.Swap(nil) != nil {
+		g.leader.abandonBatches()
+		g.leader = nil
+		g.host.Balancer.LedGroupCount.Add(-1)
+	}
+}
+
+func (l *leader) publishLeadership() {
+	g := l.group
+	current := &servingTerm{term: g.term.Load()}
+	for _, member := range g.state.membership.Members {
+		if !member.Learner && member.ReplicaId != g.replicaID {
+			current.otherVoters = append(current.otherVoters, remoteReplica{peer: g.messenger.routes[member.ReplicaId], replicaID: member.ReplicaId})
+		}
+	}
+	g.servingTerm.Store(current)
+}
+
+// tick runs on each tick of a serving leader.
+func (l *leader) tick() error {
+	g := l.group
+	l.detectSlowDisk()
+	l.reportLoad()
+	l.transfer.backoffTicks = max(l.transfer.backoffTicks-1, 0)
+	if l.transfer.remainingTicks > 0 {
+		if l.transfer.remainingTicks--; l.transfer.remainingTicks == 0 {
+			l.transferLeadership(g.replicaID) // This cancels the transfer.
+			l.transfer.backoffTicks = transferBackoffTicks
+		}
+		return nil
+	}
+	members := l.listMembers(g.election.expectedMatch)
+	if !membership.IsPlacementReached(members, g.GetPlacement().Nodes) {
+		g.activate()
+	}
+	if l.startTransfer(members) || l.startLeadershipTransfer() {
+		return nil
+	}
+	return l.reconcileMembership(members)
+}
+
+// listMembers describes every member. A replica is caught up if it has stored expectedIndex.
+func (l *leader) listMembers(expectedIndex uint64) []membership.Status {
+	g := l.group
+	members := make([]membership.Status, len(g.state.membership.Members))
+	for index, member := range g.state.membership.Members {
+		status := membership.Status{Member: member, IsLeader: member.ReplicaId == g.replicaID}
+		status.IsAvailable, status.IsCaughtUp = status.IsLeader, status.IsLeader
+		if disk := g.messenger.routes[member.ReplicaId].GetDisk(); disk != nil {
+			status.IsAvailable, status.IsLost = true, !membership.BelongsToDisk(g.id.Collection, member.ReplicaId, disk)
+		}
+		members[index] = status
+	}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		for index := range members {
+			if members[index].ReplicaId == id && progress.State == tracker.StateReplicate && progress.Match >= expectedIndex {
+				members[index].IsCaughtUp = true
+			}
+		}
+	})
+	return members
+}
+
+// reconcileMembership proposes the next membership change, unless one is still unapplied.
+func (l *leader) reconcileMembership(members []membership.Status) error {
+	g := l.group
+	if l.proposals.membershipIndex > g.state.appliedIndex {
+		return nil
+	}
+	canJoin := func(node string) bool { return g.host.Peers.Get(node).GetDisk() != nil }
+	if change := membership.PlanChange(members, g.GetPlacement().Nodes, canJoin); change != nil {
+		return l.proposeMembershipChange(change)
+	}
+	return nil
+}
+
+func (l *leader) proposeMembershipChange(change *membership.Change) error {
+	g := l.group
+	next := g.state.membership.CloneVT()
+	if change.Type == raftpb.ConfChangeAddLearnerNode {
+		replicaID := membership.BuildReplicaID(l.proposals.lastIndex+1, g.host.Peers.Get(change.Node).disk.Load())
+		next.Members = append(next.Members, &peerpb.Member{ReplicaId: replicaID, Node: change.Node})
+	}
+	index := slices.IndexFunc(next.Members, func(member *peerpb.Member) bool { return member.Node == change.Node })
+	member := next.Members[index]
+	member.Learner = change.Type == raftpb.ConfChangeAddLearnerNode
+	if change.Type == raftpb.ConfChangeRemoveNode {
+		next.Members = slices.Delete(next.Members, index, index+1)
+	}
+	data, err := next.MarshalVT()
+	if err != nil {
+		return err
+	}
+	// Raft drops the proposal during a leadership transfer. A later tick plans the change again.
+	if g.raft.ProposeConfChange(&raftpb.ConfChange{Type: &change.Type, NodeId: &member.ReplicaId, Context: data}) == nil {
+		l.proposals.lastIndex++
+		l.proposals.membershipIndex = l.proposals.lastIndex
+		g.host.metrics.MembershipChanges.Inc()
+		g.markDirty()
+	}
+	return nil
+}

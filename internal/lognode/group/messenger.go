@@ -1,0 +1,162 @@
+package group
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+)
+
+// maxPendingWrites bounds the responses that wait for a stalled disk. Raft's flow control does not count
+// empty appends.
+const maxPendingWrites = 4 * maxInflightMessages
+
+// Message is an outgoing Raft message.
+type Message struct {
+	GroupID shard.GroupID
+	Raft    *raftpb.Message
+}
+
+// GetPayloadSize returns the size of the entries and the snapshot of message.
+func GetPayloadSize(message *raftpb.Message) int {
+	size := len(message.GetSnapshot().GetData())
+	for _, entry := range message.Entries {
+		size += len(entry.Data)
+	}
+	return size
+}
+
+// messenger filters and routes the Raft messages between a replica and its peers.
+type messenger struct {
+	group *Group
+	// routes locates other replicas, including senders that the membership does not list yet.
+	routes map[uint64]*Peer
+	// commitNotices holds at most one unsent append without entries per follower.
+	commitNotices []*raftpb.Message
+	// noticeDeadline is when commitNotices are due.
+	noticeDeadline time.Time
+	// isInNoticeQueue is set while Worker.noticeQueue holds the messenger.
+	isInNoticeQueue bool
+	// firstLeaderCommit is the commit index in the first append that this process received.
+	firstLeaderCommit uint64
+}
+
+// updateRoutes follows a change of the membership.
+func (m *messenger) updateRoutes() {
+	g := m.group
+	routes := map[uint64]*Peer{}
+	// The leader can be newer than the membership of a replica that is catching up.
+	if leader := m.routes[g.leaderID]; leader != nil {
+		routes[g.leaderID] = leader
+	}
+	for _, member := range g.state.membership.GetMembers() {
+		if member.Node != g.host.config.Name {
+			routes[member.ReplicaId] = g.host.Peers.Get(member.Node)
+		}
+	}
+	m.routes = routes
+}
+
+func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
+	g := m.group
+	if m.routes[message.GetFrom()] == nil {
+		m.routes[message.GetFrom()] = sender
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if g.pendingWriteCount >= maxPendingWrites {
+			return
+		}
+		m.firstLeaderCommit = cmp.Or(m.firstLeaderCommit, message.GetCommit())
+		m.observeCatchUp(message)
+	case raftpb.MsgAppResp:
+		if g.state.isFromLaggingFollower(message) {
+			g.worker.catchUpSteps = append(g.worker.catchUpSteps, catchUpStep{group: g, response: message})
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		// Raft would repeat a full append on every heartbeat for as long as the follower's disk stalls.
+		if message.GetReject() && m.isProbing(message.GetFrom()) {
+			return
+		}
+	case raftpb.MsgPreVote:
+		g.activate()
+		if !g.election.admitPreVote(message) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if g.host.isStopping.Load() {
+			return
+		}
+	case raftpb.MsgSnap:
+		m.includeRecipient(message.Snapshot)
+	case raftpb.MsgHeartbeat:
+		if err := m.checkAcknowledgedLog(message); err != nil {
+			g.abort(err)
+			return
+		}
+	}
+	g.stepMessage(message)
+}
+
+func (m *messenger) isProbing(replicaID uint64) (probing bool) {
+	m.group.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		probing = probing || (id == replicaID && progress.State == tracker.StateProbe)
+	})
+	return probing
+}
+
+// includeRecipient adds this replica, as a learner, to a snapshot from before it joined. A leader's
+// snapshot is at its truncation point, and Raft ignores a snapshot that does not list its recipient.
+func (m *messenger) includeRecipient(snapshot *raftpb.Snapshot) {
+	g := m.group
+	confState := raftpb.EnsureSnapshot(snapshot).Metadata.ConfState
+	if !slices.Contains(confState.Voters, g.replicaID) && !slices.Contains(confState.Learners, g.replicaID) {
+		confState.Learners = append(confState.Learners, g.replicaID)
+	}
+}
+
+// checkAcknowledgedLog detects an old disk that passed the startup check because its witnesses were absent.
+// A heartbeat's commit index is at most the index that the recipient has acknowledged as durable.
+func (m *messenger) checkAcknowledgedLog(heartbeat *raftpb.Message) error {
+	lastIndex, err := m.group.storage.LastIndex()
+	if err == nil && heartbeat.GetCommit() > lastIndex {
+		return fmt.Errorf("%w: the log ends at index %d, but index %d was acknowledged", diskcheck.ErrOldDisk, lastIndex, heartbeat.GetCommit())
+	}
+	return err
+}
+
+func (m *messenger) sendMessage(message *raftpb.Message) {
+	g := m.group
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		m.chargeCatchUp(message)
+	case raftpb.MsgPreVote:
+		g.election.lastEntry = entryID{term: message.GetLogTerm(), index: message.GetIndex()}
+	case raftpb.MsgHeartbeatResp:
+		// Raft does not use this field here. It tells the leader that a response is waiting for the disk.
+		message.Reject = new(g.pendingWriteCount > 0)
+	case raftpb.MsgSnap:
+		// The next append follows the snapshot on the same stream, and is rejected if the snapshot was lost.
+		g.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+	}
+	if !m.holdCommitNotice(message) {
+		m.transmitMessage(message)
+	}
+}
+
+func (m *messenger) transmitMessage(message *raftpb.Message) {
+	g := m.group
+	if destination := m.routes[message.GetTo()]; destination.IsAvailable() {
+		g.worker.output.addMessage(destination, Message{GroupID: g.id, Raft: message})
+	} else {
+		g.raft.ReportUnreachable(message.GetTo())
+	}
+}

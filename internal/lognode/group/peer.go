@@ -1,0 +1,193 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
+)
+
+var errOneWayPartition = errors.New("the peer's probes of this node fail")
+
+// Link carries this node's traffic to one peer. Its methods must not block.
+type Link interface {
+	// SendMessages queues messages, which may be lost. It does not retain the slice.
+	SendMessages(messages []Message)
+	// SendQuery sends query with the next probe. The query completes within the failure timeout.
+	SendQuery(query *TermQuery)
+	// ResetReplication discards the connection and the queued messages of a peer that has become unavailable.
+	ResetReplication()
+}
+
+// Peer is what the failure detector knows of another log node. It is safe for concurrent use.
+type Peer struct {
+	host *Host
+	name string
+	// index is the peer's index in PeerSet.peers.
+	index int
+	link  Link
+
+	// reachable is true while this node's probes of the peer succeed.
+	reachable atomic.Bool
+	// available is true while the probes succeed in both directions. No Raft message is exchanged with an
+	// unavailable peer, which turns a one-way partition into a symmetric one.
+	available atomic.Bool
+	// diskHeadroom is the result of the peer's getDiskHeadroom, as of its last probe response. It is unlimited
+	// before the first.
+	diskHeadroom atomic.Int64
+	// disk is nil until the first probe response.
+	disk atomic.Pointer[metapb.LogDisk]
+	// eligibleSince is this node's uptime when the peer began to accept leadership, or 0 while it does not.
+	eligibleSince atomic.Int64
+	// leaderLoad is from the peer's last probe response.
+	leaderLoad atomic.Pointer[peerpb.LeaderLoad]
+	// isStopping is true if the peer was shutting down as of its last probe response.
+	isStopping atomic.Bool
+}
+
+// PeerSet holds the peers that the node has communicated with. It is safe for concurrent use.
+type PeerSet struct {
+	host   *Host
+	mutex  sync.Mutex
+	peers  []*Peer
+	byName map[string]*Peer
+}
+
+// Get returns the peer with the given name, and connects to it on first use.
+func (s *PeerSet) Get(name string) *Peer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if existing := s.byName[name]; existing != nil {
+		return existing
+	}
+	if s.byName == nil {
+		s.byName = map[string]*Peer{}
+	}
+	p := &Peer{host: s.host, name: strings.Clone(name), index: len(s.peers)}
+	p.reachable.Store(true)
+	p.available.Store(true)
+	p.diskHeadroom.Store(math.MaxInt64)
+	p.link = s.host.environment.Connect(p)
+	s.peers, s.byName[p.name] = append(s.peers, p), p
+	return p
+}
+
+// Find returns nil for a node that this one has not communicated with.
+func (s *PeerSet) Find(name string) *Peer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.byName[name]
+}
+
+func (s *PeerSet) listLoads() (loads []outlier.Load) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range s.peers {
+		loads = append(loads, p.getLoad())
+	}
+	return loads
+}
+
+// GetName returns the peer's node name.
+func (p *Peer) GetName() string { return p.name }
+
+// IsAvailable is false for a nil peer.
+func (p *Peer) IsAvailable() bool { return p != nil && p.available.Load() }
+
+// GetDisk returns nil unless the peer is available and has answered a probe.
+func (p *Peer) GetDisk() *metapb.LogDisk {
+	if !p.IsAvailable() {
+		return nil
+	}
+	return p.disk.Load()
+}
+
+func (p *Peer) getEligibleDuration() time.Duration {
+	if since := p.eligibleSince.Load(); since != 0 {
+		return p.host.GetUptime() - time.Duration(since)
+	}
+	return 0
+}
+
+// getLoad returns the zero value for a peer that accepts no leadership.
+func (p *Peer) getLoad() outlier.Load {
+	if p.getEligibleDuration() == 0 {
+		return outlier.Load{}
+	}
+	load := p.leaderLoad.Load()
+	return outlier.Load{MaxLatency: time.Duration(load.GetMaxLatencyNs()), CommittedBytes: load.GetCommittedBytes()}
+}
+
+// HandleProbeResponse records the answer to a probe.
+func (p *Peer) HandleProbeResponse(response *peerpb.ProbeResponse) {
+	if response.Disk != nil {
+		p.disk.Store(response.Disk)
+	}
+	p.diskHeadroom.Store(response.DiskHeadroomBytes)
+	p.isStopping.Store(response.Stopping)
+	p.leaderLoad.Store(response.LeaderLoad)
+	if response.AcceptsLeadership {
+		p.eligibleSince.CompareAndSwap(0, int64(p.host.GetUptime()))
+	} else {
+		p.eligibleSince.Store(0)
+	}
+	p.reachable.Store(true)
+	if !response.ReachesSender {
+		p.markUnavailable(errOneWayPartition)
+	} else if !p.available.Swap(true) {
+		p.host.config.Logger.Info("log peer is available", "peer", p.name)
+		p.host.activateAllGroups()
+	}
+}
+
+// HandleProbeFailure records that the probe stream has broken or timed out.
+func (p *Peer) HandleProbeFailure(err error) {
+	p.reachable.Store(false)
+	p.markUnavailable(err)
+}
+
+func (p *Peer) markUnavailable(cause error) {
+	p.eligibleSince.Store(0)
+	if p.available.Swap(false) {
+		p.host.config.Logger.Warn("log peer is unavailable", "peer", p.name, "error", cause)
+		p.host.metrics.PeerFailures.Inc()
+		// Get waits for Connect to return, which a probe can precede.
+		p.host.Peers.Get(p.name).link.ResetReplication()
+		p.host.activateAllGroups()
+		p.host.postToGroups(func(g *Group) { g.election.replaceUnavailableLeader() })
+	}
+}
+
+// AnswerProbe involves neither the workers nor the disk, so load delays it little. Only the first response on a
+// stream needs to describe the disk.
+func (h *Host) AnswerProbe(request *peerpb.ProbeRequest, includesDisk bool) (*peerpb.ProbeResponse, error) {
+	count := len(request.Groups)
+	if len(request.CollectionIds) != count || len(request.ReplicaIds) != count {
+		return nil, fmt.Errorf("probe has %d groups, %d collection_ids and %d replica_ids", count, len(request.CollectionIds), len(request.ReplicaIds))
+	}
+	response := &peerpb.ProbeResponse{
+		Terms:             make([]uint64, count),
+		ReachesSender:     h.Peers.Get(request.Sender).reachable.Load(),
+		DiskHeadroomBytes: h.admission.getDiskHeadroom(),
+		AcceptsLeadership: h.acceptsLeadership(),
+		Stopping:          h.isStopping.Load(),
+		LeaderLoad:        h.DescribeLeaderLoad(),
+	}
+	if includesDisk {
+		response.Disk = h.disk
+	}
+	for index, groupIndex := range request.Groups {
+		g := h.Catalog.GetCollection(request.CollectionIds[index]).GetGroup(groupIndex)
+		if g != nil && g.replicaID == request.ReplicaIds[index] {
+			response.Terms[index] = g.term.Load()
+		}
+	}
+	return response, nil
+}

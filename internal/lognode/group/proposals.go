@@ -1,0 +1,263 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
+)
+
+const (
+	// maxProposedBatches limits a group's unapplied entries. Records that arrive meanwhile share the next
+	// entry, so the cost per entry is spread over more rows as the load rises.
+	maxProposedBatches = 2
+	// targetEntryBytes is the size at which a batch takes no further record.
+	targetEntryBytes = 1 << 20
+)
+
+// proposalQueue holds a leader's writes between position assignment and apply.
+type proposalQueue struct {
+	// batches is in log order. The first proposedCount are in the Raft log.
+	batches       []*batch
+	proposedCount int
+	// lastIndex is the index of the leader's last entry.
+	lastIndex uint64
+	// membershipIndex is the index of the last membership change that this leadership proposed.
+	membershipIndex uint64
+	// spare is an applied batch whose slices can be reused.
+	spare *batch
+}
+
+// batch is the content of one Raft entry, with the writes that wait for it.
+type batch struct {
+	index   uint64
+	records []logentry.Record
+	size    int
+	waiters []waiter
+	// retries are duplicates of unapplied writes of this batch or an earlier one.
+	retries []waiter
+	// openedAt is when the first record was admitted.
+	openedAt time.Time
+}
+
+type waiter struct {
+	stream   *AppendStream
+	writeID  uint64
+	position uint64
+}
+
+// AppendTask is one record of an append request.
+type AppendTask struct {
+	group        *Group
+	stream       *AppendStream
+	firstWriteID uint64
+	shardIndex   uint32
+	record       record.Record
+}
+
+// GetWorker returns the worker that must call Run.
+func (t *AppendTask) GetWorker() *Worker { return t.group.worker }
+
+// GetSize returns the size of the record in bytes.
+func (t *AppendTask) GetSize() int { return len(t.record.Bytes()) }
+
+// Run answers each write of the record on the task's stream, now or when its outcome is known.
+func (t *AppendTask) Run() {
+	if t.group.isServing() {
+		t.group.leader.appendRecord(t)
+	} else {
+		t.stream.failWrites(t.firstWriteID, t.record.WriteCount(), failureNotLeader)
+	}
+}
+
+// getOpenBatch returns the batch that takes the next record.
+func (q *proposalQueue) getOpenBatch() *batch {
+	if count := len(q.batches); count > q.proposedCount && q.batches[count-1].size < targetEntryBytes {
+		return q.batches[count-1]
+	}
+	open := q.spare
+	if open == nil {
+		open = &batch{}
+	}
+	q.batches, q.spare = append(q.batches, open), nil
+	return open
+}
+
+// appendRecord deduplicates and admits the writes of a record, and queues those that are new.
+func (l *leader) appendRecord(task *AppendTask) {
+	g := l.group
+	s := g.state.getShard(task.shardIndex)
+	queued := logentry.Record{Record: task.record, ShardIndex: task.shardIndex, FirstPosition: s.retries.GetLastPosition() + 1}
+	accepted := l.assignPositions(s, task)
+	if len(accepted) == 0 {
+		return
+	}
+	if len(accepted) < task.record.WriteCount() {
+		queued.Record = task.record.SelectWrites(accepted)
+	}
+	open := l.proposals.getOpenBatch()
+	if len(open.records) == 0 {
+		open.openedAt = g.worker.now
+	}
+	open.records = append(open.records, queued)
+	open.size += len(queued.Bytes())
+	l.addQueuedBytes(int64(len(queued.Bytes())))
+	g.markDirty()
+}
+
+// assignPositions answers or registers a waiter for each write, and returns the indexes of the new ones.
+func (l *leader) assignPositions(s *shardLog, task *AppendTask) []int {
+	g := l.group
+	accepted := g.worker.writeIndexes[:0]
+	logTime := g.state.getLogTime()
+	decision := g.host.admission.checkRecord(g, s, task.record)
+	endRow := 0
+	for index := range task.record.WriteCount() {
+		header, rowCount := task.record.GetWrite(index)
+		endRow += rowCount
+		writeID := task.firstWriteID + uint64(index)
+		if l.answerRetry(s, &header, rowCount == 0, task.stream, writeID) {
+			continue
+		}
+		// A claim counts as a delete, because it may precede one.
+		isDelete := task.record.AreRowsDeletes(endRow-rowCount, endRow)
+		if refusal := g.host.admission.admitWrite(s, decision, &header, rowCount, isDelete); refusal != nil {
+			task.stream.failWrites(writeID, 1, refusal)
+			continue
+		}
+		position := s.retries.GetLastPosition() + uint64(rowCount)
+		if rowCount == 0 {
+			s.retries.ProposeClaim(&header, logTime)
+		} else {
+			s.retries.Insert(&header, position, logTime)
+		}
+		open := l.proposals.getOpenBatch()
+		open.waiters = append(open.waiters, waiter{stream: task.stream, writeID: writeID, position: position})
+		accepted = append(accepted, index)
+	}
+	g.worker.writeIndexes = accepted
+	return accepted
+}
+
+// answerRetry reports whether the retry table determines the result of the write.
+func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, isClaim bool, stream *AppendStream, writeID uint64) bool {
+	g := l.group
+	var outcome retrytable.Outcome
+	var position uint64
+	if isClaim {
+		outcome, position = s.retries.LookupClaim(header)
+	} else {
+		outcome, position = s.retries.Lookup(header)
+	}
+	if outcome == retrytable.Absent && header.Sequence != 0 && g.state.isProducerClosed(header.Producer) {
+		outcome = retrytable.Expired
+	} else if outcome == retrytable.Absent && header.IsProducerClose() && !g.state.hasProducer(header.Producer) {
+		// Nothing is to be freed, so the log need not record the close.
+		g.worker.output.acknowledgeWaiters([]waiter{{stream: stream, writeID: writeID}})
+		return true
+	}
+	switch outcome {
+	case retrytable.Absent:
+		return false
+	case retrytable.Mismatch:
+		stream.failWrites(writeID, 1, failureMismatch)
+	case retrytable.Expired:
+		stream.failWrites(writeID, 1, failureExpired)
+	case retrytable.Duplicate:
+		g.host.metrics.DuplicateWrites.Inc()
+		retry := waiter{stream: stream, writeID: writeID, position: position}
+		if position <= s.head {
+			g.worker.output.acknowledgeWaiters([]waiter{retry})
+		} else {
+			newest := l.proposals.batches[len(l.proposals.batches)-1]
+			newest.retries = append(newest.retries, retry)
+		}
+	}
+	return true
+}
+
+func (l *leader) proposeBatches() {
+	g := l.group
+	q, w := &l.proposals, g.worker
+	for q.proposedCount < min(len(q.batches), maxProposedBatches) {
+		next := q.batches[q.proposedCount]
+		// Raft copies the data of a proposal, so the buffer can be reused.
+		data := logentry.Append(w.entryBuffer[:0], g.state.getLogTime(), next.records)
+		if cap(data) <= 4*targetEntryBytes {
+			w.entryBuffer = data
+		}
+		if g.raft.Propose(data) != nil {
+			// Leadership is lost or in transfer. The batch waits for the outcome.
+			return
+		}
+		q.lastIndex++
+		next.index = q.lastIndex
+		q.proposedCount++
+		g.host.metrics.ProposedEntries.Inc()
+	}
+}
+
+// publishCommittedHeads does not wait for the apply, because followers can commit an entry, and deliver
+// it to their subscribers, before it is durable on the leader.
+func (l *leader) publishCommittedHeads() {
+	g := l.group
+	for _, proposed := range l.proposals.batches[:l.proposals.proposedCount] {
+		if proposed.index > g.commitIndex {
+			return
+		}
+		for index := range proposed.records {
+			r := &proposed.records[index]
+			if head := &g.state.getShard(r.ShardIndex).committedHead; r.GetLastPosition() > head.Load() {
+				head.Store(r.GetLastPosition())
+			}
+		}
+		g.collection.headVersion.Add(1)
+	}
+}
+
+// acknowledgeBatch completes the writes of the entry at appliedIndex, if this leadership proposed it.
+func (l *leader) acknowledgeBatch() {
+	g := l.group
+	q := &l.proposals
+	if q.proposedCount == 0 || q.batches[0].index != g.state.appliedIndex {
+		return
+	}
+	applied := q.batches[0]
+	q.batches = slices.Delete(q.batches, 0, 1)
+	q.proposedCount--
+	g.worker.output.acknowledgeWaiters(applied.waiters)
+	g.worker.output.acknowledgeWaiters(applied.retries)
+	l.addQueuedBytes(-int64(applied.size))
+	l.transfer.load.Add(outlier.Load{MaxLatency: g.worker.now.Sub(applied.openedAt), CommittedBytes: int64(applied.size)})
+	g.host.metrics.CommittedWrites.Add(float64(len(applied.waiters)))
+	g.host.ReplayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.openedAt))
+	*applied = batch{records: resetSlice(applied.records), waiters: resetSlice(applied.waiters)}
+	q.spare = applied
+}
+
+// abandonBatches fails every unapplied write and removes it from the retry table. A write that commits
+// under the next leader enters the table again when it is applied.
+func (l *leader) abandonBatches() {
+	for index, abandoned := range l.proposals.batches {
+		writeFailure, retryFailure := failureNotLeader, failureUnknownOutcome
+		if l.group.closeCode == logpb.Code_CODE_DROPPED {
+			writeFailure, retryFailure = failureDropped, failureDropped
+		} else if index < l.proposals.proposedCount {
+			writeFailure = failureUnknownOutcome
+		}
+		failWaiters(abandoned.waiters, writeFailure)
+		failWaiters(abandoned.retries, retryFailure)
+		for _, r := range abandoned.records {
+			s := l.group.state.getShard(r.ShardIndex)
+			for writeIndex := range r.WriteCount() {
+				header, _ := r.GetWrite(writeIndex)
+				s.retries.RollBack(&header, s.head)
+			}
+		}
+		l.addQueuedBytes(-int64(abandoned.size))
+	}
+}

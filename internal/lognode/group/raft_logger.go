@@ -1,0 +1,28 @@
+package group
+
+import (
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+)
+
+// raftLogger logs Raft's errors as errors and everything else at debug level, because one node failure
+// makes every group report each step of its election.
+type raftLogger struct {
+	*raft.DefaultLogger
+	logger *slog.Logger
+}
+
+func newRaftLogger(logger *slog.Logger, id shard.GroupID) raft.Logger {
+	logger = logger.With("group", id.String())
+	return raftLogger{DefaultLogger: &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}, logger: logger}
+}
+
+func (l raftLogger) Error(values ...any) { l.logger.Error(fmt.Sprint(values...)) }
+
+func (l raftLogger) Errorf(format string, values ...any) {
+	l.logger.Error(fmt.Sprintf(format, values...))
+}

@@ -1,0 +1,156 @@
+package group
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
+)
+
+// stateMachine is the result of a replica's applied entries. It does not know Raft.
+type stateMachine struct {
+	host       *Host
+	worker     *Worker
+	collection *Collection
+	// shards[i] is the shard with index i*LogGroupCount plus the group's index.
+	shards       []*shardLog
+	appliedIndex uint64
+	// appliedBytes counts the record bytes applied since the replica was opened.
+	appliedBytes int64
+	// membership is as of appliedIndex. Values are immutable.
+	membership *peerpb.Membership
+	clock      logClock
+	// sparseIndex is never empty. Its first entry is at the index through which the log is truncated.
+	sparseIndex []sparseIndexEntry
+	// pinned is the log after the last flushed index entry, as of the last maintenance.
+	pinned admission.LogSize
+	// retryEntryCount is the sum of shardLog.retryEntryCount.
+	retryEntryCount int64
+}
+
+// shardLog is the state of one shard within its group.
+type shardLog struct {
+	id shard.ID
+	// committedHead is the last position known to be committed. A leader advances it before any other
+	// node can learn of the commit.
+	committedHead atomic.Uint64
+	// publishedBytes counts the record bytes offered to subscriptions, for streams to read.
+	publishedBytes atomic.Int64
+	// head is the last applied position.
+	head       uint64
+	checkpoint uint64
+	// appliedBytes counts the record bytes applied since the replica was opened.
+	appliedBytes int64
+	// backlogBytes estimates the record bytes in (checkpoint, head].
+	backlogBytes int64
+	// refusedSize is the size of the last refused record, until one as large is admitted.
+	refusedSize int64
+	stall       admission.StallDetector
+	queryLag    admission.LagTracker
+	// retries also holds a leader's unapplied writes, so its last position is the last one assigned.
+	retries *retrytable.Table
+	// retryEntryCount is the size of retries as of the last takeRetryEntryChange.
+	retryEntryCount int64
+	subscriptions   []*Subscription
+}
+
+// logClock derives the log time from the last applied timestamp and the local monotonic clock. Log time
+// never runs faster than real time, whatever the wall clocks of the nodes say.
+type logClock struct {
+	logTime    time.Duration
+	observedAt time.Time
+}
+
+func (m *stateMachine) getLogTime() time.Duration {
+	return m.clock.logTime + m.worker.now.Sub(m.clock.observedAt)
+}
+
+// getShardSlot returns the index in shards of the shard with the given index in the collection.
+func (m *stateMachine) getShardSlot(shardIndex uint32) int {
+	return int(shardIndex / m.collection.schema.LogGroupCount)
+}
+
+func (m *stateMachine) getShard(shardIndex uint32) *shardLog {
+	return m.shards[m.getShardSlot(shardIndex)]
+}
+
+func (m *stateMachine) applyRecords(data []byte, isServing bool) error {
+	logTime, records, err := logentry.Decode(data, m.worker.decodedRecords)
+	if err != nil {
+		return err
+	}
+	if !isServing {
+		m.clock = logClock{logTime: logTime, observedAt: m.worker.now}
+	}
+	previousBytes, retryEntryChange := m.appliedBytes, int64(0)
+	for index := range records {
+		if err := m.applyRecord(&records[index], logTime, isServing); err != nil {
+			return err
+		}
+		retryEntryChange += m.getShard(records[index].ShardIndex).takeRetryEntryChange()
+	}
+	m.addRetryEntries(retryEntryChange)
+	m.addBacklogBytes(m.appliedBytes - previousBytes)
+	m.worker.decodedRecords = resetSlice(records)
+	return nil
+}
+
+func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, isServing bool) error {
+	slot := m.getShardSlot(r.ShardIndex)
+	if slot >= len(m.shards) || m.shards[slot].id.Index != r.ShardIndex {
+		return fmt.Errorf("shard %d does not belong to the group", r.ShardIndex)
+	}
+	s := m.shards[slot]
+	if r.FirstPosition != s.head+1 {
+		return fmt.Errorf("record of shard %d starts at position %d, expected %d", r.ShardIndex, r.FirstPosition, s.head+1)
+	}
+	// A leader inserted its writes when it proposed them, but must still commit their claims.
+	if position := s.head; position >= s.retries.GetLastPosition() || r.HasClaims() && isServing {
+		for index := range r.WriteCount() {
+			header, rowCount := r.GetWrite(index)
+			if position += uint64(rowCount); rowCount == 0 {
+				m.applyClaim(s, &header, logTime)
+			} else {
+				s.retries.Insert(&header, position, logTime)
+			}
+		}
+	}
+	s.head = r.GetLastPosition()
+	size := int64(len(r.Bytes()))
+	s.appliedBytes += size
+	s.backlogBytes += size
+	m.appliedBytes += size
+	m.publishRecord(s, r)
+	return nil
+}
+
+// A producer's close is a claim of its ID in the group's first shard. That one entry replaces the producer's entries
+// in all shards of the group, and rejects an attempt that is still in transit.
+
+func (m *stateMachine) applyClaim(s *shardLog, header *record.WriteHeader, logTime time.Duration) {
+	s.retries.CommitClaim(header, logTime)
+	if s != m.shards[0] || !header.IsProducerClose() {
+		return
+	}
+	var retryEntryChange int64
+	for _, member := range m.shards {
+		member.retries.RemoveProducer(header.Producer)
+		retryEntryChange += member.takeRetryEntryChange()
+	}
+	m.addRetryEntries(retryEntryChange)
+}
+
+func (m *stateMachine) isProducerClosed(id record.ProducerID) bool {
+	return m.shards[0].retries.HasClaim(id)
+}
+
+func (m *stateMachine) hasProducer(id record.ProducerID) bool {
+	return slices.ContainsFunc(m.shards, func(s *shardLog) bool { return s.retries.HasProducer(id) })
+}

@@ -1,0 +1,161 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
+)
+
+const (
+	// transferTimeoutTicks bounds the time for which a transfer holds back proposals.
+	transferTimeoutTicks = 3
+	// transferBackoffTicks follows a transfer to the preferred leader that timed out.
+	transferBackoffTicks = 50
+	// initialBackoffTicks keeps a new leader from returning the group before a probe has shown why the preferred
+	// leader transferred it.
+	initialBackoffTicks = 10
+	// slowNodeTransferTicks replaces transferTimeoutTicks on a slow node, whose messages are as slow as its commits.
+	slowNodeTransferTicks = 10
+	// minSuccessorEligibleDuration is how long the successor of a leader with a slow or full disk must have been eligible.
+	// If all
+	// disks are slow, each node seems healthy only for a moment after each write.
+	minSuccessorEligibleDuration = time.Second
+
+	// A leader's disk is slow relative to its followers' if they commit entries a tick before it has stored
+	// them. Each such tick adds slowDiskPenalty to a score, and each other tick subtracts 1.
+	slowDiskPenalty   = 4
+	slowDiskThreshold = 16
+	slowDiskDuration  = 2 * time.Second
+)
+
+type transferState struct {
+	// remainingTicks is positive during a transfer.
+	remainingTicks int
+	backoffTicks   int
+	slowDiskScore  int
+	// previousCommit is the commit index at the previous tick.
+	previousCommit uint64
+	// load covers the batches that were acknowledged since the previous tick.
+	load outlier.Load
+}
+
+func (l *leader) detectSlowDisk() {
+	g := l.group
+	state := &l.transfer
+	if g.state.appliedIndex < state.previousCommit {
+		state.slowDiskScore = min(state.slowDiskScore+slowDiskPenalty, slowDiskThreshold)
+	} else {
+		state.slowDiskScore = max(state.slowDiskScore-1, 0)
+	}
+	state.previousCommit = g.commitIndex
+	if state.slowDiskScore == slowDiskThreshold {
+		uptime := g.host.GetUptime()
+		if time.Duration(g.host.slowDiskUntil.Swap(int64(uptime+slowDiskDuration))) < uptime {
+			g.host.config.Logger.Warn("the disk is slower than the followers' disks; transferring leadership")
+		}
+	}
+}
+
+// reportLoad runs on each tick of a serving leader. A write that is still waiting counts with its age.
+func (l *leader) reportLoad() {
+	load := l.transfer.load
+	l.transfer.load = outlier.Load{}
+	if batches := l.proposals.batches; len(batches) > 0 {
+		load.MaxLatency = max(load.MaxLatency, l.group.worker.now.Sub(batches[0].openedAt))
+	}
+	l.group.host.Balancer.AddLoad(load)
+}
+
+// startTransfer reports whether it found a reason and a successor.
+func (l *leader) startTransfer(members []membership.Status) bool {
+	g := l.group
+	desiredNodes := g.GetPlacement().Nodes
+	isIneligible := g.host.isLeaderIneligible()
+	if l.transfer.backoffTicks > 0 && !isIneligible {
+		return false
+	}
+	mustLeave := isIneligible || !slices.Contains(desiredNodes, g.host.config.Name)
+	getEligibleDuration := func(node string) time.Duration {
+		p := g.host.Peers.Get(node)
+		eligibleDuration := p.getEligibleDuration()
+		if (isIneligible && !g.host.isStopping.Load() && eligibleDuration < minSuccessorEligibleDuration) || (!mustLeave && p.leaderLoad.Load().GetDelaysReturn()) {
+			return 0
+		}
+		return eligibleDuration
+	}
+	successor := leadership.ChooseSuccessor(members, desiredNodes, mustLeave, getEligibleDuration)
+	if successor == raft.None && g.host.isStopping.Load() {
+		// An ineligible or departing leader is better than none.
+		successor = leadership.ChooseSuccessor(members, g.listRemainingVoters(), true, func(string) time.Duration { return leadership.MinEligibleDuration })
+	}
+	// A replica ignores the request to campaign until it has applied the last membership change.
+	if successor == raft.None || (l.proposals.membershipIndex > g.election.expectedMatch && !isIneligible) {
+		return false
+	}
+	l.transfer.remainingTicks = transferTimeoutTicks
+	l.transferLeadership(successor)
+	return true
+}
+
+// startLeadershipTransfer transfers the group to a far faster voter if the node is an outlier, and reports whether it did.
+func (l *leader) startLeadershipTransfer() bool {
+	g := l.group
+	if l.proposals.membershipIndex > g.election.expectedMatch {
+		return false
+	}
+	successor := g.host.Balancer.TakeTransfer(g.host.GetUptime(), func(load outlier.Load) uint64 {
+		// Behind a slow link, no follower is within a tick of the leader. One that has every committed entry
+		// lacks at most maxProposedBatches.
+		return leadership.ChooseSuccessor(l.listMembers(g.commitIndex), g.GetPlacement().Nodes, true, func(node string) time.Duration {
+			if p := g.host.Peers.Get(node); load.IsFarSlowerThan(p.getLoad()) {
+				return p.getEligibleDuration()
+			}
+			return 0
+		})
+	})
+	if successor == raft.None {
+		return false
+	}
+	g.host.metrics.TransferredGroups.Inc()
+	l.transfer.remainingTicks = slowNodeTransferTicks
+	l.transferLeadership(successor)
+	return true
+}
+
+func (l *leader) transferLeadership(successor uint64) {
+	g := l.group
+	// A replica that was deposed in this round would forward the request to its new leader.
+	if g.raft.BasicStatus().RaftState == raft.StateLeader {
+		g.raft.TransferLeader(successor)
+		g.activate()
+		g.markDirty()
+	}
+}
+
+// ContinueShutdown reports whether the shutdown must still wait for this replica. Having no successor now does
+// not end the wait: a new leader's followers, or those of a leader under load, catch up a moment later.
+func (g *Group) ContinueShutdown() bool {
+	role := g.raft.BasicStatus().RaftState
+	if (role != raft.StateLeader && role != raft.StateCandidate) || g.collection.frozen.Load() || len(g.listRemainingVoters()) == 0 {
+		return false
+	}
+	if g.isServing() && g.leader.transfer.remainingTicks == 0 {
+		g.leader.startTransfer(g.leader.listMembers(g.election.expectedMatch))
+	}
+	return true
+}
+
+// listRemainingVoters returns the nodes of the other voters that are available and are not shutting down.
+func (g *Group) listRemainingVoters() (nodes []string) {
+	for _, member := range g.state.membership.GetMembers() {
+		if p := g.messenger.routes[member.ReplicaId]; !member.Learner && p.IsAvailable() && !p.isStopping.Load() {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,82 @@
+// Package logentry encodes the data of a Raft entry: a log time and records with their positions.
+package logentry
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+)
+
+// docs/formats/log-entry.md specifies the layout.
+const (
+	formatVersion    = 1
+	headerSize       = 9
+	recordHeaderSize = 16
+)
+
+// Record is a record with the positions that the leader assigned to it.
+type Record struct {
+	record.Record
+	ShardIndex    uint32
+	FirstPosition uint64
+}
+
+// GetLastPosition returns the position of the last row.
+func (r *Record) GetLastPosition() uint64 {
+	return r.FirstPosition + uint64(r.RowCount()) - 1
+}
+
+// HoldsRecords distinguishes data entries from configuration changes and a new leader's empty entry.
+func HoldsRecords(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0
+}
+
+// Append encodes the data of one Raft entry at the end of buffer.
+func Append(buffer []byte, logTime time.Duration, records []Record) []byte {
+	buffer = append(buffer, formatVersion)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(logTime.Milliseconds()))
+	for index := range records {
+		r := &records[index]
+		buffer = binary.LittleEndian.AppendUint32(buffer, r.ShardIndex)
+		buffer = binary.LittleEndian.AppendUint64(buffer, r.FirstPosition)
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(r.Bytes())))
+		buffer = append(buffer, r.Bytes()...)
+	}
+	return buffer
+}
+
+// Decode appends the entry's records, which alias data, to records.
+func Decode(data []byte, records []Record) (time.Duration, []Record, error) {
+	if len(data) < headerSize {
+		return 0, nil, fmt.Errorf("log entry of %d bytes is shorter than its header", len(data))
+	}
+	if data[0] != formatVersion {
+		return 0, nil, fmt.Errorf("log entry has unsupported format version %d", data[0])
+	}
+	logTime := time.Duration(binary.LittleEndian.Uint64(data[1:])) * time.Millisecond
+	for data = data[headerSize:]; len(data) > 0; {
+		if len(data) < recordHeaderSize {
+			return 0, nil, fmt.Errorf("log entry ends with a partial record header of %d bytes", len(data))
+		}
+		header, body := data[:recordHeaderSize], data[recordHeaderSize:]
+		size := int(binary.LittleEndian.Uint32(header[12:]))
+		if size > len(body) {
+			return 0, nil, fmt.Errorf("log entry has %d bytes left for a record of %d bytes", len(body), size)
+		}
+		decoded, err := record.Decode(body[:size:size])
+		if err != nil {
+			return 0, nil, fmt.Errorf("log entry: %w", err)
+		}
+		records = append(records, Record{
+			Record:        decoded,
+			ShardIndex:    binary.LittleEndian.Uint32(header),
+			FirstPosition: binary.LittleEndian.Uint64(header[4:]),
+		})
+		data = body[size:]
+	}
+	return logTime, records, nil
+}

@@ -1,0 +1,87 @@
+// Package peer is the transport between log nodes: a stream of Raft messages and a stream of probes in each direction.
+package peer
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+)
+
+const (
+	// ReconnectDelay is the time between two attempts to reach a peer.
+	ReconnectDelay        = 50 * time.Millisecond
+	unregisteredPeerDelay = 5 * time.Second
+)
+
+var errUnregisteredPeer = errors.New("the node is not registered")
+
+// Config is what the links of one node share.
+type Config struct {
+	Runtime *node.Runtime
+	// FailureTimeout is the time without a probe response after which a peer counts as failed.
+	FailureTimeout time.Duration
+	// GetSyncCounter returns the counter that accompanies each batch of messages.
+	GetSyncCounter func() *peerpb.SyncCounter
+}
+
+// Link holds the two outgoing streams to another log node. It implements group.Link.
+type Link struct {
+	ctx    context.Context
+	config Config
+	peer   *group.Peer
+
+	messagesQueued, probeDue wait.Signal
+
+	mutex       sync.Mutex
+	messages    []group.Message
+	queuedBytes int
+	queries     []*group.TermQuery
+	// cancelReplication ends the current Replicate call.
+	cancelReplication context.CancelFunc
+}
+
+// Connect returns a link whose streams run until ctx ends, and report their probes to peer.
+func Connect(ctx context.Context, config Config, peer *group.Peer) *Link {
+	l := &Link{ctx: ctx, config: config, peer: peer, messagesQueued: wait.NewSignal(), probeDue: wait.NewSignal(), cancelReplication: func() {}}
+	go l.repeatStream(l.sendQueuedMessages, func(error) { l.takeMessages() })
+	go l.repeatStream(l.exchangeProbes, func(err error) {
+		peer.HandleProbeFailure(err)
+		group.CompleteQueries(l.takeQueries(), nil)
+	})
+	return l
+}
+
+// repeatStream calls run, and then handleFailure, repeatedly until the node stops. Each stream has its own
+// connection, so that probes do not wait behind entries in the socket buffers.
+func (l *Link) repeatStream(run func(context.Context, peerpb.PeerClient) error, handleFailure func(error)) {
+	wait.Repeat(l.ctx, func() (time.Duration, <-chan struct{}) {
+		snapshot := l.config.Runtime.Catalog.Snapshot()
+		err, delay := errUnregisteredPeer, unregisteredPeerDelay
+		if registration := l.config.Runtime.FindRegistration(snapshot, l.peer.GetName()); registration != nil {
+			err, delay = l.runStream(registration.Address, run), ReconnectDelay
+		}
+		if l.ctx.Err() == nil {
+			handleFailure(err)
+		}
+		return delay, snapshot.Changed()
+	})
+}
+
+// runStream uses a new connection, which after a partition is not held up by TCP's retransmission backoff.
+func (l *Link) runStream(address string, run func(context.Context, peerpb.PeerClient) error) error {
+	connection, err := l.config.Runtime.Connections.Dial(l.config.Runtime.GetIdentity(l.peer.GetName()), address)
+	if err != nil {
+		return err
+	}
+	// Close blocks for seconds if the socket accepts no more data.
+	defer func() { go connection.Close() }()
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	return run(ctx, peerpb.NewPeerClient(connection))
+}

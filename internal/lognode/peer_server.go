@@ -1,0 +1,80 @@
+package lognode
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/peer"
+)
+
+// peerServer serves other log nodes.
+type peerServer struct {
+	peerpb.UnimplementedPeerServer
+	node *logNode
+}
+
+// Replicate implements peerpb.PeerServer.
+func (s *peerServer) Replicate(call peerpb.Peer_ReplicateServer) error {
+	if err := s.node.waitUntilStarted(call.Context()); err != nil {
+		return err
+	}
+	receiver := &peer.Receiver{Host: s.node.host, Counters: &s.node.syncCounters}
+	tasks := newDispatcher(s.node.scheduler, (*group.ReceivedMessage).Run)
+	addTask := func(task group.ReceivedMessage, size int) { tasks.add(task.GetWorker(), task, size) }
+	return serveStream(s.node, call.Recv, func(batch *peerpb.MessageBatch) error {
+		if err := receiver.HandleBatch(batch, addTask); err != nil {
+			return err
+		}
+		return tasks.flush(call.Context())
+	}, nil, nil)
+}
+
+// Probe implements peerpb.PeerServer.
+func (s *peerServer) Probe(call peerpb.Peer_ProbeServer) error {
+	if err := s.node.waitUntilStarted(call.Context()); err != nil {
+		return err
+	}
+	isFirst := true
+	return serveStream(s.node, call.Recv, func(request *peerpb.ProbeRequest) error {
+		response, err := s.node.host.AnswerProbe(request, isFirst)
+		if err != nil {
+			return err
+		}
+		isFirst = false
+		return call.Send(response)
+	}, nil, nil)
+}
+
+// GetSyncCounter implements peerpb.PeerServer.
+func (s *peerServer) GetSyncCounter(_ context.Context, request *peerpb.GetSyncCounterRequest) (*peerpb.SyncCounter, error) {
+	return s.node.syncCounters.Get(request.Node), nil
+}
+
+// DescribeReplicas implements peerpb.PeerServer.
+func (s *peerServer) DescribeReplicas(ctx context.Context, request *peerpb.DescribeReplicasRequest) (*peerpb.DescribeReplicasResponse, error) {
+	type replica struct {
+		group       *group.Group
+		description *peerpb.ReplicaDescription
+	}
+	replicas, err := collectFromGroups(ctx, s.node, func(g *group.Group) (replica, bool) {
+		if g.GetID().Collection != request.CollectionId {
+			return replica{}, false
+		}
+		return replica{g, group.DescribeReplica(g)}, true
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &peerpb.DescribeReplicasResponse{}
+	for _, r := range replicas {
+		if err := group.DescribeUnappliedEntries(r.group, r.description); err != nil {
+			return nil, status.Errorf(codes.Unavailable, "read group %s: %v", r.group.GetID(), err)
+		}
+		response.Replicas = append(response.Replicas, r.description)
+	}
+	return response, nil
+}
