@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -54,7 +55,7 @@ type appendCall struct {
 type pendingWrite struct {
 	*Write
 	call        *appendCall
-	group       groupID
+	group       shard.GroupID
 	encodedSize int
 	result      *AppendResult
 	// unresolvedAttemptCount counts the attempts that were sent and not definitely rejected.
@@ -200,7 +201,7 @@ func (c *Client) deferWrites(writes []*pendingWrite) {
 	c.retries.mutex.Lock()
 	defer c.retries.mutex.Unlock()
 	for _, write := range writes {
-		if dropped[write.group.collection] {
+		if dropped[write.group.Collection] {
 			write.finish(0, &AppendError{Code: logpb.Code_CODE_DROPPED, Message: ErrDropped.Error()})
 		} else if !write.isFinished() {
 			c.retries.writes = append(c.retries.writes, write)

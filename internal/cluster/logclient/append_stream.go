@@ -172,7 +172,7 @@ func (s *appendStream) takeBatch(batch []*pendingWrite) (_ []*pendingWrite, firs
 	size, takenCount, sortKeys := 0, 0, s.sortKeys[:0]
 	for index, write := range s.unsent {
 		size += write.encodedSize
-		if len(sortKeys) > 0 && (size > targetFrameSize || write.group.collection != s.unsent[uint32(sortKeys[0])].group.collection) {
+		if len(sortKeys) > 0 && (size > targetFrameSize || write.group.Collection != s.unsent[uint32(sortKeys[0])].group.Collection) {
 			break
 		}
 		takenCount++

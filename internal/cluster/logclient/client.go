@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
@@ -100,8 +101,8 @@ func newClient(dependencies dependencies) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Client{
 		dependencies:  dependencies,
-		leaders:       leaderTable{leaders: map[groupID]leader{}, changed: make(chan struct{})},
-		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, diversions: map[groupID]*diversion{}},
+		leaders:       leaderTable{leaders: map[shard.GroupID]leader{}, changed: make(chan struct{})},
+		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, diversions: map[shard.GroupID]*diversion{}},
 		retryNeeded:   wait.NewSignal(),
 		cancel:        cancel,
 	}
@@ -176,9 +177,10 @@ func (c *Client) updatePeers(ctx context.Context, peers map[string]*peer, snapsh
 // maintainStream calls runStream in the background, again after each failure, for the peer's lifetime.
 func (p *peer) maintainStream(runStream func(context.Context, logpb.LogClient) error) {
 	p.client.goroutines.Go(func() {
-		for ; p.lifetime.Err() == nil; wait.Sleep(p.lifetime, retryInterval) {
+		wait.Repeat(p.lifetime, func() (time.Duration, <-chan struct{}) {
 			// Every stream error is transient: the node restarts, its route changes, or another leader announces itself.
 			_ = runStream(p.lifetime, logpb.NewLogClient(p.link))
-		}
+			return retryInterval, nil
+		})
 	})
 }

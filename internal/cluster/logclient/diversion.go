@@ -3,6 +3,7 @@ package logclient
 import (
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
@@ -47,7 +48,7 @@ func (h *streamHealth) recordResponse(now time.Time, response *logpb.SubscribeRe
 }
 
 // getSourceLocked returns the peer that should serve the subscriptions of group, or nil.
-func (c *Client) getSourceLocked(group groupID) *peer {
+func (c *Client) getSourceLocked(group shard.GroupID) *peer {
 	leader := c.leaders.getPeer(group)
 	if diverted := c.subscriptions.diversions[group]; diverted != nil && diverted.leader == leader {
 		return diverted.replica
@@ -74,7 +75,7 @@ func (t *subscriptionTable) endDiversionsLocked(now time.Time) {
 	if len(t.diversions) == 0 {
 		return
 	}
-	positionSums := map[groupID]uint64{}
+	positionSums := map[shard.GroupID]uint64{}
 	for s := range t.open {
 		positionSums[s.group] += s.position.Load()
 	}
@@ -94,7 +95,7 @@ func (t *subscriptionTable) endDiversionsLocked(now time.Time) {
 
 // divertGroupsLocked moves half of the groups that congested serves, each to its replica that serves the fewest.
 func (c *Client) divertGroupsLocked(now time.Time, congested *peer, peers map[string]*peer, snapshot *metastore.Snapshot) {
-	sources, groupCounts := map[groupID]*peer{}, map[*peer]int{}
+	sources, groupCounts := map[shard.GroupID]*peer{}, map[*peer]int{}
 	for _, s := range c.subscriptions.attached {
 		if sources[s.group] == nil {
 			sources[s.group] = s.peer
@@ -103,14 +104,14 @@ func (c *Client) divertGroupsLocked(now time.Time, congested *peer, peers map[st
 	}
 	keptCount := groupCounts[congested] / 2
 	for group, source := range sources {
-		placements := snapshot.Placements[group.collection].GetGroups()
-		if source != congested || groupCounts[congested] == keptCount || group.index >= uint64(len(placements)) {
+		placements := snapshot.Placements[group.Collection].GetGroups()
+		if source != congested || groupCounts[congested] == keptCount || group.Index >= uint32(len(placements)) {
 			continue
 		}
 		var best *peer
-		for _, name := range placements[group.index].Nodes {
+		for _, name := range placements[group.Index].Nodes {
 			candidate := peers[name]
-			if candidate != nil && name != placements[group.index].Move.GetTarget() && now.After(candidate.subscriptions.health.excludedUntil) &&
+			if candidate != nil && name != placements[group.Index].Move.GetTarget() && now.After(candidate.subscriptions.health.excludedUntil) &&
 				(best == nil || groupCounts[candidate] < groupCounts[best]) {
 				best = candidate
 			}

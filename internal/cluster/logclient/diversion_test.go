@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
@@ -43,7 +44,7 @@ func TestDiversionEndsWhenItsReplicaLagsOrItExpires(t *testing.T) {
 		subscription, follower := &Subscription{}, &peer{}
 		table := subscriptionTable{
 			open:       map[*Subscription]struct{}{subscription: {}},
-			diversions: map[groupID]*diversion{{}: {replica: follower, expiry: start.Add(maxDiversionDuration), progressTime: start}},
+			diversions: map[shard.GroupID]*diversion{{}: {replica: follower, expiry: start.Add(maxDiversionDuration), progressTime: start}},
 		}
 		var elapsed time.Duration
 		for len(table.diversions) > 0 {

@@ -10,12 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-type groupID struct {
-	collection, index uint64
-}
-
-func getGroupID(collection *metapb.Collection, shardIndex uint32) groupID {
-	return groupID{collection.Id, uint64(shard.GetLogGroup(shardIndex, collection.LogGroupCount))}
+func getGroupID(collection *metapb.Collection, shardIndex uint32) shard.GroupID {
+	return shard.GroupID{Collection: collection.Id, Index: shard.GetLogGroup(shardIndex, collection.LogGroupCount)}
 }
 
 type leader struct {
@@ -26,7 +22,7 @@ type leader struct {
 // leaderTable holds each group's announcement with the highest term.
 type leaderTable struct {
 	mutex   sync.RWMutex
-	leaders map[groupID]leader
+	leaders map[shard.GroupID]leader
 	// version increases with every change of leaders.
 	version uint64
 	// changed is closed and replaced after every announcement.
@@ -34,7 +30,7 @@ type leaderTable struct {
 }
 
 // getPeer returns nil if no leader of group is known.
-func (t *leaderTable) getPeer(group groupID) *peer {
+func (t *leaderTable) getPeer(group shard.GroupID) *peer {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.leaders[group].peer
@@ -59,7 +55,7 @@ func (t *leaderTable) recordLeaderships(p *peer, leaderships []*logpb.Leadership
 		return
 	}
 	for _, leadership := range leaderships {
-		if group := (groupID{leadership.CollectionId, uint64(leadership.Group)}); leadership.Term >= t.leaders[group].term {
+		if group := (shard.GroupID{Collection: leadership.CollectionId, Index: leadership.Group}); leadership.Term >= t.leaders[group].term {
 			t.leaders[group] = leader{p, leadership.Term}
 		}
 	}
@@ -72,8 +68,8 @@ func (t *leaderTable) recordLeaderships(p *peer, leaderships []*logpb.Leadership
 func (t *leaderTable) removeObsolete(dropped map[uint64]bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.leaders, func(group groupID, current leader) bool {
-		isObsolete := dropped[group.collection] || current.peer.lifetime.Err() != nil
+	maps.DeleteFunc(t.leaders, func(group shard.GroupID, current leader) bool {
+		isObsolete := dropped[group.Collection] || current.peer.lifetime.Err() != nil
 		if isObsolete {
 			t.version++
 		}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -23,7 +24,7 @@ type Consumer interface {
 // Subscription follows one shard's log across leader changes. Its methods never wait for the consumer.
 type Subscription struct {
 	client     *Client
-	group      groupID
+	group      shard.GroupID
 	shardIndex uint32
 
 	// deliveryMutex serializes consumer calls, which can come from the streams of two leaders.
@@ -44,7 +45,7 @@ type subscriptionTable struct {
 	mutex      sync.Mutex
 	open       map[*Subscription]struct{}
 	attached   map[uint64]*Subscription
-	diversions map[groupID]*diversion
+	diversions map[shard.GroupID]*diversion
 	lastID     uint64
 	config     SubscriptionConfig
 }
@@ -115,7 +116,7 @@ func (s *Subscription) reconcileLocked() {
 	s.id.Store(table.lastID)
 	s.peer, table.attached[table.lastID] = target, s
 	target.subscriptions.queueStartLocked(&logpb.SubscriptionStart{
-		SubscriptionId: table.lastID, CollectionId: s.group.collection, Shard: s.shardIndex, AfterPosition: s.position.Load(),
+		SubscriptionId: table.lastID, CollectionId: s.group.Collection, Shard: s.shardIndex, AfterPosition: s.position.Load(),
 	})
 }
 
@@ -134,7 +135,7 @@ func (c *Client) reconcileSubscriptions(dropped map[uint64]bool) {
 	c.subscriptions.mutex.Lock()
 	defer c.subscriptions.mutex.Unlock()
 	for s := range c.subscriptions.open {
-		if dropped[s.group.collection] {
+		if dropped[s.group.Collection] {
 			c.goroutines.Go(func() { s.fail(ErrDropped) })
 		} else {
 			s.reconcileLocked()
