@@ -67,3 +67,30 @@ importer, so the first table measured the machine's load and the server. Parquet
   files carry no checksums, so a changed value cannot be detected.
 - Parquet had the same kind of fault, which one changed byte rarely shows because its lengths are varints: five bytes at
   the start of a Snappy page allocated 4 GiB. The codec is now wrapped, and the footer's Arrow schema is checked too.
+
+## Many files
+
+A backfill is thousands of files, and its last row for a key must still win.
+
+| Option | Assessment |
+|---|---|
+| Write several files at once | Needs files with disjoint keys, which only a pass over all keys could show. A failure leaves no known prefix |
+| Decode later files into spool files | Parallel at any file size, but writes and reads every row once more. Not built |
+| Download and decode eight files at once, 48 MiB ahead, and write in order | Kept |
+
+`BenchmarkImport` reads and validates without a cluster. Single runs on a shared machine (load average 19 to 27), on Parquet with two attributes, in rows/s:
+
+| Input | Read ahead only | Also validating chunks concurrently |
+|---|---|---|
+| 200,000 x 768, one file | 52,000 | 52,000 |
+| The same in 16 files | 169,000 | 287,000 |
+| 2 million x 64, one file | 287,000 | 286,000 |
+| The same in 16 files | 337,000 | 618,000 |
+
+One Parquet file is bound by one core, of which arrow-go's repetition and definition levels take most. Splitting by row group would not help pandas' files,
+whose groups have a million rows. The race detector found that a canceled reader validated its last chunk twice.
+
+A gzip or zstd checksum is at the end, so a corrupt file would write wrong rows before the error. Import therefore decompresses each file twice.
+
+Resumption stores a row count on the client. Comparing rows with the collection would need no state, but costs as much as writing them. The checkpoint
+fingerprints only the files up to the last written row, so correcting the file that stopped the import keeps the progress.

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -20,11 +22,12 @@ import (
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "import COLLECTION FILE", Short: "Insert the rows of a JSON Lines, Parquet, Arrow or NumPy file", Args: requireArguments,
-		Long: "Insert the rows of a .jsonl, .parquet, .arrow or .npy file, or of a directory of them, into an existing collection.\n\n" +
+		Use: "import COLLECTION INPUT...", Short: "Insert the rows of JSON Lines, Parquet, Arrow or NumPy files", Args: requireArguments,
+		Long: "Insert the rows of .jsonl (also .gz or .zst), .parquet, .arrow or .npy files into an existing collection.\n" +
+			"An input is a file, a directory or a glob, local or below an s3:// URL, or - for standard input.\n\n" +
 			"Every column other than the key and the vector becomes an attribute. If a key repeats, its last row wins.\n" +
-			"The import stops at the first invalid row, after writing every row before it.",
-		Example: "  veclog import photos photos.parquet --key-column id --vector-column embedding\n  veclog import photos embeddings.npy --keys-file keys.txt",
+			"The import stops at the first invalid row, after writing every row before it. Repeating the command continues there.",
+		Example: "  veclog import photos photos.parquet --key-column id --vector-column embedding\n  veclog import photos embeddings.npy --keys-file keys.txt\n  veclog import photos 's3://backfill/2026/**/*.parquet'",
 	}
 	var options bulk.ImportOptions
 	flags := command.Flags()
@@ -34,10 +37,16 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.KeysFile, "keys-file", "", "text `file` with one key per line for a file without keys (default: each row's index)")
 	flags.StringVar(&options.KeyPrefix, "key-prefix", "", "`text` that precedes every key")
 	flags.BoolVar(&options.ReplacesRows, "replace", false, "let a file without keys replace the stored rows whose keys equal its row indexes")
-	flags.Int64Var(&options.SkipRowCount, "skip-rows", 0, "number of rows to skip at the start of the file, to continue an earlier import")
+	flags.StringVar(&options.Format, "format", "", "`extension` that replaces that of every input, such as parquet or jsonl.gz (default for standard input: jsonl)")
+	skipRowCount := flags.Int64("skip-rows", 0, "number of rows to skip at the start of the input (default: those that an interrupted import of it wrote)")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
-		if options.SkipRowCount < 0 {
-			return fmt.Errorf("--skip-rows is %d, expected at least 0", options.SkipRowCount)
+		if *skipRowCount < 0 {
+			return fmt.Errorf("--skip-rows is %d, expected at least 0", *skipRowCount)
+		} else if flags.Changed("skip-rows") {
+			options.SkipRowCount = skipRowCount
+		}
+		if cacheDirectory, err := os.UserCacheDir(); err == nil {
+			options.CheckpointDirectory = filepath.Join(cacheDirectory, "veclog", "imports")
 		}
 		collection, err := c.DescribeCollection(ctx, arguments[0])
 		if err != nil {
@@ -46,29 +55,36 @@ func newImportCommand() *cobra.Command {
 		options.HasNoKeyColumn = options.KeyColumn == "" && flags.Changed("key-column")
 		// An explicitly empty --key-prefix was the first spelling of --replace.
 		options.ReplacesRows = options.ReplacesRows || options.KeyPrefix == "" && flags.Changed("key-prefix")
-		options.ReportIndexKeys = func() {
-			fmt.Fprintf(os.Stderr, "The input has no keys, so each row's index is its key, starting with %q.\n", rowfile.FormatIndexKey(options.KeyPrefix, options.SkipRowCount))
-		}
 		display := newProgressDisplay()
-		options.ReportProgress, options.ReportRetry = display.showProgress, display.showRetry
-		rowCount, err := bulk.ImportFile(ctx, c, collection, arguments[1], options)
+		options.ReportProgress, options.ReportRetry, options.ReportNotice = display.showProgress, display.showRetry, display.showNotice
+		rowCount, err := bulk.Import(ctx, c, collection, arguments[1:], options)
 		return display.showResult(output, "Imported", rowCount, err)
 	})
 }
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export COLLECTION FILE", Short: "Write all rows to a JSON Lines, Parquet or Arrow file", Args: requireArguments,
-		Long: "Write all rows to a .jsonl, .parquet or .arrow file, which is replaced only once the export is complete.\n\n" +
-			"The file holds one consistent view of each shard, with every write acknowledged before the export began.",
+		Use: "export COLLECTION DESTINATION", Short: "Write rows to JSON Lines, Parquet or Arrow files", Args: requireArguments,
+		Long: "Write all rows to a .jsonl (also .gz or .zst), .parquet or .arrow file, which is replaced only once the export is complete.\n" +
+			"A destination that ends with a slash, or is an empty directory, gets part files. It can be an s3:// URL.\n\n" +
+			"The export holds one consistent view of each shard, with every write acknowledged before it began.",
+		Example: "  veclog export photos photos.parquet\n  veclog export photos s3://exports/photos/ --format jsonl.zst",
 	}
+	var options bulk.ExportOptions
+	command.Flags().StringVar(&options.Format, "format", "", "`extension` that selects the format (default: that of the file, or parquet for part files)")
+	partSizeText := command.Flags().String("part-size", "256MiB", "`size` of the keys and vectors in one part file")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+		partSize, err := humanize.ParseBytes(*partSizeText)
+		if err != nil || partSize == 0 {
+			return fmt.Errorf("--part-size is %q, expected a positive size such as 256MiB", *partSizeText)
+		}
 		collection, err := c.DescribeCollection(ctx, arguments[0])
 		if err != nil {
 			return err
 		}
 		display := newProgressDisplay()
-		rowCount, err := bulk.ExportFile(ctx, c, collection, arguments[1], bulk.ExportOptions{ReportProgress: display.showProgress, ReportRetry: display.showRetry})
+		options.MaxPartSize, options.ReportProgress, options.ReportRetry = int64(min(partSize, math.MaxInt64)), display.showProgress, display.showRetry
+		rowCount, err := bulk.Export(ctx, c, collection, arguments[1], options)
 		return display.showResult(output, "Exported", rowCount, err)
 	})
 }
@@ -108,10 +124,12 @@ func (d *progressDisplay) showProgress(progress bulk.Progress) {
 }
 
 func (d *progressDisplay) showRetry(err error) {
-	d.retryLines.Do(func() {
-		d.clearBar()
-		fmt.Fprintln(os.Stderr, "Retrying:", err)
-	})
+	d.retryLines.Do(func() { d.showNotice(fmt.Sprint("Retrying: ", err)) })
+}
+
+func (d *progressDisplay) showNotice(text string) {
+	d.clearBar()
+	fmt.Fprintln(os.Stderr, text)
 }
 
 func (d *progressDisplay) showResult(output *printer, action string, rowCount int64, err error) error {

@@ -59,7 +59,7 @@ func importLines(t *testing.T, content string, skipRowCount int64, intercept fun
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	inserter = &fakeInserter{intercept: intercept, components: map[string]float32{}}
 	synctest.Test(t, func(t *testing.T) {
-		_, err = ImportFile(t.Context(), inserter, testCollection, path, ImportOptions{SkipRowCount: skipRowCount, ReportProgress: func(Progress) {}, ReportRetry: func(error) {}})
+		_, err = Import(t.Context(), inserter, testCollection, []string{path}, ImportOptions{SkipRowCount: &skipRowCount, ReportProgress: func(Progress) {}, ReportRetry: func(error) {}})
 	})
 	return inserter, err
 }
@@ -142,12 +142,12 @@ func (f *fakeExporter) ExportShard(_ context.Context, _ string, shardIndex int, 
 func TestExportDiscardsRowsOfInterruptedView(t *testing.T) {
 	directory := t.TempDir()
 	path, options := filepath.Join(directory, "rows.jsonl"), ExportOptions{ReportProgress: func(Progress) {}, ReportRetry: func(error) {}}
-	rowCount, err := ExportFile(t.Context(), &fakeExporter{failingCalls: []int{1, 2}}, testCollection, path, options)
+	rowCount, err := Export(t.Context(), &fakeExporter{failingCalls: []int{1, 2}}, testCollection, path, options)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, rowCount)
 
 	// A failed export leaves the earlier file and nothing else.
-	_, err = ExportFile(t.Context(), &fakeExporter{failingCalls: []int{1, 2, 3, 4, 5}}, testCollection, path, options)
+	_, err = Export(t.Context(), &fakeExporter{failingCalls: []int{1, 2, 3, 4, 5}}, testCollection, path, options)
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -1,22 +1,18 @@
 package bulk
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
-
-	"github.com/google/renameio/v2"
+	"io"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 )
 
 const (
 	maxShardAttemptCount = 5
 	maxPendingShardCount = 8
-	outputBufferSize     = 1 << 20
 )
 
 // ShardExporter is implemented by *client.Client.
@@ -25,44 +21,45 @@ type ShardExporter interface {
 	ExportShard(ctx context.Context, collection string, shardIndex int, handleRows func([]client.Row) error, options ...client.ReadOption) error
 }
 
-// ExportOptions configures ExportFile. Both callbacks are required.
+// ExportOptions configures Export. Both callbacks are required.
 type ExportOptions struct {
+	// Format is an extension without its first dot. It defaults to that of a file, and to Parquet in a directory.
+	Format string
+	// MaxPartSize is the number of bytes of keys and vectors after which a part file in a directory ends.
+	MaxPartSize    int64
 	ReportProgress func(Progress)
 	// ReportRetry receives the error after which a shard is read again. It is called concurrently.
 	ReportRetry func(error)
 }
 
-// ExportFile writes one consistent view of each shard to path and returns the number of rows. Each view
-// includes every write acknowledged before the call. The file appears only once it is complete.
-func ExportFile(ctx context.Context, source ShardExporter, collection client.Collection, path string, options ExportOptions) (rowCount int64, err error) {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
-	if err != nil {
+// Export writes one consistent view of each shard to a file or directory, local or in S3, and returns the number of
+// rows. Each view includes every write acknowledged before the call. An incomplete export cannot be imported.
+func Export(ctx context.Context, source ShardExporter, collection client.Collection, location string, options ExportOptions) (rowCount int64, err error) {
+	output := rowOutput{dimension: collection.Dimension, format: options.Format, maxPartSize: options.MaxPartSize}
+	if output.destination, err = openDestination(location); err != nil {
 		return 0, err
 	}
-	defer func() { _ = file.Cleanup() }()
-	output := bufio.NewWriterSize(file, outputBufferSize)
-	writer, err := rowfile.NewWriter(output, path, collection.Dimension)
-	if err != nil {
-		return 0, err
+	if output.isDirectory() {
+		output.format = cmp.Or(output.format, "parquet")
+	}
+	// An invalid format or collection fails before the first file is created.
+	if _, err := output.newWriter(io.Discard, output.path); err != nil {
+		return 0, fmt.Errorf("%w; for part files, end the destination with a slash and select their format with --format", err)
 	}
 	// The position also holds the collection ID, so the export fails if the name passes to a new collection.
 	start, err := source.Count(ctx, collection.Name, client.WithStrongConsistency())
 	if err != nil {
 		return 0, err
 	}
-	reader := shardReader{source, collection, start.Position, filepath.Dir(path), options.ReportRetry}
-	err = reader.readAllShards(ctx, func(rows []client.Row) error {
-		rowCount += int64(len(rows))
-		options.ReportProgress(Progress{rowCount, float64(rowCount) / float64(max(1, start.RowCount))})
-		return errors.Join(writer.WriteRows(rows), ctx.Err())
+	reader := shardReader{source, collection, start.Position, output.spoolDirectory, options.ReportRetry}
+	err = output.writeRows(ctx, func(ctx context.Context, handleRows rowsHandler) error {
+		return reader.readAllShards(ctx, func(rows []client.Row) error {
+			rowCount += int64(len(rows))
+			options.ReportProgress(Progress{rowCount, float64(rowCount) / float64(max(1, start.RowCount))})
+			return handleRows(rows)
+		})
 	})
-	if err != nil {
-		return 0, err
-	}
-	if err := errors.Join(writer.Close(), output.Flush()); err != nil {
-		return 0, err
-	}
-	return rowCount, file.CloseAtomicallyReplace()
+	return rowCount, err
 }
 
 type rowsHandler = func([]client.Row) error

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -19,6 +21,7 @@ import (
 const (
 	maxBatchSize         = 4 << 20
 	maxPendingBatchCount = 4
+	checkpointInterval   = time.Second
 	minRetryDelay        = 100 * time.Millisecond
 )
 
@@ -38,16 +41,18 @@ type ImportTarget interface {
 	Insert(ctx context.Context, collection string, rows []client.Row, options ...client.WriteOption) (client.WriteResult, error)
 }
 
-// ImportOptions configures ImportFile. All callbacks are required.
+// ImportOptions configures Import. All callbacks are required.
 type ImportOptions struct {
 	rowfile.ReadOptions
-	// SkipRowCount rows at the start of the file are not written.
-	SkipRowCount int64
+	// SkipRowCount rows at the start are not written. If it is nil, an interrupted import of the same inputs continues.
+	SkipRowCount *int64
+	// CheckpointDirectory holds the progress of unfinished imports. If it is empty, none is kept.
+	CheckpointDirectory string
 	// ReplacesRows lets a file without keys replace the stored rows whose keys equal its row indexes.
 	ReplacesRows bool
-	// ReportIndexKeys is called before the first write if the file has no keys.
-	ReportIndexKeys func()
-	ReportProgress  func(Progress)
+	// ReportNotice receives a sentence for the user.
+	ReportNotice   func(string)
+	ReportProgress func(Progress)
 	// ReportRetry receives the retryable error of an attempt. It is called concurrently.
 	ReportRetry func(error)
 }
@@ -67,10 +72,16 @@ type batch struct {
 // importer keeps several batches in flight and completes them in file order.
 type importer struct {
 	target     ImportTarget
-	path       string
+	dataset    *rowfile.Dataset
 	collection client.Collection
 	space      vector.Space
 	options    ImportOptions
+	// Reading begins at start, and writing after skipRowCount rows of the dataset.
+	start             rowfile.Position
+	skipRowCount      int64
+	checkpoint        checkpointFile
+	checkpointSaves   rate.Sometimes
+	savesNoCheckpoint bool
 
 	// filling is nil or has at least one row.
 	filling *batch
@@ -78,21 +89,47 @@ type importer struct {
 	pending         []*batch
 	readRowCount    int64
 	writtenRowCount int64
-	lastWritten     rowfile.Location
+	lastWritten     rowfile.Row
 	// writeErr is the error of the first batch that failed. No batch is sent after it.
 	writeErr error
 }
 
-// ImportFile inserts the rows of a file and returns their number. It stops at the first invalid row,
-// after writing every row before it. An error states which rows were written.
-func ImportFile(ctx context.Context, target ImportTarget, collection client.Collection, path string, options ImportOptions) (rowCount int64, err error) {
+// Import inserts the rows of inputs, which rowfile.OpenDataset describes, and returns their number. It stops at the first
+// invalid row, after writing every row before it. An error states which rows were written.
+func Import(ctx context.Context, target ImportTarget, collection client.Collection, inputs []string, options ImportOptions) (rowCount int64, err error) {
+	dataset, err := rowfile.OpenDataset(ctx, inputs, options.ReadOptions)
+	if err != nil {
+		return 0, err
+	}
+	i := importer{
+		target: target, dataset: dataset, collection: collection, options: options,
+		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric]},
+		checkpoint: newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
+	}
+	i.checkpointSaves.Interval = checkpointInterval
+	if options.SkipRowCount != nil {
+		// A checkpoint would claim that the skipped rows are written.
+		i.skipRowCount, i.savesNoCheckpoint = *options.SkipRowCount, *options.SkipRowCount > 0
+	} else if i.start, i.skipRowCount = i.checkpoint.load(); i.skipRowCount > 0 {
+		options.ReportNotice(fmt.Sprintf("Continuing an interrupted import after its first %d rows. To start again, pass --skip-rows 0.", i.skipRowCount))
+	}
+	i.readRowCount = i.start.RowCount
+	if err = i.writeAllRows(ctx); err == nil {
+		return i.writtenRowCount, i.checkpoint.remove()
+	}
+	if i.writtenRowCount > 0 {
+		i.saveCheckpoint()
+	}
+	if dataset.Name != "" {
+		err = fmt.Errorf("%s: %w", dataset.Name, err)
+	}
+	return i.writtenRowCount, err
+}
+
+func (i *importer) writeAllRows(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	i := importer{
-		target: target, path: path, collection: collection, options: options,
-		space: vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric]},
-	}
-	readErr := rowfile.ReadFile(path, options.ReadOptions, func(row rowfile.Row) error { return i.addRow(ctx, row) })
+	readErr := i.dataset.ReadRows(ctx, i.start, i.validateRow, func(row rowfile.Row) error { return i.addRow(ctx, row) })
 	if i.filling != nil {
 		i.sendBatch(ctx)
 	}
@@ -105,51 +142,64 @@ func ImportFile(ctx context.Context, target ImportTarget, collection client.Coll
 	}
 	switch {
 	case i.writeErr != nil:
-		err = fmt.Errorf("%s: %w\n%s Later rows may have been written too.%s", path, i.writeErr, i.describeWrittenRows(), i.describeResumption())
+		return fmt.Errorf("%w\n%s Later rows may have been written too.%s", i.writeErr, i.describeWrittenRows(), i.describeResumption())
 	case readErr != nil:
-		err = fmt.Errorf("%s: %w\n%s%s", path, readErr, i.describeWrittenRows(), i.describeResumption())
-	case i.readRowCount < options.SkipRowCount:
-		err = fmt.Errorf("--skip-rows is %d, but %s has only %d rows", options.SkipRowCount, path, i.readRowCount)
+		return fmt.Errorf("%w\n%s%s", readErr, i.describeWrittenRows(), i.describeResumption())
+	case i.readRowCount < i.skipRowCount:
+		return fmt.Errorf("--skip-rows is %d, but the input has only %d rows", i.skipRowCount, i.readRowCount)
 	}
-	return i.writtenRowCount, err
+	return nil
+}
+
+// saveCheckpoint continues without checkpoints after a failure, because they only save time.
+func (i *importer) saveCheckpoint() {
+	if i.savesNoCheckpoint {
+		return
+	}
+	if err := i.checkpoint.save(i.lastWritten.FileStart, i.skipRowCount+i.writtenRowCount); err != nil {
+		i.savesNoCheckpoint = true
+		i.options.ReportNotice(fmt.Sprintf("After an interruption this import will start again, because its checkpoint cannot be saved: %v", err))
+	}
 }
 
 func (i *importer) describeWrittenRows() string {
 	if i.writtenRowCount == 0 {
 		return "Rows written: 0."
 	}
-	return fmt.Sprintf("Rows written: %d, through %s.", i.writtenRowCount, i.lastWritten)
+	return fmt.Sprintf("Rows written: %d, through %s.", i.writtenRowCount, i.lastWritten.Location)
 }
 
 func (i *importer) describeResumption() string {
 	if i.writtenRowCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" Import the file again, or continue with --skip-rows %d.", i.options.SkipRowCount+i.writtenRowCount)
+	return fmt.Sprintf(" Import the file again, or continue with --skip-rows %d.", i.skipRowCount+i.writtenRowCount)
 }
 
 func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
-	if i.readRowCount++; i.readRowCount <= i.options.SkipRowCount {
+	if i.readRowCount++; i.readRowCount <= i.skipRowCount {
 		return ctx.Err()
 	}
-	if row.HasIndexKey && i.readRowCount == i.options.SkipRowCount+1 {
+	if row.HasIndexKey && i.readRowCount == i.skipRowCount+1 {
 		if !i.options.ReplacesRows {
-			checker := indexKeyChecker{target: i.target, collection: i.collection, path: i.path, options: i.options}
+			checker := indexKeyChecker{target: i.target, collection: i.collection, dataset: i.dataset, keyPrefix: i.options.KeyPrefix, skipRowCount: i.skipRowCount, start: i.start}
 			if err := checker.checkKeys(ctx); err != nil {
 				return err
 			}
 		}
-		i.options.ReportIndexKeys()
+		i.options.ReportNotice(fmt.Sprintf("The input has no keys, so each row's index is its key, starting with %q.", row.Key))
 	}
-	size, err := validateRow(row.Row, i.space)
-	if err != nil {
-		return fmt.Errorf("%s: %w", row.Location, err)
+	if err := shard.ValidateKey(row.Key); err != nil {
+		return fmt.Errorf("%s: key: %w", row.Location, err)
+	}
+	if row.ValidationErr != nil {
+		return fmt.Errorf("%s: %w (key %.64q)", row.Location, row.ValidationErr, row.Key)
 	}
 	if i.filling == nil {
 		i.filling = &batch{keys: map[string]bool{}, firstLocation: row.Location, done: make(chan struct{})}
 	}
 	b := i.filling
-	b.rows, b.keys[row.Key], b.size, b.lastRow = append(b.rows, row.Row), true, b.size+size, row
+	b.rows, b.keys[row.Key], b.size, b.lastRow = append(b.rows, row.Row), true, b.size+len(row.Key)+row.Size, row
 	if b.size >= maxBatchSize || len(b.rows) == client.MaxRowCount {
 		i.sendBatch(ctx)
 	}
@@ -158,18 +208,15 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 
 // validateRow applies the gateway's checks. The gateway would refuse the row's whole batch, after later
 // batches have been sent.
-func validateRow(row client.Row, space vector.Space) (size int, err error) {
-	if err := shard.ValidateKey(row.Key); err != nil {
-		return 0, fmt.Errorf("key: %w", err)
-	}
-	if err := space.Validate(row.Vector); err != nil {
-		return 0, fmt.Errorf("vector: %w (key %.64q)", err, row.Key)
+func (i *importer) validateRow(row client.Row) (size int, err error) {
+	if err := i.space.Validate(row.Vector); err != nil {
+		return 0, fmt.Errorf("vector: %w", err)
 	}
 	encoded, err := attributes.EncodeMap(row.Attributes)
 	if err != nil {
-		return 0, fmt.Errorf("%w (key %.64q); --ignore-columns skips a column", err, row.Key)
+		return 0, fmt.Errorf("%w; --ignore-columns skips a column", err)
 	}
-	return len(row.Key) + 4*len(row.Vector) + len(encoded), nil
+	return 4*len(row.Vector) + len(encoded), nil
 }
 
 func (i *importer) sendBatch(ctx context.Context) {
@@ -205,7 +252,8 @@ func (i *importer) completeOldestBatch() {
 		i.writeErr = fmt.Errorf("write %s to %s: %w", b.firstLocation, b.lastRow.Location, b.err)
 		return
 	}
-	i.writtenRowCount, i.lastWritten = i.writtenRowCount+int64(len(b.rows)), b.lastRow.Location
+	i.writtenRowCount, i.lastWritten = i.writtenRowCount+int64(len(b.rows)), b.lastRow
+	i.checkpointSaves.Do(i.saveCheckpoint)
 	i.options.ReportProgress(Progress{i.writtenRowCount, b.lastRow.Progress})
 }
 

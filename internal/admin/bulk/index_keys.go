@@ -24,8 +24,11 @@ const maxLookupSize = client.MaxMessageSize / 2
 type indexKeyChecker struct {
 	target     ImportTarget
 	collection client.Collection
-	path       string
-	options    ImportOptions
+	dataset    *rowfile.Dataset
+	keyPrefix  string
+	// The first skipRowCount rows are not checked. start is at or before the next one.
+	skipRowCount int64
+	start        rowfile.Position
 	// position makes lookups see every write that was acknowledged before the check.
 	position string
 }
@@ -37,7 +40,7 @@ func (c indexKeyChecker) checkKeys(ctx context.Context) error {
 		return err
 	}
 	c.position = stored.Position
-	rowCount, err := rowfile.CountRows(c.path)
+	rowCount, err := c.dataset.CountRows(ctx)
 	if err != nil {
 		return err
 	}
@@ -56,10 +59,10 @@ func (c indexKeyChecker) hasStoredKey(ctx context.Context, rowCount int64) (bool
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxPendingBatchCount)
 	var isFound atomic.Bool
-	for rowIndex := c.options.SkipRowCount; rowIndex < rowCount && !isFound.Load() && ctx.Err() == nil; {
+	for rowIndex := c.skipRowCount; rowIndex < rowCount && !isFound.Load() && ctx.Err() == nil; {
 		var keys []string
 		for ; rowIndex < rowCount && len(keys) < c.getLookupRowCount(); rowIndex++ {
-			keys = append(keys, rowfile.FormatIndexKey(c.options.KeyPrefix, rowIndex))
+			keys = append(keys, rowfile.FormatIndexKey(c.keyPrefix, rowIndex))
 		}
 		lookups.Go(func() error {
 			stored, err := c.target.Get(ctx, c.collection.Name, keys, client.WithPositions(c.position))
@@ -76,17 +79,17 @@ func (c indexKeyChecker) hasStoredKey(ctx context.Context, rowCount int64) (bool
 func (c indexKeyChecker) compareRows(ctx context.Context) error {
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxPendingBatchCount)
-	rowsByKey, readRowCount := map[string]client.Row{}, int64(0)
+	rowsByKey, readRowCount := map[string]client.Row{}, c.start.RowCount
 	startLookup := func() {
 		batch := rowsByKey
 		rowsByKey = map[string]client.Row{}
 		lookups.Go(func() error { return c.compareBatch(ctx, batch) })
 	}
-	readErr := rowfile.ReadFile(c.path, c.options.ReadOptions, func(row rowfile.Row) error {
+	readErr := c.dataset.ReadRows(ctx, c.start, nil, func(row rowfile.Row) error {
 		if len(rowsByKey) == c.getLookupRowCount() {
 			startLookup()
 		}
-		if readRowCount++; readRowCount > c.options.SkipRowCount {
+		if readRowCount++; readRowCount > c.skipRowCount {
 			rowsByKey[row.Key] = row.Row
 		}
 		return ctx.Err()

@@ -63,9 +63,9 @@ func TestFileWithoutKeysChangesNoStoredRow(t *testing.T) {
 		{stored: client.Row{Key: fmt.Sprint(rowCount), Vector: []float32{2}}},
 	} {
 		target := &memoryTarget{rows: map[string]client.Row{test.stored.Key: test.stored}}
-		options := ImportOptions{SkipRowCount: test.skipRowCount, ReplacesRows: test.replacesRows, ReportIndexKeys: func() {}, ReportProgress: func(Progress) {}}
+		options := ImportOptions{SkipRowCount: &test.skipRowCount, ReplacesRows: test.replacesRows, ReportNotice: func(string) {}, ReportProgress: func(Progress) {}}
 		options.KeyPrefix = test.prefix
-		_, err := ImportFile(t.Context(), target, testCollection, path, options)
+		_, err := Import(t.Context(), target, testCollection, []string{path}, options)
 		if test.isRefused {
 			require.ErrorContains(t, err, fmt.Sprintf("row index %q", test.stored.Key))
 			require.Zero(t, target.writeCount)

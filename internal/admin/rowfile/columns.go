@@ -24,6 +24,8 @@ type ReadOptions struct {
 	KeyPrefix string
 	// KeysFile holds the keys of a file that has none, one per line.
 	KeysFile string
+	// Format is an extension without its first dot, which replaces that of every file.
+	Format string
 
 	// partitionValues holds the columns that the current file has in its path.
 	partitionValues map[string]partitionValue

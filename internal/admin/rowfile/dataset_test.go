@@ -38,7 +38,9 @@ func TestDirectoryIsReadInNaturalOrder(t *testing.T) {
 	rows, err := readPath(directory, ReadOptions{})
 	require.NoError(t, err)
 	require.Equal(t, []client.Row{{Key: "0", Vector: []float32{9}}, {Key: "1", Vector: []float32{10}}, {Key: "2", Vector: []float32{11}}}, rows)
-	rowCount, err := CountRows(directory)
+	dataset, err := OpenDataset(t.Context(), []string{directory}, ReadOptions{})
+	require.NoError(t, err)
+	rowCount, err := dataset.CountRows(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 3, rowCount)
 }

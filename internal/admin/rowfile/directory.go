@@ -1,9 +1,11 @@
 package rowfile
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"io/fs"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,63 +20,94 @@ var unreadableDirectoryCauses = map[string]string{
 
 var digitsPattern = regexp.MustCompile(`\d+`)
 
-// dataFile is the file that is read, or one file of a directory.
-type dataFile struct {
-	path string
-	// relativePath is empty unless the file was found in a directory.
-	relativePath string
-	info         os.FileInfo
-}
-
-// listDataFiles returns path, or the files below it in natural order, and their common format.
-func listDataFiles(path string) ([]dataFile, format, error) {
-	files, err := appendDataFiles(nil, path, "")
-	if err != nil {
-		return nil, format{}, err
-	}
-	if len(files) == 0 {
-		return nil, format{}, fmt.Errorf("the directory has no data file, expected files with one of the extensions %s", listExtensions())
-	}
-	for _, other := range files {
-		if !strings.EqualFold(filepath.Ext(other.path), filepath.Ext(files[0].path)) {
-			return nil, format{}, fmt.Errorf("the directory holds %q and %q, expected files with one extension", files[0].relativePath, other.relativePath)
-		}
-	}
-	// Hive names its files without an extension.
-	if filepath.Ext(files[0].path) != "" {
-		path = files[0].path
-	}
-	fileFormat, err := findFormat(filepath.Clean(path))
-	return files, fileFormat, err
-}
-
-// appendDataFiles follows symbolic links, which filepath.WalkDir would skip.
-func appendDataFiles(files []dataFile, path, relativePath string) ([]dataFile, error) {
-	info, err := os.Stat(path)
-	if err != nil || !info.IsDir() {
-		return append(files, dataFile{path, relativePath, info}), err
-	}
-	entries, err := os.ReadDir(path)
+// listEntries returns the entries of a directory that can hold rows, in natural order.
+func listEntries(ctx context.Context, files fileSystem, directory string) ([]fileEntry, error) {
+	entries, err := files.listDirectory(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	names, sortKeys := make([]string, len(entries)), map[string]string{}
-	for index, entry := range entries {
-		names[index] = entry.Name()
-		sortKeys[entry.Name()] = digitsPattern.ReplaceAllStringFunc(entry.Name(), func(digits string) string { return fmt.Sprintf("%020s", digits) })
-	}
-	slices.SortStableFunc(names, func(a, b string) int { return strings.Compare(sortKeys[a], sortKeys[b]) })
-	for _, name := range names {
+	sortKeys := map[string]string{}
+	for _, entry := range entries {
+		name := path.Base(entry.path)
 		if cause, exists := unreadableDirectoryCauses[name]; exists {
-			return nil, fmt.Errorf("the directory holds %q, so it is %s", filepath.Join(relativePath, name), cause)
+			return nil, fmt.Errorf("the directory holds %q, so it is %s", files.formatPath(entry.path), cause)
 		}
 		// Writers put markers, checksums and summaries in names such as _SUCCESS and .part-0.crc.
-		if strings.HasPrefix(name, ".") || strings.HasPrefix(name, "_") && !strings.Contains(name, "=") {
-			continue
-		}
-		if files, err = appendDataFiles(files, filepath.Join(path, name), filepath.Join(relativePath, name)); err != nil {
-			return nil, err
+		if !strings.HasPrefix(name, ".") && (!strings.HasPrefix(name, "_") || strings.Contains(name, "=")) {
+			sortKeys[entry.path] = digitsPattern.ReplaceAllStringFunc(name, func(digits string) string { return fmt.Sprintf("%020s", digits) })
 		}
 	}
-	return files, nil
+	entries = slices.DeleteFunc(entries, func(entry fileEntry) bool { return sortKeys[entry.path] == "" })
+	slices.SortStableFunc(entries, func(a, b fileEntry) int { return strings.Compare(sortKeys[a.path], sortKeys[b.path]) })
+	return entries, nil
+}
+
+// findFiles returns the file at inputPath, or the files below that directory, or else those that it matches as a glob.
+// directory contains them all.
+func findFiles(ctx context.Context, files fileSystem, inputPath string) (found []fileEntry, directory string, err error) {
+	root, err := files.getEntry(ctx, inputPath)
+	var pattern []string
+	if wildcardIndex := strings.IndexAny(inputPath, "*?["); errors.Is(err, fs.ErrNotExist) && wildcardIndex >= 0 {
+		parent, _ := path.Split(inputPath[:wildcardIndex])
+		pattern = strings.Split(path.Clean(inputPath[len(parent):]), "/")
+		root, err = files.getEntry(ctx, path.Clean(parent))
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	if found, err = appendMatchingFiles(ctx, nil, files, root, [][]string{pattern}); err != nil {
+		return nil, "", err
+	}
+	switch {
+	case len(found) == 0 && pattern != nil:
+		return nil, "", errors.New("the pattern matches no file")
+	case len(found) == 0:
+		return nil, "", fmt.Errorf("the directory has no data file, expected files with one of the extensions %s", listExtensions())
+	case root.isDirectory:
+		return found, root.path, nil
+	default:
+		return found, path.Dir(root.path), nil
+	}
+}
+
+// appendMatchingFiles appends the files at or below entry whose remaining path elements match one of patterns.
+// An empty pattern matches everything.
+func appendMatchingFiles(ctx context.Context, found []fileEntry, files fileSystem, entry fileEntry, patterns [][]string) ([]fileEntry, error) {
+	if !entry.isDirectory {
+		if slices.ContainsFunc(patterns, func(pattern []string) bool { return len(pattern) == 0 }) {
+			return append(found, entry), entry.err
+		}
+		return found, nil
+	}
+	children, err := listEntries(ctx, files, entry.path)
+	if err != nil {
+		return nil, err
+	}
+	for _, child := range children {
+		var remainders [][]string
+		for _, pattern := range patterns {
+			remainders = appendRemainders(remainders, pattern, path.Base(child.path))
+		}
+		if len(remainders) > 0 {
+			if found, err = appendMatchingFiles(ctx, found, files, child, remainders); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return found, nil
+}
+
+// appendRemainders appends what remains of pattern in each way that it can match name. ** matches any number of names.
+func appendRemainders(remainders [][]string, pattern []string, name string) [][]string {
+	if len(pattern) == 0 {
+		return append(remainders, pattern)
+	}
+	if pattern[0] == "**" {
+		return appendRemainders(append(remainders, pattern), pattern[1:], name)
+	}
+	// An invalid pattern matches nothing.
+	if isMatch, _ := path.Match(pattern[0], name); isMatch {
+		return append(remainders, pattern[1:])
+	}
+	return remainders
 }

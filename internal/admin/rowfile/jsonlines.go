@@ -58,7 +58,12 @@ func getLine(scanner *bufio.Scanner) (text []byte, isBlank bool) {
 }
 
 func countJSONLines(source inputFile) (rowCount int64, err error) {
-	scanner := newLineScanner(source)
+	content, err := source.openContent()
+	if err != nil {
+		return 0, err
+	}
+	defer content.Close()
+	scanner := newLineScanner(content)
 	for scanner.Scan() {
 		if _, isBlank := getLine(scanner); !isBlank {
 			rowCount++
@@ -68,7 +73,12 @@ func countJSONLines(source inputFile) (rowCount int64, err error) {
 }
 
 func readJSONLines(source inputFile, options ReadOptions, handleRow func(Row) error) error {
-	scanner, location := newLineScanner(source), Location{Number: 1, IsLine: true}
+	content, err := source.openContent()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	scanner, location := newLineScanner(content), Location{Number: 1, IsLine: true}
 	var chunk []jsonLine
 	for chunkSize := 0; scanner.Scan(); location.Number++ {
 		text, isBlank := getLine(scanner)

@@ -46,6 +46,17 @@ func (a *keyAssigner) assignKey(row *Row) error {
 	return nil
 }
 
+// useKeysFile takes the keys from file, which must have one for each of the dataset's totalRowCount rows.
+func (a *keyAssigner) useKeysFile(file *os.File, totalRowCount int64) (err error) {
+	if a.keys, err = newKeyScanner(file, totalRowCount); err != nil {
+		return err
+	}
+	for range a.rowCount {
+		a.keys.Scan()
+	}
+	return nil
+}
+
 // FormatIndexKey returns the key of a row that has none in its file.
 func FormatIndexKey(prefix string, rowIndex int64) string {
 	return prefix + strconv.FormatInt(rowIndex, 10)

@@ -1,13 +1,14 @@
 package rowfile
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/big"
 	"net/url"
-	"os"
-	"path/filepath"
+	"path"
 	"regexp"
 	"strings"
 
@@ -28,6 +29,7 @@ type partitionValue struct {
 
 // partitionReader finds the columns that a partitioned dataset stores only in directory names, as NAME=VALUE.
 type partitionReader struct {
+	files fileSystem
 	// root is the nearest directory at or above the imported path whose name is not a partition.
 	root       string
 	converters map[partitionLevel]func(text string) any
@@ -38,15 +40,15 @@ type partitionLevel struct {
 	name  string
 }
 
-func newPartitionReader(directory string) (partitionReader, error) {
-	root, err := filepath.Abs(directory)
+func newPartitionReader(files fileSystem, directory string) (partitionReader, error) {
+	root, err := files.getAbsolutePath(directory)
 	for err == nil {
-		if _, _, isPartition := parsePartition(filepath.Base(root)); !isPartition {
+		if _, _, isPartition := parsePartition(path.Base(root)); !isPartition {
 			break
 		}
-		root = filepath.Dir(root)
+		root = path.Dir(root)
 	}
-	return partitionReader{root, map[partitionLevel]func(string) any{}}, err
+	return partitionReader{files, root, map[partitionLevel]func(string) any{}}, err
 }
 
 func parsePartition(directoryName string) (name, text string, isPartition bool) {
@@ -61,9 +63,9 @@ func unescapePartitionText(text string) string {
 	return text
 }
 
-// readValues returns the value of each partition column of the file at path.
-func (r partitionReader) readValues(path string) (map[string]partitionValue, error) {
-	directory, err := filepath.Abs(filepath.Dir(path))
+// readValues returns the value of each partition column of the file at filePath.
+func (r partitionReader) readValues(ctx context.Context, filePath string) (map[string]partitionValue, error) {
+	directory, err := r.files.getAbsolutePath(path.Dir(filePath))
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +76,11 @@ func (r partitionReader) readValues(path string) (map[string]partitionValue, err
 		} else if isPartition {
 			level := partitionLevel{depth, name}
 			if r.converters[level] == nil {
-				r.converters[level] = r.inferConverter(level, text)
+				names, err := r.listLevelNames(ctx, r.root, depth)
+				if err != nil {
+					return nil, err
+				}
+				r.converters[level] = inferConverter(name, append(names, directoryName))
 			}
 			values[name] = partitionValue{text, r.converters[level](text)}
 		}
@@ -96,19 +102,34 @@ func isPartitionNumber(text string) bool {
 	return written.Cmp(stored) == 0
 }
 
-// inferConverter takes the type from all directories of the level, so that a file has the same values alone as in its dataset.
-func (r partitionReader) inferConverter(level partitionLevel, knownText string) func(string) any {
-	isNumber, isBoolean := true, true
-	observeText := func(text string) {
-		isNumber = isNumber && isPartitionNumber(text)
-		isBoolean = isBoolean && (strings.EqualFold(text, "true") || strings.EqualFold(text, "false"))
+// listLevelNames returns the names that are depth directories below the entries of directory.
+func (r partitionReader) listLevelNames(ctx context.Context, directory string, depth int) (names []string, err error) {
+	entries, err := r.files.listDirectory(ctx, directory)
+	// A directory beside the imported one need not be readable.
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
+		return nil, err
 	}
-	observeText(knownText)
-	// Glob fails only on an invalid pattern.
-	paths, _ := fs.Glob(os.DirFS(r.root), strings.Repeat("*/", level.depth)+"*=*")
-	for _, path := range paths {
-		if name, text, _ := parsePartition(filepath.Base(path)); name == level.name && text != nullPartitionValue {
-			observeText(text)
+	for _, entry := range entries {
+		if depth == 0 {
+			names = append(names, path.Base(entry.path))
+		} else if entry.isDirectory {
+			nestedNames, err := r.listLevelNames(ctx, entry.path, depth-1)
+			if err != nil {
+				return nil, err
+			}
+			names = append(names, nestedNames...)
+		}
+	}
+	return names, nil
+}
+
+// inferConverter takes the type from all directories of the level, so that a file has the same values alone as in its dataset.
+func inferConverter(column string, directoryNames []string) func(string) any {
+	isNumber, isBoolean := true, true
+	for _, directoryName := range directoryNames {
+		if name, text, isPartition := parsePartition(directoryName); isPartition && name == column && text != nullPartitionValue {
+			isNumber = isNumber && isPartitionNumber(text)
+			isBoolean = isBoolean && (strings.EqualFold(text, "true") || strings.EqualFold(text, "false"))
 		}
 	}
 	return func(text string) any {

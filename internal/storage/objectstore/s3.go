@@ -40,7 +40,7 @@ type s3Store struct {
 	options Options
 }
 
-func openS3(location *url.URL, options Options) (Store, error) {
+func openS3(location *url.URL, options Options) (*s3Store, error) {
 	if location.User != nil {
 		return nil, errors.New("credentials belong in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
@@ -165,21 +165,11 @@ func (s *s3Store) List(ctx context.Context, prefix string) ([]string, error) {
 }
 
 func (s *s3Store) listKeys(ctx context.Context, prefix string, recursive bool) (keys []string, err error) {
-	err = s.client.sendRequest(func(client *minio.Core) error {
-		keys = nil
-		for object := range client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + prefix, Recursive: recursive}) {
-			if object.Err != nil {
-				return object.Err
-			}
-			keys = append(keys, strings.TrimPrefix(object.Key, s.root))
-		}
-		// The iterator ends without an error if ctx ends between two pages.
-		return ctx.Err()
-	})
-	if err != nil {
-		return nil, err
+	objects, err := s.listObjects(ctx, prefix, recursive)
+	for _, object := range objects {
+		keys = append(keys, object.Key)
 	}
-	return keys, nil
+	return keys, err
 }
 
 func (s *s3Store) Delete(ctx context.Context, key string) error {

@@ -1,0 +1,70 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// outputStore is the part of objectstore.Store that an export uses.
+type outputStore interface {
+	Create(ctx context.Context, key string, write func(io.Writer) error) error
+	List(ctx context.Context, prefix string) ([]string, error)
+	Delete(ctx context.Context, key string) error
+}
+
+// destination is a file, or a directory of part files if path is empty or ends with a slash.
+type destination struct {
+	store          outputStore
+	path           string
+	spoolDirectory string
+}
+
+func (d destination) isDirectory() bool { return d.path == "" || strings.HasSuffix(d.path, "/") }
+
+func openDestination(location string) (destination, error) {
+	if objectstore.IsS3URL(location) {
+		bucket, key, err := objectstore.OpenS3Location(location)
+		if err != nil {
+			return destination{}, err
+		}
+		return destination{bucket, key, os.TempDir()}, nil
+	}
+	if location == "" {
+		return destination{}, errors.New("the destination is empty, expected a file, a directory or an s3:// URL")
+	}
+	if info, err := os.Stat(location); err == nil && info.IsDir() || strings.HasSuffix(location, "/") {
+		return destination{localStore{}, path.Clean(location) + "/", location}, os.MkdirAll(location, 0o777)
+	}
+	return destination{localStore{}, location, filepath.Dir(location)}, nil
+}
+
+// localStore has paths as keys. Its Create replaces an existing file.
+type localStore struct{}
+
+func (localStore) Create(_ context.Context, key string, write func(io.Writer) error) error {
+	file, err := renameio.NewPendingFile(key, renameio.WithTempDir(filepath.Dir(key)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+func (localStore) List(_ context.Context, prefix string) ([]string, error) {
+	return fs.Glob(os.DirFS(prefix), "*")
+}
+
+func (localStore) Delete(_ context.Context, key string) error { return os.Remove(key) }

@@ -1,0 +1,137 @@
+package bulk
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+const (
+	outputBufferSize = 1 << 20
+	// maxOpenPartCount parts are completed and uploaded at once.
+	maxOpenPartCount = 4
+	// Spark and Hadoop use these names too. Import refuses a directory with unfinishedMarker.
+	unfinishedMarker = "_temporary"
+	successMarker    = "_SUCCESS"
+)
+
+// rowsProducer calls handleRows serially with all rows of an export.
+type rowsProducer = func(ctx context.Context, handleRows rowsHandler) error
+
+// rowOutput writes the rows of an export to its destination.
+type rowOutput struct {
+	destination
+	dimension int
+	// format is the extension of the files, without its first dot, or empty for that of destination.path.
+	format      string
+	maxPartSize int64
+}
+
+func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) error {
+	if !o.isDirectory() {
+		o.maxPartSize = math.MaxInt64
+		err := o.writeParts(ctx, produceRows, func(int) string { return o.path })
+		if errors.Is(err, objectstore.ErrExists) {
+			return fmt.Errorf("object %q exists, and an export does not replace objects", o.path)
+		}
+		return err
+	}
+	createMarker := func(name string) error {
+		return o.store.Create(ctx, o.path+name, func(io.Writer) error { return nil })
+	}
+	if keys, err := o.store.List(ctx, o.path); err != nil {
+		return err
+	} else if len(keys) > 0 {
+		return fmt.Errorf("the destination already holds %q, expected an empty or new directory", keys[0])
+	}
+	if err := createMarker(unfinishedMarker); err != nil {
+		return err
+	}
+	if err := o.writeParts(ctx, produceRows, func(index int) string { return fmt.Sprintf("%spart-%05d.%s", o.path, index, o.format) }); err != nil {
+		return err
+	}
+	if err := createMarker(successMarker); err != nil {
+		return err
+	}
+	return o.store.Delete(ctx, o.path+unfinishedMarker)
+}
+
+// writeParts starts a new part whenever one has maxPartSize bytes of keys and vectors. It writes at least one.
+func (o rowOutput) writeParts(ctx context.Context, produceRows rowsProducer, getPartKey func(index int) string) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var writers errgroup.Group
+	writers.SetLimit(maxOpenPartCount)
+	var batches chan []client.Row
+	var partCount int
+	var partSize int64
+	startPart := func() {
+		key, partBatches := getPartKey(partCount), make(chan []client.Row, maxMemoryBatchCount)
+		batches, partCount, partSize = partBatches, partCount+1, 0
+		writers.Go(func() error {
+			err := o.store.Create(ctx, key, func(output io.Writer) error { return o.encodeRows(ctx, output, key, partBatches) })
+			if err != nil {
+				cancel(err)
+			}
+			return err
+		})
+	}
+	startPart()
+	if err := produceRows(ctx, func(rows []client.Row) error {
+		if partSize >= o.maxPartSize {
+			close(batches)
+			startPart()
+		}
+		for _, row := range rows {
+			partSize += int64(len(row.Key) + 4*len(row.Vector))
+		}
+		select {
+		case batches <- rows:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}); err != nil {
+		// The open part's channel stays open, so that the part is never stored.
+		cancel(err)
+		_ = writers.Wait()
+		return context.Cause(ctx)
+	}
+	close(batches)
+	if writers.Wait() != nil {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (o rowOutput) newWriter(output io.Writer, key string) (rowfile.Writer, error) {
+	if o.format != "" {
+		key = "." + o.format
+	}
+	return rowfile.NewWriter(output, key, o.dimension)
+}
+
+func (o rowOutput) encodeRows(ctx context.Context, output io.Writer, key string, batches <-chan []client.Row) error {
+	buffered := bufio.NewWriterSize(output, outputBufferSize)
+	writer, err := o.newWriter(buffered, key)
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case rows, isOpen := <-batches:
+			if !isOpen {
+				return errors.Join(writer.Close(), buffered.Flush())
+			}
+			err = writer.WriteRows(rows)
+		}
+	}
+	return err
+}

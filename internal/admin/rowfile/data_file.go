@@ -1,0 +1,114 @@
+package rowfile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+)
+
+// dataFile is one file of a dataset.
+type dataFile struct {
+	fileEntry
+	fileType
+	files fileSystem
+	// name identifies the file in messages. It is empty if the file is the only input.
+	name            string
+	partitionValues map[string]partitionValue
+}
+
+// inputFile is an open dataFile.
+type inputFile struct {
+	*os.File
+	size        int64
+	compression *compression
+}
+
+// openContent returns the decompressed bytes from the file's offset.
+func (f inputFile) openContent() (io.ReadCloser, error) {
+	if f.compression == nil {
+		return io.NopCloser(f), nil
+	}
+	return f.compression.newReader(f)
+}
+
+// verifyCompressedContent reads to the checksum at the end, so that no row of a corrupt file is written.
+func (f inputFile) verifyCompressedContent() error {
+	content, err := f.compression.newReader(io.NewSectionReader(f, 0, f.size))
+	if err == nil {
+		defer content.Close()
+		_, err = io.Copy(io.Discard, content)
+	}
+	if err != nil {
+		return fmt.Errorf("the file is truncated, corrupt or not compressed as its extension says: %w", err)
+	}
+	return nil
+}
+
+func (f dataFile) isPipe() bool { return f.version == "" }
+
+func (f dataFile) open(ctx context.Context) (source inputFile, err error) {
+	content, err := f.files.openFile(ctx, f.path)
+	if err != nil {
+		return inputFile{}, err
+	}
+	if file, isLocal := content.(*os.File); isLocal && (f.isSequential || !f.isPipe()) {
+		return inputFile{file, f.size, f.compression}, nil
+	}
+	defer content.Close()
+	source, err = copyToTemporaryFile(content)
+	source.compression = f.compression
+	return source, err
+}
+
+// visitContent converts panics, which the Arrow library raises for invalid offsets and a mapped file raises if it shrinks.
+func (f dataFile) visitContent(ctx context.Context, visit func(inputFile) error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the file is corrupt: %v", cause)
+		}
+		if err != nil && f.name != "" {
+			err = fmt.Errorf("%s: %w", f.name, err)
+		}
+	}()
+	source, err := f.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	return visit(source)
+}
+
+func (f dataFile) countFileRows(ctx context.Context) (rowCount int64, err error) {
+	if f.isPipe() {
+		return 0, errors.New("input without keys is read twice, so it must be a regular file")
+	}
+	err = f.visitContent(ctx, func(source inputFile) (err error) {
+		rowCount, err = f.countRows(source)
+		return err
+	})
+	return rowCount, err
+}
+
+func (f dataFile) readFileRows(ctx context.Context, options ReadOptions, handleRow func(Row) error) error {
+	options.partitionValues = f.partitionValues
+	return f.visitContent(ctx, func(source inputFile) error {
+		if f.compression != nil && !f.isPipe() {
+			if err := source.verifyCompressedContent(); err != nil {
+				return err
+			}
+		}
+		return f.readRows(source, options, func(row Row) error {
+			for column, value := range f.partitionValues {
+				if err := options.setMissingColumn(&row.Row, column, value.inferred); err != nil {
+					return fmt.Errorf("partition column %.64q: %w", column, err)
+				}
+			}
+			row.Location.File = f.name
+			return handleRow(row)
+		})
+	})
+}

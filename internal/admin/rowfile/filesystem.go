@@ -1,0 +1,158 @@
+package rowfile
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// StandardInput is the input that reads standard input.
+const StandardInput = "-"
+
+// fileSystem holds input files under slash-separated paths.
+type fileSystem interface {
+	// getEntry fails with fs.ErrNotExist if nothing is at path.
+	getEntry(ctx context.Context, path string) (fileEntry, error)
+	listDirectory(ctx context.Context, path string) ([]fileEntry, error)
+	openFile(ctx context.Context, path string) (io.ReadCloser, error)
+	getAbsolutePath(path string) (string, error)
+	// formatPath returns path as the user would write it.
+	formatPath(path string) string
+}
+
+type fileEntry struct {
+	path        string
+	isDirectory bool
+	size        int64
+	// version changes with the content. It is empty for a pipe, which can be read only once.
+	version string
+	// err is set if the entry is listed but cannot be examined, as for a dangling link.
+	err error
+}
+
+func openFileSystem(input string) (files fileSystem, inputPath string, err error) {
+	switch {
+	case input == StandardInput:
+		return standardInput{}, input, nil
+	case objectstore.IsS3URL(input):
+		bucket, key, err := objectstore.OpenS3Location(input)
+		return bucketFileSystem{bucket}, path.Clean("/" + key), err
+	default:
+		return localFileSystem{}, input, nil
+	}
+}
+
+// localFileSystem follows symbolic links.
+type localFileSystem struct{}
+
+func (localFileSystem) getEntry(_ context.Context, path string) (fileEntry, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return fileEntry{path: path, err: err}, err
+	}
+	entry := fileEntry{path: path, isDirectory: info.IsDir(), size: info.Size()}
+	if info.Mode().IsRegular() {
+		entry.version = fmt.Sprint(info.ModTime().UnixNano())
+	}
+	return entry, nil
+}
+
+func (l localFileSystem) listDirectory(ctx context.Context, directory string) ([]fileEntry, error) {
+	children, err := os.ReadDir(directory)
+	entries := make([]fileEntry, len(children))
+	for index, child := range children {
+		entries[index], _ = l.getEntry(ctx, path.Join(directory, child.Name()))
+	}
+	return entries, err
+}
+
+func (localFileSystem) openFile(_ context.Context, path string) (io.ReadCloser, error) {
+	return os.Open(path)
+}
+
+func (localFileSystem) getAbsolutePath(path string) (string, error) { return filepath.Abs(path) }
+
+func (localFileSystem) formatPath(path string) string { return path }
+
+// standardInput has one pipe, and no partition directory above it.
+type standardInput struct{ localFileSystem }
+
+func (standardInput) getEntry(_ context.Context, path string) (fileEntry, error) {
+	return fileEntry{path: path}, nil
+}
+
+func (standardInput) openFile(context.Context, string) (io.ReadCloser, error) {
+	return os.Stdin, nil
+}
+
+func (standardInput) getAbsolutePath(string) (string, error) { return "/", nil }
+
+func (standardInput) formatPath(string) string { return "standard input" }
+
+// bucketFileSystem has paths that are a slash and a key.
+type bucketFileSystem struct{ bucket *objectstore.S3Bucket }
+
+func (b bucketFileSystem) listEntries(ctx context.Context, prefix string) (entries []fileEntry, err error) {
+	objects, err := b.bucket.ListObjects(ctx, prefix[1:])
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", b.formatPath(prefix), err)
+	}
+	for _, object := range objects {
+		key, isDirectory := strings.CutSuffix(object.Key, "/")
+		// Consoles store a directory marker under the prefix itself.
+		if !isDirectory || object.Key != prefix[1:] {
+			entries = append(entries, fileEntry{path: "/" + key, isDirectory: isDirectory, size: object.Size, version: "ETag " + object.ETag})
+		}
+	}
+	return entries, nil
+}
+
+func (b bucketFileSystem) getEntry(ctx context.Context, path string) (fileEntry, error) {
+	if path == "/" {
+		return fileEntry{path: path, isDirectory: true}, nil
+	}
+	entries, err := b.listEntries(ctx, path)
+	if err != nil {
+		return fileEntry{}, err
+	}
+	for _, entry := range entries {
+		if entry.path == path {
+			return entry, nil
+		}
+	}
+	return fileEntry{}, fs.ErrNotExist
+}
+
+func (b bucketFileSystem) listDirectory(ctx context.Context, directory string) ([]fileEntry, error) {
+	return b.listEntries(ctx, strings.TrimSuffix(directory, "/")+"/")
+}
+
+func (b bucketFileSystem) openFile(ctx context.Context, path string) (io.ReadCloser, error) {
+	return b.bucket.Get(ctx, path[1:])
+}
+
+func (bucketFileSystem) getAbsolutePath(path string) (string, error) { return path, nil }
+
+func (b bucketFileSystem) formatPath(path string) string { return b.bucket.URL + path }
+
+// copyToTemporaryFile gives random access to a stream. It also keeps a download from idling while its rows wait.
+func copyToTemporaryFile(content io.Reader) (inputFile, error) {
+	file, err := disk.CreateUnlinkedFile(os.TempDir())
+	if err != nil {
+		return inputFile{}, err
+	}
+	size, err := io.Copy(io.NewOffsetWriter(file, 0), content)
+	if err != nil {
+		file.Close()
+		return inputFile{}, fmt.Errorf("copy the input to %s: %w", os.TempDir(), err)
+	}
+	return inputFile{File: file, size: size}, nil
+}

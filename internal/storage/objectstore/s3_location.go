@@ -1,0 +1,68 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// S3Bucket is a whole bucket of users' files, whose keys can be any text.
+type S3Bucket struct {
+	Store
+	// URL is s3://BUCKET, without parameters.
+	URL   string
+	store *s3Store
+}
+
+// ObjectInfo describes an object, or a prefix if Key ends with a slash.
+type ObjectInfo struct {
+	Key  string
+	Size int64
+	ETag string
+}
+
+// IsS3URL reports whether location has the scheme s3.
+func IsS3URL(location string) bool { return strings.HasPrefix(location, "s3://") }
+
+// OpenS3Location splits s3://BUCKET/KEY?PARAMETERS. The key is not percent-decoded, as in the AWS command line.
+func OpenS3Location(location string) (bucket *S3Bucket, key string, err error) {
+	path, parameters, _ := strings.Cut(strings.TrimPrefix(location, "s3://"), "?")
+	name, key, _ := strings.Cut(path, "/")
+	parsed, err := url.Parse("s3://" + name)
+	if err != nil {
+		return nil, "", errors.New("the bucket name is invalid, expected s3://BUCKET/KEY")
+	}
+	parsed.RawQuery = parameters
+	store, err := openS3(parsed, Options{})
+	if err != nil {
+		return nil, "", fmt.Errorf("S3 URL %q: %w", parsed.Redacted(), err)
+	}
+	return &S3Bucket{store, "s3://" + name, store}, key, nil
+}
+
+// ListObjects returns the objects and prefixes that start with prefix and have no further slash, except a final one.
+func (b *S3Bucket) ListObjects(ctx context.Context, prefix string) ([]ObjectInfo, error) {
+	return b.store.listObjects(ctx, prefix, false)
+}
+
+func (s *s3Store) listObjects(ctx context.Context, prefix string, isRecursive bool) (objects []ObjectInfo, err error) {
+	err = s.client.sendRequest(func(client *minio.Core) error {
+		objects = nil
+		for object := range client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + prefix, Recursive: isRecursive}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			objects = append(objects, ObjectInfo{strings.TrimPrefix(object.Key, s.root), object.Size, object.ETag})
+		}
+		// The iterator ends without an error if ctx ends between two pages.
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return objects, nil
+}
