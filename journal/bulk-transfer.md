@@ -94,3 +94,8 @@ A gzip or zstd checksum is at the end, so a corrupt file would write wrong rows 
 
 Resumption stores a row count on the client. Comparing rows with the collection would need no state, but costs as much as writing them. The checkpoint
 fingerprints only the files up to the last written row, so correcting the file that stopped the import keeps the progress.
+
+## Many small shards
+
+Exporting 100 rows from 1,024 shards took 21.9 s on a gateway with `--max-in-flight-bytes 16MiB`. Each stream reserved 12 MiB, so one ran at a time and
+the others were refused and backed off. A stream now reserves no more than its shard's row count can fill: 0.4 s (single runs).

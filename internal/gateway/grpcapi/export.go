@@ -15,16 +15,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
 )
 
-// exportBufferBytes covers the receive window of the stream from the query node and one converted message.
-const exportBufferBytes = 12 << 20
-
 func (s *server) ExportShard(request *veclogv1.ExportShardRequest, stream veclogv1.Veclog_ExportShardServer) error {
 	method := s.service.Methods["ExportShard"]
 	source, err := method.Serve(stream.Context(), request)
 	if err != nil {
 		return err
 	}
-	if err := admission.GetReservation(stream.Context()).GrowTo(exportBufferBytes); err != nil {
+	if err := admission.GetReservation(stream.Context()).GrowTo(source.(service.ExportSource).GetBufferSize()); err != nil {
 		return method.RecordFailure(err)
 	}
 	ctx, cancel := context.WithCancel(stream.Context())

@@ -6,12 +6,17 @@ import (
 	"io"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
+
+// maxExportBufferSize covers the receive window of the stream from the query node and one converted message.
+const maxExportBufferSize = 12 << 20
 
 // ExportSource is a replica that has just served a qualifying view of the shard to export.
 type ExportSource struct {
@@ -42,6 +47,12 @@ func (r *reader) findExportSource(ctx context.Context, request *veclogv1.ExportS
 	}
 	// Earlier responses did not cover the shard.
 	return sources[len(sources)-1], nil
+}
+
+// GetBufferSize returns the bytes that ForwardRows can hold, which for a small shard is its rows and their conversion.
+func (e ExportSource) GetBufferSize() int {
+	maxRowSize := 4*uint64(e.plan.Schema.Dimension) + shard.MaxKeySize + attributes.MaxSize
+	return int(min(2*(e.RowCount+1)*maxRowSize, maxExportBufferSize))
 }
 
 // ForwardRows passes all rows of the shard to send.
