@@ -61,6 +61,7 @@ type Client struct {
 	readClocks   func() clock.Instant
 	// collectionIDs maps the name of each collection that the Client writes to its last known ID.
 	collectionIDs sync.Map
+	vectorTypes   vectorTypeCache
 	// producerTargets maps the ID of each collection that producer has written to its name.
 	producerTargets sync.Map
 }

@@ -27,9 +27,11 @@ const (
 // Collection is the schema of a collection. In CreateCollection, a zero ShardCount, SealInterval or
 // LogGroupCount selects the server's default, and ID is ignored.
 type Collection struct {
-	Name       string
-	Dimension  int
-	Metric     Metric
+	Name      string
+	Dimension int
+	Metric    Metric
+	// VectorType is Float32 if empty.
+	VectorType VectorType
 	ShardCount int
 	// SealInterval is the maximum age of a row before it is written to object storage.
 	SealInterval time.Duration
@@ -63,6 +65,7 @@ func (c *Client) CreateCollection(ctx context.Context, collection Collection) (C
 		Name:          collection.Name,
 		Dimension:     uint32(collection.Dimension),
 		Metric:        string(collection.Metric),
+		VectorType:    encodeVectorType(collection.VectorType),
 		ShardCount:    encodeOptionalCount(collection.ShardCount),
 		LogGroupCount: encodeOptionalCount(collection.LogGroupCount),
 	}
@@ -70,6 +73,7 @@ func (c *Client) CreateCollection(ctx context.Context, collection Collection) (C
 		request.SealInterval = durationpb.New(collection.SealInterval)
 	}
 	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.CreateCollection, request)
+	c.vectorTypes.recordCollection(response)
 	return decodeCollection(response), err
 }
 
@@ -85,6 +89,7 @@ func (c *Client) ListCollections(ctx context.Context) ([]Collection, error) {
 // DescribeCollection returns the schema of a collection, or ErrNotFound.
 func (c *Client) DescribeCollection(ctx context.Context, name string) (Collection, error) {
 	response, err := invokeMethod(ctx, c, veclogv1.VeclogClient.DescribeCollection, &veclogv1.DescribeCollectionRequest{Name: name})
+	c.vectorTypes.recordCollection(response)
 	return decodeCollection(response), err
 }
 
@@ -147,6 +152,7 @@ func decodeCollection(collection *veclogv1.Collection) Collection {
 		Name:          collection.GetName(),
 		Dimension:     int(collection.GetDimension()),
 		Metric:        Metric(collection.GetMetric()),
+		VectorType:    cmp.Or(VectorType(collection.GetVectorType()), Float32),
 		ShardCount:    int(collection.GetShardCount()),
 		SealInterval:  collection.GetSealInterval().AsDuration(),
 		LogGroupCount: int(collection.GetLogGroupCount()),

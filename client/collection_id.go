@@ -48,6 +48,7 @@ func (c *Client) fetchCollectionID(ctx context.Context, name string, allowStale 
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
 			response, err := stub.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: name, AllowStale: allowStale})
 			collectionID = response.GetId()
+			c.vectorTypes.recordCollection(response)
 			return err
 		},
 		handleFailure: func(failure *Error) bool {

@@ -61,7 +61,7 @@ func openExportStream(ctx, attemptCtx context.Context, stub veclogv1.VeclogClien
 	ctx, cancel := context.WithCancel(ctx)
 	detachAttempt := context.AfterFunc(attemptCtx, cancel)
 	var first *veclogv1.ExportShardResponse
-	messages, err := stub.ExportShard(ctx, request)
+	messages, err := stub.ExportShard(accept16BitVectors(ctx), request)
 	if err == nil {
 		first, err = messages.Recv()
 	}

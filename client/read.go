@@ -75,9 +75,9 @@ func (c *Client) Search(ctx context.Context, collection string, query Query, opt
 	return SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact}, nil
 }
 
-// Get returns the rows that exist among keys, with their vectors as written.
+// Get returns the rows that exist among keys, with their vectors as stored.
 func (c *Client) Get(ctx context.Context, collection string, keys []string, options ...ReadOption) (GetResult, error) {
-	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Get, func(positions []string, consistency string) *veclogv1.GetRequest {
+	response, err := runRead(accept16BitVectors(ctx), c, collection, options, veclogv1.VeclogClient.Get, func(positions []string, consistency string) *veclogv1.GetRequest {
 		return &veclogv1.GetRequest{Collection: collection, Keys: keys, Positions: positions, Consistency: consistency}
 	})
 	if err != nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // Row is a vector with its primary key and attributes.
@@ -27,44 +27,59 @@ type insertEncoder struct {
 	messages      []veclogv1.Row
 	pointers      []*veclogv1.Row
 	packedVectors []byte
+	// packedType is the argument of the request's latest packVectors.
+	packedType *vectortype.Type
 }
 
 var insertEncoders = sync.Pool{New: func() any { return new(insertEncoder) }}
 
 // encodeRequest returns a request that is valid until release.
 func (e *insertEncoder) encodeRequest(collection string, rows []Row) (*veclogv1.InsertRequest, *Error) {
+	e.packedType = nil
 	e.messages, e.pointers = slices.Grow(e.messages[:0], len(rows))[:len(rows)], e.pointers[:0]
-	packedVectors := e.packVectors(rows)
 	for index, row := range rows {
 		object, err := attributes.FromMap(row.Attributes)
 		if err != nil {
 			return nil, newInvalidArgumentError("rows[%d].%v", index, err)
 		}
 		message := &e.messages[index]
-		message.Key, message.Attributes, message.ExactIntegers = row.Key, object.Values, object.ExactIntegers
-		if packedVectors == nil {
-			message.Vector = row.Vector
-		}
+		message.Key, message.Vector, message.Attributes, message.ExactIntegers = row.Key, row.Vector, object.Values, object.ExactIntegers
 		e.pointers = append(e.pointers, message)
 	}
-	return &veclogv1.InsertRequest{Collection: collection, Rows: e.pointers, PackedVectors: packedVectors}, nil
+	return &veclogv1.InsertRequest{Collection: collection, Rows: e.pointers}, nil
 }
 
-// packVectors returns the vectors in the form that the gateway need not decode. It returns nil for
-// a single row, which gains nothing, and for empty or unequal vectors, so that the gateway can name the invalid row.
-func (e *insertEncoder) packVectors(rows []Row) []byte {
-	if len(rows) < 2 {
-		return nil
+// packVectors moves the vectors of request, which encodeRequest has built from rows, to PackedVectors, in the type of the
+// collection. An attempt needs no conversion then, unless it goes to a successor of another type.
+func (e *insertEncoder) packVectors(request *veclogv1.InsertRequest, rows []Row, vectorType vectortype.Type) {
+	if e.packedType != nil && *e.packedType == vectorType {
+		return
 	}
-	dimension := len(rows[0].Vector)
-	if dimension == 0 || slices.ContainsFunc(rows, func(row Row) bool { return len(row.Vector) != dimension }) {
-		return nil
+	e.packedType, request.PackedVectors, request.PackedVectorType = &vectorType, nil, ""
+	isPacked := canPackVectors(rows, vectorType)
+	if isPacked {
+		e.packedVectors = slices.Grow(e.packedVectors[:0], vectorType.GetSize(len(rows)*len(rows[0].Vector)))
+		for _, row := range rows {
+			e.packedVectors = vectorType.AppendEncoded(e.packedVectors, row.Vector)
+		}
+		request.PackedVectors, request.PackedVectorType = e.packedVectors, encodeVectorType(VectorType(vectorType.String()))
 	}
-	e.packedVectors = slices.Grow(e.packedVectors[:0], 4*dimension*len(rows))
-	for _, row := range rows {
-		e.packedVectors = append(e.packedVectors, vector.AsBytes(row.Vector)...)
+	for index, message := range request.Rows {
+		if message.Vector = rows[index].Vector; isPacked {
+			message.Vector = nil
+		}
 	}
-	return e.packedVectors
+}
+
+// canPackVectors rejects a single float32 row, which gains nothing. So that the gateway can name an invalid row and
+// value, it also rejects empty or unequal vectors, and one that rounds to an infinity or to zero.
+func canPackVectors(rows []Row, vectorType vectortype.Type) bool {
+	if len(rows) == 0 || len(rows[0].Vector) == 0 || len(rows) == 1 && vectorType == vectortype.Float32 {
+		return false
+	}
+	return !slices.ContainsFunc(rows, func(row Row) bool {
+		return len(row.Vector) != len(rows[0].Vector) || !vectorType.CanRepresent(row.Vector)
+	})
 }
 
 func (e *insertEncoder) release() {
@@ -75,5 +90,5 @@ func (e *insertEncoder) release() {
 }
 
 func decodeRow(row *veclogv1.Row) Row {
-	return Row{Key: row.Key, Vector: row.Vector, Attributes: attributes.ToMap(attributes.FromMessage(row))}
+	return Row{Key: row.Key, Vector: decodeVector(row), Attributes: attributes.ToMap(attributes.FromMessage(row))}
 }

@@ -29,6 +29,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
 	}
 	return c.runWrite(ctx, collection, len(rows), request.SizeVT, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+		encoder.packVectors(request, rows, c.vectorTypes.getType(collection, attempt.collectionID))
 		request.ExpectedId, request.RequestId, request.Producer = attempt.collectionID, attempt.requestID, attempt.producer
 		return attempt.stub.Insert(ctx, request, attempt.callOption)
 	})

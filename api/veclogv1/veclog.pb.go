@@ -317,6 +317,8 @@ type Collection struct {
 	// 16 hexadecimal digits. A collection created again under the same name has a new ID.
 	Id            string `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
 	LogGroupCount uint32 `protobuf:"varint,7,opt,name=log_group_count,json=logGroupCount,proto3" json:"log_group_count,omitempty"`
+	// "float32", "float16" or "bfloat16".
+	VectorType    string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *Collection) GetLogGroupCount() uint32 {
 	return 0
 }
 
+func (x *Collection) GetVectorType() string {
+	if x != nil {
+		return x.VectorType
+	}
+	return ""
+}
+
 type CreateCollectionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches [A-Za-z][A-Za-z0-9_-]{0,63}.
@@ -414,6 +423,8 @@ type CreateCollectionRequest struct {
 	SealInterval *durationpb.Duration `protobuf:"bytes,5,opt,name=seal_interval,json=sealInterval,proto3" json:"seal_interval,omitempty"`
 	// Number of Raft groups that replicate the shard logs, 1 to shard_count.
 	LogGroupCount *uint32 `protobuf:"varint,6,opt,name=log_group_count,json=logGroupCount,proto3,oneof" json:"log_group_count,omitempty"`
+	// "float32" (default), "float16" or "bfloat16". Rows and queries are rounded to this type, to nearest even.
+	VectorType    string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +499,13 @@ func (x *CreateCollectionRequest) GetLogGroupCount() uint32 {
 		return *x.LogGroupCount
 	}
 	return 0
+}
+
+func (x *CreateCollectionRequest) GetVectorType() string {
+	if x != nil {
+		return x.VectorType
+	}
+	return ""
 }
 
 type ListCollectionsRequest struct {
@@ -1009,8 +1027,12 @@ type Row struct {
 	// integer beyond 2^53 as its nearest double, and this field holds it as a decimal string at the same path.
 	// It omits all other values; a list has null for them, and may end early.
 	ExactIntegers *structpb.Struct `protobuf:"bytes,4,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For gRPC only: little-endian components, in place of vector. A response from a 16-bit collection has one of
+	// them if the call has the metadata key "veclog-accept-16-bit-vectors".
+	Float16Vector  []byte `protobuf:"bytes,5,opt,name=float16_vector,json=float16Vector,proto3" json:"float16_vector,omitempty"`
+	Bfloat16Vector []byte `protobuf:"bytes,6,opt,name=bfloat16_vector,json=bfloat16Vector,proto3" json:"bfloat16_vector,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -1067,6 +1089,20 @@ func (x *Row) GetAttributes() *structpb.Struct {
 func (x *Row) GetExactIntegers() *structpb.Struct {
 	if x != nil {
 		return x.ExactIntegers
+	}
+	return nil
+}
+
+func (x *Row) GetFloat16Vector() []byte {
+	if x != nil {
+		return x.Float16Vector
+	}
+	return nil
+}
+
+func (x *Row) GetBfloat16Vector() []byte {
+	if x != nil {
+		return x.Bfloat16Vector
 	}
 	return nil
 }
@@ -1249,8 +1285,10 @@ type InsertRequest struct {
 	// Makes a resend of the same request safe for 5 minutes. Exclusive with producer.
 	RequestId string    `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
-	// All vectors as row-major little-endian float32. Exclusive with Row.vector.
+	// All vectors, row-major and little-endian. Exclusive with the vectors of the rows.
 	PackedVectors []byte `protobuf:"bytes,5,opt,name=packed_vectors,json=packedVectors,proto3" json:"packed_vectors,omitempty"`
+	// The type of packed_vectors: "float32" (default), "float16" or "bfloat16". It may differ from the collection's.
+	PackedVectorType string `protobuf:"bytes,12,opt,name=packed_vector_type,json=packedVectorType,proto3" json:"packed_vector_type,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID. Without it, a repeated or
 	// delayed request can reach a collection that was created later under the same name.
 	ExpectedId    string `protobuf:"bytes,6,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
@@ -1321,6 +1359,13 @@ func (x *InsertRequest) GetPackedVectors() []byte {
 		return x.PackedVectors
 	}
 	return nil
+}
+
+func (x *InsertRequest) GetPackedVectorType() string {
+	if x != nil {
+		return x.PackedVectorType
+	}
+	return ""
 }
 
 func (x *InsertRequest) GetExpectedId() string {
@@ -3578,7 +3623,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"<\n" +
 	"\x11DrainNodeResponse\x12'\n" +
-	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xef\x01\n" +
+	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\x90\x02\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -3588,7 +3633,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"shardCount\x12>\n" +
 	"\rseal_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fsealInterval\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\tR\x02id\x12&\n" +
-	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\"\x9a\x02\n" +
+	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x12\x1f\n" +
+	"\vvector_type\x18\f \x01(\tR\n" +
+	"vectorType\"\xbb\x02\n" +
 	"\x17CreateCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tdimension\x18\x02 \x01(\rR\tdimension\x12\x16\n" +
@@ -3596,7 +3643,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vshard_count\x18\x04 \x01(\rH\x00R\n" +
 	"shardCount\x88\x01\x01\x12>\n" +
 	"\rseal_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fsealInterval\x12+\n" +
-	"\x0flog_group_count\x18\x06 \x01(\rH\x01R\rlogGroupCount\x88\x01\x01B\x0e\n" +
+	"\x0flog_group_count\x18\x06 \x01(\rH\x01R\rlogGroupCount\x88\x01\x01\x12\x1f\n" +
+	"\vvector_type\x18\f \x01(\tR\n" +
+	"vectorTypeB\x0e\n" +
 	"\f_shard_countB\x12\n" +
 	"\x10_log_group_count\"\x18\n" +
 	"\x16ListCollectionsRequest\"R\n" +
@@ -3637,14 +3686,16 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"collection\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\tR\n" +
 	"expectedId\"\x13\n" +
-	"\x11DropIndexResponse\"\xa8\x01\n" +
+	"\x11DropIndexResponse\"\xf8\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x127\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x17.google.protobuf.StructR\n" +
 	"attributes\x12>\n" +
-	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\"\x90\x01\n" +
+	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12%\n" +
+	"\x0efloat16_vector\x18\x05 \x01(\fR\rfloat16Vector\x12'\n" +
+	"\x0fbfloat16_vector\x18\x06 \x01(\fR\x0ebfloat16Vector\"\x90\x01\n" +
 	"\bProducer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x126\n" +
@@ -3659,7 +3710,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"producerId\x12\x1f\n" +
 	"\vexpected_id\x18\x03 \x01(\tR\n" +
 	"expectedId\"\x17\n" +
-	"\x15CloseProducerResponse\"\xeb\x01\n" +
+	"\x15CloseProducerResponse\"\x99\x02\n" +
 	"\rInsertRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -3668,7 +3719,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12/\n" +
 	"\bproducer\x18\x04 \x01(\v2\x13.veclog.v1.ProducerR\bproducer\x12%\n" +
-	"\x0epacked_vectors\x18\x05 \x01(\fR\rpackedVectors\x12\x1f\n" +
+	"\x0epacked_vectors\x18\x05 \x01(\fR\rpackedVectors\x12,\n" +
+	"\x12packed_vector_type\x18\f \x01(\tR\x10packedVectorType\x12\x1f\n" +
 	"\vexpected_id\x18\x06 \x01(\tR\n" +
 	"expectedId\"\xb4\x01\n" +
 	"\rDeleteRequest\x12\x1e\n" +

@@ -142,6 +142,7 @@ func (m *Collection) CloneVT() *Collection {
 	r.SealInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.SealInterval).CloneVT())
 	r.Id = m.Id
 	r.LogGroupCount = m.LogGroupCount
+	r.VectorType = m.VectorType
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -162,6 +163,7 @@ func (m *CreateCollectionRequest) CloneVT() *CreateCollectionRequest {
 	r.Dimension = m.Dimension
 	r.Metric = m.Metric
 	r.SealInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.SealInterval).CloneVT())
+	r.VectorType = m.VectorType
 	if rhs := m.ShardCount; rhs != nil {
 		tmpVal := *rhs
 		r.ShardCount = &tmpVal
@@ -380,6 +382,16 @@ func (m *Row) CloneVT() *Row {
 		copy(tmpContainer, rhs)
 		r.Vector = tmpContainer
 	}
+	if rhs := m.Float16Vector; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Float16Vector = tmpBytes
+	}
+	if rhs := m.Bfloat16Vector; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Bfloat16Vector = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -462,6 +474,7 @@ func (m *InsertRequest) CloneVT() *InsertRequest {
 	r.Collection = m.Collection
 	r.RequestId = m.RequestId
 	r.Producer = m.Producer.CloneVT()
+	r.PackedVectorType = m.PackedVectorType
 	r.ExpectedId = m.ExpectedId
 	if rhs := m.Rows; rhs != nil {
 		tmpContainer := make([]*Row, len(rhs))
@@ -1441,6 +1454,9 @@ func (this *Collection) EqualVT(that *Collection) bool {
 	if this.LogGroupCount != that.LogGroupCount {
 		return false
 	}
+	if this.VectorType != that.VectorType {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1473,6 +1489,9 @@ func (this *CreateCollectionRequest) EqualVT(that *CreateCollectionRequest) bool
 		return false
 	}
 	if p, q := this.LogGroupCount, that.LogGroupCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.VectorType != that.VectorType {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1734,6 +1753,12 @@ func (this *Row) EqualVT(that *Row) bool {
 	if !(*structpb1.Struct)(this.ExactIntegers).EqualVT((*structpb1.Struct)(that.ExactIntegers)) {
 		return false
 	}
+	if string(this.Float16Vector) != string(that.Float16Vector) {
+		return false
+	}
+	if string(this.Bfloat16Vector) != string(that.Bfloat16Vector) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1849,6 +1874,9 @@ func (this *InsertRequest) EqualVT(that *InsertRequest) bool {
 		return false
 	}
 	if this.ExpectedId != that.ExpectedId {
+		return false
+	}
+	if this.PackedVectorType != that.PackedVectorType {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3329,6 +3357,13 @@ func (m *Collection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VectorType) > 0 {
+		i -= len(m.VectorType)
+		copy(dAtA[i:], m.VectorType)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VectorType)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.LogGroupCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogGroupCount))
 		i--
@@ -3407,6 +3442,13 @@ func (m *CreateCollectionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.VectorType) > 0 {
+		i -= len(m.VectorType)
+		copy(dAtA[i:], m.VectorType)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VectorType)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.LogGroupCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LogGroupCount))
@@ -3931,6 +3973,20 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Bfloat16Vector) > 0 {
+		i -= len(m.Bfloat16Vector)
+		copy(dAtA[i:], m.Bfloat16Vector)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Bfloat16Vector)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.Float16Vector) > 0 {
+		i -= len(m.Float16Vector)
+		copy(dAtA[i:], m.Float16Vector)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Float16Vector)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.ExactIntegers != nil {
 		size, err := (*structpb1.Struct)(m.ExactIntegers).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4142,6 +4198,13 @@ func (m *InsertRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PackedVectorType) > 0 {
+		i -= len(m.PackedVectorType)
+		copy(dAtA[i:], m.PackedVectorType)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PackedVectorType)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if len(m.ExpectedId) > 0 {
 		i -= len(m.ExpectedId)
@@ -6361,6 +6424,10 @@ func (m *Collection) SizeVT() (n int) {
 	if m.LogGroupCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogGroupCount))
 	}
+	l = len(m.VectorType)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6391,6 +6458,10 @@ func (m *CreateCollectionRequest) SizeVT() (n int) {
 	}
 	if m.LogGroupCount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LogGroupCount))
+	}
+	l = len(m.VectorType)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6581,6 +6652,14 @@ func (m *Row) SizeVT() (n int) {
 		l = (*structpb1.Struct)(m.ExactIntegers).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Float16Vector)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Bfloat16Vector)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6669,6 +6748,10 @@ func (m *InsertRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.ExpectedId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PackedVectorType)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8260,6 +8343,38 @@ func (m *Collection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VectorType", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VectorType = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8470,6 +8585,38 @@ func (m *CreateCollectionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LogGroupCount = &v
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VectorType", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VectorType = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9627,6 +9774,74 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Float16Vector", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Float16Vector = append(m.Float16Vector[:0], dAtA[iNdEx:postIndex]...)
+			if m.Float16Vector == nil {
+				m.Float16Vector = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bfloat16Vector", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bfloat16Vector = append(m.Bfloat16Vector[:0], dAtA[iNdEx:postIndex]...)
+			if m.Bfloat16Vector == nil {
+				m.Bfloat16Vector = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10219,6 +10434,38 @@ func (m *InsertRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ExpectedId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedVectorType", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackedVectorType = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -16258,6 +16505,42 @@ func (m *Collection) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VectorType", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.VectorType = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16476,6 +16759,42 @@ func (m *CreateCollectionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LogGroupCount = &v
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VectorType", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.VectorType = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17677,6 +17996,68 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Float16Vector", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Float16Vector = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bfloat16Vector", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Bfloat16Vector = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18280,6 +18661,42 @@ func (m *InsertRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ExpectedId = stringValue
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackedVectorType", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PackedVectorType = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

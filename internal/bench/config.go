@@ -10,12 +10,14 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // Config holds every parameter of a workload. The flag of each field describes it.
 type Config struct {
 	Seed                                 uint64
 	Dimension, ShardCount, LogGroupCount int
+	VectorType                           vectortype.Type
 	Collection, Metric                   string
 	SealInterval                         time.Duration
 	VectorsFile, QueriesFile             string
@@ -84,6 +86,10 @@ func (c *Config) registerCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.QueriesFile, "queries", c.QueriesFile, "held-out queries of --vectors NAME.EXT (default: NAME-queries.EXT if it exists, or else 1% of the vectors)")
 	flags.IntVar(&c.ShardCount, "shard-count", c.ShardCount, "shards of the collection")
 	flags.IntVar(&c.LogGroupCount, "log-group-count", c.LogGroupCount, "Raft groups of the collection (0: server default)")
+	flags.Func("vector-type", "`type` of the collection's vectors: float32, float16 or bfloat16 (default float32)", func(name string) (err error) {
+		c.VectorType, err = vectortype.Parse(name)
+		return err
+	})
 	flags.StringVar(&c.Metric, "metric", c.Metric, "l2, cosine or dot")
 	flags.DurationVar(&c.SealInterval, "seal-interval", c.SealInterval, "seal interval of the collection")
 	flags.IntVar(&c.BatchSize, "batch-size", c.BatchSize, "rows of a multi-row request")

@@ -88,7 +88,7 @@ func (c *Config) getModelConfig() checker.Config {
 	}
 	return checker.Config{
 		Source: source, HasAttributes: c.HasAttributes || c.FilteredSearchFraction > 0,
-		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, KeyPrefix: "image-",
+		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, VectorType: c.VectorType, KeyPrefix: "image-",
 		MinRank: int(c.FilteredOutFraction * checker.RankCount),
 	}
 }
@@ -97,7 +97,7 @@ func (t *target) createCollection(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	created, err := t.client.CreateCollection(ctx, client.Collection{
-		Name: t.collection, Dimension: config.Dimension, Metric: client.Metric(config.Metric),
+		Name: t.collection, Dimension: config.Dimension, Metric: client.Metric(config.Metric), VectorType: client.VectorType(config.VectorType.String()),
 		ShardCount: config.ShardCount, LogGroupCount: config.LogGroupCount, SealInterval: config.SealInterval,
 	})
 	t.collectionID = created.ID
@@ -112,7 +112,7 @@ func (t *target) preloadRows(ctx context.Context, config Config) error {
 	}
 	batchSize := min(client.MaxRowCount, componentsPerRequest/config.Dimension)
 	err := sendBatches(ctx, t.progress, 0, config.PreloadRowCount, batchSize, concurrency, func(ctx context.Context, first, end uint64) error {
-		if err := t.cluster.waitForDiskSpace(ctx, first*uint64(4*config.Dimension+rowOverheadBytes)); err != nil {
+		if err := t.cluster.waitForDiskSpace(ctx, first*uint64(config.VectorType.GetSize(config.Dimension)+rowOverheadBytes)); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(ctx, setupTimeout)

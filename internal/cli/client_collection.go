@@ -34,6 +34,7 @@ func newCreateCollectionCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&schema.Dimension, "dimension", 0, "number of components of each vector, 1 to 4096 (required)")
 	flags.StringVar((*string)(&schema.Metric), "metric", "", "distance function: l2, cosine or dot (required)")
+	flags.StringVar((*string)(&schema.VectorType), "vector-type", "", "type to which vectors are rounded: float32, float16 or bfloat16 (default float32)")
 	flags.IntVar(&schema.ShardCount, "shard-count", 0, "number of shards, 1 to 4096 (default 256)")
 	flags.DurationVar(&schema.SealInterval, "seal-interval", 0, "maximum age of a row before it is written to object storage (default 10s)")
 	flags.IntVar(&schema.LogGroupCount, "log-group-count", 0, "number of Raft groups that replicate the shard logs (default: chosen by the server)")
@@ -96,13 +97,14 @@ func getCollectionFields(collection client.Collection) map[string]any {
 	return map[string]any{
 		"name": collection.Name, "dimension": collection.Dimension, "metric": collection.Metric, "shard_count": collection.ShardCount,
 		"seal_interval": formatJSON(collection.SealInterval.Seconds()) + "s", "log_group_count": collection.LogGroupCount, "id": collection.ID,
+		"vector_type": collection.VectorType,
 	}
 }
 
 func buildCollectionTable(collections ...client.Collection) [][]any {
-	table := [][]any{{"NAME", "DIMENSION", "METRIC", "SHARDS", "SEAL INTERVAL", "ID"}}
+	table := [][]any{{"NAME", "DIMENSION", "METRIC", "SHARDS", "SEAL INTERVAL", "ID", "VECTOR TYPE"}}
 	for _, collection := range collections {
-		table = append(table, []any{collection.Name, collection.Dimension, collection.Metric, collection.ShardCount, collection.SealInterval, collection.ID})
+		table = append(table, []any{collection.Name, collection.Dimension, collection.Metric, collection.ShardCount, collection.SealInterval, collection.ID, collection.VectorType})
 	}
 	return table
 }

@@ -24,6 +24,7 @@ TIMEOUT_SECONDS = 120
 class Cluster:
     addresses: list[str]
     gateway_process_ids: list[int]
+    directory: Path
 
     def run_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         command: list[str | Path] = [BINARY, *arguments, "--address", ",".join(self.addresses)]
@@ -40,7 +41,7 @@ def run_cluster(directory: Path, *flags: str | Path) -> Iterator[Cluster]:
                 assert process.poll() is None and time.monotonic() < deadline, "veclog dev did not start"
                 time.sleep(0.05)
             gateways = [node for node in json.loads(cluster_file.read_text())["nodes"] if node["role"] == "gateway"]
-            yield Cluster([node["grpc_address"] for node in gateways], [node["pid"] for node in gateways])
+            yield Cluster([node["grpc_address"] for node in gateways], [node["pid"] for node in gateways], directory)
         finally:
             process.terminate()
     shutil.rmtree(directory)

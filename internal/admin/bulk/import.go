@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -97,13 +98,17 @@ type importer struct {
 // Import inserts the rows of inputs, which rowfile.OpenDataset describes, and returns their number. It stops at the first
 // invalid row, after writing every row before it. An error states which rows were written.
 func Import(ctx context.Context, target ImportTarget, collection client.Collection, inputs []string, options ImportOptions) (rowCount int64, err error) {
+	vectorType, err := vectortype.Parse(string(collection.VectorType))
+	if err != nil {
+		return 0, fmt.Errorf("vector type of collection %q: %w", collection.Name, err)
+	}
 	dataset, err := rowfile.OpenDataset(ctx, inputs, options.ReadOptions)
 	if err != nil {
 		return 0, err
 	}
 	i := importer{
 		target: target, dataset: dataset, collection: collection, options: options,
-		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric]},
+		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
 		checkpoint: newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
 	}
 	i.checkpointSaves.Interval = checkpointInterval
@@ -182,7 +187,10 @@ func (i *importer) addRow(ctx context.Context, row rowfile.Row) error {
 	}
 	if row.HasIndexKey && i.readRowCount == i.skipRowCount+1 {
 		if !i.options.ReplacesRows {
-			checker := indexKeyChecker{target: i.target, collection: i.collection, dataset: i.dataset, keyPrefix: i.options.KeyPrefix, skipRowCount: i.skipRowCount, start: i.start}
+			checker := indexKeyChecker{
+				target: i.target, collection: i.collection, vectorType: i.space.Type,
+				dataset: i.dataset, keyPrefix: i.options.KeyPrefix, skipRowCount: i.skipRowCount, start: i.start,
+			}
 			if err := checker.checkKeys(ctx); err != nil {
 				return err
 			}

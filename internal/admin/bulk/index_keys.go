@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/rowfile"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // maxLookupSize keeps the response to a lookup below the message limit even if every row has the largest attributes.
@@ -24,6 +25,7 @@ const maxLookupSize = client.MaxMessageSize / 2
 type indexKeyChecker struct {
 	target     ImportTarget
 	collection client.Collection
+	vectorType vectortype.Type
 	dataset    *rowfile.Dataset
 	keyPrefix  string
 	// The first skipRowCount rows are not checked. start is at or before the next one.
@@ -103,7 +105,7 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 func (c indexKeyChecker) compareBatch(ctx context.Context, rowsByKey map[string]client.Row) error {
 	stored, err := c.target.Get(ctx, c.collection.Name, slices.Sorted(maps.Keys(rowsByKey)), client.WithPositions(c.position))
 	for _, row := range stored.Rows {
-		if !areRowsEqual(row, rowsByKey[row.Key]) {
+		if !areRowsEqual(row, rowsByKey[row.Key], c.vectorType) {
 			return fmt.Errorf("the file has no keys, and collection %q already has another row under the row index %q; "+
 				"pass --keys-file or another --key-prefix, or --replace to replace the stored rows", c.collection.Name, row.Key)
 		}
@@ -111,8 +113,11 @@ func (c indexKeyChecker) compareBatch(ctx context.Context, rowsByKey map[string]
 	return err
 }
 
-func areRowsEqual(a, b client.Row) bool {
-	encodedA, errA := attributes.EncodeMap(a.Attributes)
-	encodedB, errB := attributes.EncodeMap(b.Attributes)
-	return errors.Join(errA, errB) == nil && bytes.Equal(encodedA, encodedB) && slices.Equal(a.Vector, b.Vector)
+// areRowsEqual reports whether inserting imported would leave stored unchanged.
+func areRowsEqual(stored, imported client.Row, vectorType vectortype.Type) bool {
+	storedAttributes, storedErr := attributes.EncodeMap(stored.Attributes)
+	importedAttributes, importedErr := attributes.EncodeMap(imported.Attributes)
+	rounded := slices.Clone(imported.Vector)
+	vectorType.Round(rounded)
+	return errors.Join(storedErr, importedErr) == nil && bytes.Equal(storedAttributes, importedAttributes) && slices.Equal(stored.Vector, rounded)
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // VectorSource derives unit vectors from indexes. Different indexes give different rows, and no query is a row.
@@ -22,6 +24,7 @@ type Dataset struct {
 	dimension         int
 	metric, keyPrefix string
 	source            VectorSource
+	vectorType        vectortype.Type
 	// firstRowIndex is the index in source of the version with sequence 1.
 	firstRowIndex uint64
 	drifts        atomic.Pointer[drift]
@@ -37,7 +40,7 @@ type drift struct {
 }
 
 func newDataset(config Config) *Dataset {
-	d := &Dataset{seed: config.Seed, dimension: config.Dimension, metric: config.Metric, keyPrefix: config.KeyPrefix, source: config.Source}
+	d := &Dataset{seed: config.Seed, dimension: config.Dimension, metric: config.Metric, keyPrefix: config.KeyPrefix, source: config.Source, vectorType: config.VectorType}
 	for _, character := range config.KeyPrefix {
 		d.seed = mixBits(d.seed + uint64(character))
 	}
@@ -77,9 +80,10 @@ func (d *Dataset) FillVector(output []float32, key, sequence uint64) {
 	hash := d.hashVersion(key, sequence)
 	if sequence == 0 {
 		d.source.FillRow(output, hash)
-		return
+	} else {
+		d.selectSource(sequence, hash).FillRow(output, d.firstRowIndex+sequence-1)
 	}
-	d.selectSource(sequence, hash).FillRow(output, d.firstRowIndex+sequence-1)
+	d.vectorType.Round(output)
 }
 
 // selectSource returns the source of a row or query at sequence. The top bits of hash make the random choice.
@@ -100,9 +104,23 @@ func (d *Dataset) hasVector(v *version, vector, buffer []float32) bool {
 	return !v.deleted && slices.Equal(buffer, vector)
 }
 
-// ComputeDistance returns the distance between two unit vectors under the collection's metric.
+// ComputeDistance returns the distance between two rounded unit vectors under the collection's metric.
 func (d *Dataset) ComputeDistance(first, second []float32) float64 {
-	return d.convertCosine(computeDotProduct(first, second))
+	product := computeDotProduct(first, second)
+	if d.getMaxRoundingEffect() == 0 || d.metric == "dot" {
+		return d.convertCosine(product)
+	}
+	firstSquaredNorm, secondSquaredNorm := computeDotProduct(first, first), computeDotProduct(second, second)
+	if d.metric == "cosine" {
+		return 1 - product/math.Sqrt(firstSquaredNorm*secondSquaredNorm)
+	}
+	return firstSquaredNorm + secondSquaredNorm - 2*product
+}
+
+// getMaxRoundingEffect bounds the error of convertCosine on a dot product, which rounding causes by changing the norms.
+// It exceeds four times the relative error of a component.
+func (d *Dataset) getMaxRoundingEffect() float64 {
+	return [...]float64{vectortype.Float32: 0, vectortype.Float16: 5 * 0x1p-11, vectortype.BFloat16: 5 * 0x1p-8}[d.vectorType]
 }
 
 // GetTolerance returns a bound on the float32 rounding error of a distance between unit vectors.

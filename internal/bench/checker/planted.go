@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -36,6 +37,7 @@ func (c *Checker) NewPlantedSet(rowCount uint64) *PlantedSet {
 			p.directions[index] = append(p.directions[index], float32(random.NormFloat64()))
 		}
 		NormalizeVector(p.directions[index])
+		c.vectorType.Round(p.directions[index])
 	}
 	return p
 }
@@ -57,6 +59,7 @@ func (p *PlantedSet) FillVector(output []float32, key uint64) {
 		output[index] = value + float32(float32(rank+1)*plantedOffset*direction[index])
 	}
 	NormalizeVector(output)
+	p.checker.vectorType.Round(output)
 }
 
 // CheckSearch checks that hits are exactly the planted neighbors of a query, in order.
@@ -69,6 +72,8 @@ func (p *PlantedSet) CheckSearch(queryIndex uint64, hits []Hit) {
 		p.FillVector(vector, key)
 		expected = append(expected, Hit{c.FormatKey(key), float32(c.ComputeDistance(p.GetQueryVector(queryIndex), vector))})
 	}
+	// Rounding changes the norms, which can reorder dot products.
+	slices.SortFunc(expected, func(a, b Hit) int { return cmp.Or(cmp.Compare(a.Distance, b.Distance), cmp.Compare(a.Key, b.Key)) })
 	if !slices.EqualFunc(hits, expected, func(a, b Hit) bool {
 		return a.Key == b.Key && math.Abs(float64(a.Distance-b.Distance)) <= c.GetTolerance()
 	}) {

@@ -44,7 +44,7 @@ func newSampleScan(c *Checker, samples []*sample) *sampleScan {
 			p.minProducts[lane] = math.MaxFloat32
 		}
 		for lane, sample := range group {
-			p.minProducts[lane] = float32((sample.cutoff + c.GetTolerance() - intercept) / slope)
+			p.minProducts[lane] = float32((sample.cutoff + c.GetTolerance() + c.getMaxRoundingEffect() - intercept) / slope)
 			for component, value := range sample.query.Vector {
 				p.components[component][lane] = value
 			}
@@ -114,8 +114,13 @@ func (s *sampleScan) scanBlock(block []stableVersion, vectors []float32) {
 			}
 			rank = projectionRanks[row] - 1
 		}
-		if target.query.Filter.containsRank(rank) {
+		if !target.query.Filter.containsRank(rank) {
+			return
+		}
+		if c.getMaxRoundingEffect() == 0 {
 			target.addNeighbor(v.versionID, c.convertCosine(float64(product)))
+		} else if distance := c.ComputeDistance(target.query.Vector, getVector(row)); distance <= target.cutoff+c.GetTolerance() {
+			target.addNeighbor(v.versionID, distance)
 		}
 	}
 	var products tile

@@ -110,6 +110,17 @@ func (t Type) RoundValue(value float32) float32 {
 	return values[0]
 }
 
+// CanRepresent reports whether rounding values to t makes none infinite, and does not make all zero. It does not
+// examine values for Float32, which changes none.
+func (t Type) CanRepresent(values []float32) bool {
+	if t == Float32 {
+		return true
+	}
+	largest := FindMaxMagnitude(values)
+	rounded := t.RoundValue(largest)
+	return largest == 0 || 0 < rounded && rounded <= t.GetMaxValue()
+}
+
 const (
 	magnitudeMask = 1<<31 - 1
 	infinityBits  = 0xff << 23

@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -46,7 +47,7 @@ func NewCollection(schema *metapb.Collection) *Collection {
 	return &Collection{
 		Schema:          schema,
 		formattedID:     shard.FormatCollectionID(schema.Id),
-		Space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric)},
+		Space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Type: vectortype.Type(schema.VectorType)},
 		AllShards:       ListIndexes(int(schema.ShardCount)),
 		ServedPositions: make([]atomic.Uint64, schema.ShardCount),
 		InsertGate:      admission.InsertGate{CollectionName: schema.Name},
@@ -193,6 +194,7 @@ func DescribeSchema(schema *metapb.Collection) *veclogv1.Collection {
 	return &veclogv1.Collection{
 		Name:          schema.Name,
 		Dimension:     schema.Dimension,
+		VectorType:    vectortype.Type(schema.VectorType).String(),
 		Metric:        strings.ToLower(strings.TrimPrefix(schema.Metric.String(), "METRIC_")),
 		ShardCount:    schema.ShardCount,
 		SealInterval:  durationpb.New(time.Duration(schema.SealIntervalNs)),

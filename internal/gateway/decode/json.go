@@ -160,7 +160,12 @@ func listFieldNames(fields protoreflect.FieldDescriptors) []protoreflect.Name {
 }
 
 func isAbsentFromBody(name protoreflect.Name) bool {
-	return name == pathFieldName || name == ExactIntegersFieldName
+	return name == pathFieldName || IsGRPCOnly(name)
+}
+
+// IsGRPCOnly reports whether a field is absent from JSON.
+func IsGRPCOnly(name protoreflect.Name) bool {
+	return name == ExactIntegersFieldName || name == "float16_vector" || name == "bfloat16_vector"
 }
 
 func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect.FieldDescriptor) error {

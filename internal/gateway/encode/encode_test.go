@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 func encodeRowResponse(t require.TestingT, response *Rows) string {
@@ -29,7 +30,7 @@ func TestEncodersAgreeWithTheStandardOnes(t *testing.T) {
 	requireJSONOf := func(t *rapid.T, message proto.Message, actual string) {
 		expected, err := responseOptions.Marshal(message)
 		require.NoError(t, err)
-		require.JSONEq(t, string(regexp.MustCompile(`, *"exact_integers": *null`).ReplaceAll(expected, nil)), actual)
+		require.JSONEq(t, string(regexp.MustCompile(`, *"(exact_integers|b?float16_vector)": *(null|"")`).ReplaceAll(expected, nil)), actual)
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		written := NewWriteResponse(token.FromPositions(1, rapid.SliceOf(rapid.Uint64()).Draw(t, "positions")))
@@ -52,7 +53,7 @@ func TestEncodersAgreeWithTheStandardOnes(t *testing.T) {
 			storedRows = append(storedRows, &querypb.Row{Key: key, Vector: components, Attributes: stored})
 			storedHits = append(storedHits, &querypb.Hit{Key: key, Distance: distance, Attributes: stored})
 		}
-		rows, err := NewRows(fetchedEnvelope, "rows", ConvertRows(storedRows))
+		rows, err := NewRows(fetchedEnvelope, "rows", ConvertRows(t.Context(), storedRows, vectortype.Float32))
 		require.NoError(t, err)
 		hits, err := NewRows(foundEnvelope, "hits", ConvertHits(storedHits))
 		require.NoError(t, err)
@@ -77,7 +78,7 @@ func BenchmarkEncodeGetResponse(b *testing.B) {
 			rows[index].Vector = append(rows[index].Vector, float32(random.NormFloat64()/28))
 		}
 	}
-	response, err := NewRows(&veclogv1.GetResponse{}, "rows", ConvertRows(rows))
+	response, err := NewRows(&veclogv1.GetResponse{}, "rows", ConvertRows(b.Context(), rows, vectortype.Float32))
 	require.NoError(b, err)
 	for b.Loop() {
 		encodeRowResponse(b, response)

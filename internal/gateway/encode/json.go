@@ -74,12 +74,12 @@ func WriteJSON(writer http.ResponseWriter, response *Rows) error {
 	return err
 }
 
-// appendFields appends the members of a JSON object for the fields of message other than omittedName and exact_integers.
+// appendFields appends the members of a JSON object for the fields of message other than omittedName and those for gRPC only.
 func appendFields(data []byte, message protoreflect.Message, omittedName protoreflect.Name) (_ []byte, err error) {
 	fields, memberCount := message.Descriptor().Fields(), 0
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		if field.Name() == omittedName || field.Name() == decode.ExactIntegersFieldName {
+		if field.Name() == omittedName || decode.IsGRPCOnly(field.Name()) {
 			continue
 		}
 		data = append(append(append(appendSeparator(data, memberCount), '"'), field.Name()...), `":`...)

@@ -3,6 +3,7 @@ package encode
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"iter"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 )
@@ -58,11 +60,14 @@ type Rows struct {
 	MemorySize int
 }
 
-func ConvertRows(rows []*querypb.Row) RowSequence {
+// ConvertRows returns the rows of query nodes for the call that ctx belongs to.
+func ConvertRows(ctx context.Context, rows []*querypb.Row, storedType vectortype.Type) RowSequence {
+	vectors := newVectorWriter(ctx, storedType)
 	return func(yield func(rowMessage, []byte) bool) {
 		message := &veclogv1.Row{}
 		for _, row := range rows {
-			if message.Key, message.Vector = row.Key, row.Vector; !yield(message, row.Attributes) {
+			vectors.setVector(message, row)
+			if message.Key = row.Key; !yield(message, row.Attributes) {
 				return
 			}
 		}

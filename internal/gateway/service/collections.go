@@ -15,10 +15,12 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
@@ -64,6 +66,7 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 		sealInterval = request.SealInterval.AsDuration()
 	}
 	metric, isMetric := metricsByName[request.Metric]
+	vectorType, vectorTypeErr := vectortype.Parse(request.VectorType)
 	switch {
 	case !backend.CollectionNamePattern.MatchString(request.Name):
 		return nil, apierror.NewInvalid("name: value is %.80q, expected a match of %s", request.Name, backend.CollectionNamePattern)
@@ -71,6 +74,8 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 		return nil, apierror.NewInvalid("dimension: value is %d, expected 1 to %d", request.Dimension, limits.MaxDimension)
 	case !isMetric:
 		return nil, apierror.NewInvalid(`metric: value is %.64q, expected "l2", "cosine" or "dot"`, request.Metric)
+	case vectorTypeErr != nil:
+		return nil, apierror.NewInvalid("vector_type: %v", vectorTypeErr)
 	case shardCount < 1 || shardCount > limits.MaxShardCount:
 		return nil, apierror.NewInvalid("shard_count: value is %d, expected 1 to %d", shardCount, limits.MaxShardCount)
 	case logGroupCount < 1 || logGroupCount > shardCount:
@@ -79,7 +84,7 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 		return nil, apierror.NewInvalid("seal_interval: value is %v, expected %v to %v", sealInterval, minSealInterval, maxSealInterval)
 	}
 	return &metapb.Collection{
-		Name: strings.Clone(request.Name), Dimension: request.Dimension, Metric: metric,
+		Name: strings.Clone(request.Name), Dimension: request.Dimension, Metric: metric, VectorType: metapb.VectorType(vectorType),
 		ShardCount: shardCount, SealIntervalNs: int64(sealInterval), LogGroupCount: logGroupCount,
 	}, nil
 }
@@ -104,6 +109,9 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 	if err != nil {
 		return nil, err
 	}
+	if err := a.checkVectorType(ctx, vectortype.Type(schema.VectorType)); err != nil {
+		return nil, err
+	}
 	if schema, err = a.storeSchema(ctx, schema, request.LogGroupCount == nil); err != nil {
 		return nil, err
 	}
@@ -116,6 +124,18 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 		return nil, apierror.New(cause.Code, "collection %q was created but is not usable: %v", schema.Name, cause)
 	}
 	return backend.DescribeSchema(schema), nil
+}
+
+// checkVectorType refuses a type that an older node would read as float32.
+func (a *administrator) checkVectorType(ctx context.Context, vectorType vectortype.Type) error {
+	if vectorType == vectortype.Float32 {
+		return nil
+	}
+	err := a.Catalog.RequireFeatureVersion(ctx, feature.Version2, "vector_type "+vectorType.String())
+	if errors.Is(err, metastore.ErrConflict) {
+		return apierror.New(codes.FailedPrecondition, "%v", err)
+	}
+	return err
 }
 
 // storeSchema runs for one create at a time, so that each capacity check counts the earlier collections.

@@ -70,7 +70,7 @@ func (e ExportSource) ForwardRows(ctx context.Context, send func(*encode.Rows) e
 	envelope := &veclogv1.ExportShardResponse{Position: token.Token{CollectionID: e.plan.Schema.Id, Entries: []token.Entry{entry}}.Encode()}
 	// The first message has the position and no rows.
 	for message := first; ; envelope.Position = "" {
-		response, err := encode.NewRows(envelope, "rows", encode.ConvertRows(message.Rows))
+		response, err := encode.NewRows(envelope, "rows", encode.ConvertRows(ctx, message.Rows, e.plan.Space.Type))
 		if err == nil {
 			err = send(response)
 		}

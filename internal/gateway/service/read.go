@@ -68,7 +68,7 @@ func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*en
 			delete(rowsByKey, key)
 		}
 	}
-	return reservation.HoldRows(encode.NewRows(&veclogv1.GetResponse{Position: position}, "rows", encode.ConvertRows(rows)))
+	return reservation.HoldRows(encode.NewRows(&veclogv1.GetResponse{Position: position}, "rows", encode.ConvertRows(ctx, rows, plan.Space.Type)))
 }
 
 // fetchRows reads the rows that exist among keys, from the shards of those keys only.
@@ -170,5 +170,5 @@ func (r *reader) resolveQueryVector(ctx context.Context, plan *fanout.Plan, requ
 	if !exists {
 		return nil, apierror.New(codes.NotFound, "key %q does not exist in collection %q", request.Key, plan.Schema.Name)
 	}
-	return row.Vector, nil
+	return encode.DecodeVector(row, plan.Space.Type, new([]float32)), nil
 }

@@ -56,10 +56,9 @@ func buildInsertRows(request *decode.Insert, space vector.Space) ([]record.Row, 
 	if len(request.Rows) == 0 {
 		return nil, apierror.NewInvalid("rows: list is empty, expected 1 to %d rows", limits.MaxRowCount)
 	}
-	packedVectors, vectorSize := request.PackedVectors, 4*space.Dimension
-	if len(packedVectors) > 0 && len(packedVectors) != len(request.Rows)*vectorSize {
-		return nil, apierror.NewInvalid("packed_vectors: %d bytes for %d rows imply dimension %g, expected dimension %d",
-			len(packedVectors), len(request.Rows), float64(len(packedVectors))/float64(4*len(request.Rows)), space.Dimension)
+	vectors, err := newVectorConverter(&request.InsertRequest, space)
+	if err != nil {
+		return nil, err
 	}
 	rows := make([]record.Row, len(request.Rows))
 	var attributeBuffer []byte
@@ -68,21 +67,15 @@ func buildInsertRows(request *decode.Insert, space vector.Space) ([]record.Row, 
 		if err != nil {
 			return nil, apierror.NewInvalid("rows[%d].key: %v", index, err)
 		}
-		components := row.Vector
-		if len(packedVectors) > 0 {
-			if len(row.Vector) > 0 {
-				return nil, apierror.NewInvalid("rows[%d].vector: value has %d components, expected none because packed_vectors is set", index, len(row.Vector))
-			}
-			components = vector.AsFloats(packedVectors[index*vectorSize:][:vectorSize])
-		}
-		if err := space.Validate(components); err != nil {
+		storedVector, err := vectors.convertRow(index)
+		if err != nil {
 			return nil, apierror.NewInvalid("rows[%d].vector: %v (key %.64q)", index, err, row.Key)
 		}
 		attributeOffset := len(attributeBuffer)
 		if attributeBuffer, err = request.AppendAttributes(attributeBuffer, index); err != nil {
 			return nil, apierror.NewInvalid("rows[%d].%v (key %.64q)", index, err, row.Key)
 		}
-		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: attributeBuffer[attributeOffset:], Vector: vector.AsBytes(components)}
+		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: attributeBuffer[attributeOffset:], Vector: storedVector}
 	}
 	return rows, nil
 }

@@ -24,6 +24,7 @@ from ._types import (
     Metric,
     SearchResult,
     Shard,
+    VectorType,
 )
 
 __all__ = [
@@ -48,4 +49,5 @@ __all__ = [
     "Shard",
     "UnavailableError",
     "VeclogError",
+    "VectorType",
 ]

@@ -20,7 +20,8 @@ from ._errors import InvalidArgumentError, NotFoundError
 from ._scheduler import AsyncioScheduler, Scheduler
 from ._session import Session
 from ._transport import Response, Transport
-from ._types import Collection, Consistency, CountResult, GetResult, Index, Metric, SearchResult, Shard
+from ._types import Collection, Consistency, CountResult, GetResult, Index, Metric, SearchResult, Shard, VectorType
+from ._vectors import encode_packed_vectors, extract_vectors
 from ._writer import Writer
 
 ReadResponse = TypeVar("ReadResponse", api.SearchResponse, api.GetResponse, api.CountResponse)
@@ -79,14 +80,21 @@ class AsyncClient:
         *,
         dimension: int,
         metric: Metric,
+        vector_type: VectorType = "float32",
         shard_count: int | None = None,
         seal_interval_seconds: float | None = None,
     ) -> Collection:
-        """Create a collection and return once it is usable. Repeating an identical call succeeds."""
+        """Create a collection and return once it is usable. Repeating an identical call succeeds.
+
+        Rows and queries are rounded to vector_type.
+        """
         request = api.CreateCollectionRequest(name=name, dimension=dimension, metric=metric, shard_count=shard_count)
+        if vector_type != "float32":
+            # A gateway of the first release rejects this field.
+            request.vector_type = vector_type
         if seal_interval_seconds is not None:
             request.seal_interval.FromTimedelta(timedelta(seconds=seal_interval_seconds))
-        return conversion.decode_collection(await self._call_method("CreateCollection", request, api.Collection))
+        return self._writer.record_schema(await self._call_method("CreateCollection", request, api.Collection))
 
     async def list_collections(self) -> list[Collection]:
         """Return all collections in name order."""
@@ -95,7 +103,7 @@ class AsyncClient:
 
     async def describe_collection(self, name: str) -> Collection:
         """Return the schema of a collection."""
-        return conversion.decode_collection(await self._fetch_collection(name, self._start_call()))
+        return self._writer.record_schema(await self._fetch_collection(name, self._start_call()))
 
     async def drop_collection(self, name: str, *, expected_id: str | None = None) -> None:
         """Delete a collection and all of its rows, or raise NotFoundError if its ID is not expected_id.
@@ -154,7 +162,7 @@ class AsyncClient:
         Args:
             collection: The name of the collection.
             keys: One string for each row. If a key repeats, its last row wins.
-            vectors: Real numbers with shape (row_count, dimension). They are stored as float32.
+            vectors: Real numbers with shape (row_count, dimension). They are rounded to the collection's vector type.
             attributes: For each row, None or a mapping to strings, numbers, booleans, times, lists and mappings.
             request_id: Lets a later call, from any process, resend the same rows safely for 5 minutes.
             expected_id: If not empty, raise NotFoundError unless the collection has this ID.
@@ -177,9 +185,9 @@ class AsyncClient:
             request_id,
             expected_id,
             min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // max(1, matrix.shape[1])),
-            lambda rows: (
+            lambda rows, vector_type: (
                 conversion.build_insert_request(key_list[rows], attribute_list[rows]),
-                conversion.encode_packed_vectors(matrix[rows]),
+                encode_packed_vectors(matrix[rows], vector_type),
             ),
         )
 
@@ -192,7 +200,7 @@ class AsyncClient:
             request_id,
             expected_id,
             _MAX_REQUEST_ROW_COUNT,
-            lambda rows: (api.DeleteRequest(keys=key_list[rows]), ()),
+            lambda rows, _: (api.DeleteRequest(keys=key_list[rows]), ()),
         )
 
     async def flush(self, collection: str) -> str:
@@ -249,13 +257,13 @@ class AsyncClient:
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
     ) -> GetResult:
-        """Return the rows that exist among at most 10,000 keys, with their vectors as written."""
+        """Return the rows that exist among at most 10,000 keys, with their stored vectors as float32."""
         key_list = conversion.convert_strings("keys", keys)
         request = api.GetRequest(collection=collection, keys=key_list, consistency=consistency)
         response = await self._run_read("Get", request, api.GetResponse, positions) if key_list else api.GetResponse()
         found_keys = [row.key for row in response.rows]
         attributes = [decode_attributes(row) for row in response.rows]
-        return GetResult(found_keys, conversion.extract_vectors(response.rows), attributes, response.position)
+        return GetResult(found_keys, extract_vectors(response.rows), attributes, response.position)
 
     async def count(
         self, collection: str, *, positions: Iterable[str] = (), consistency: Consistency = "bounded"

@@ -1,7 +1,6 @@
 """Conversion between Python values and protobuf messages."""
 
 import reprlib
-import typing
 from collections.abc import Iterable, Mapping, Sequence
 from typing import cast
 
@@ -12,12 +11,8 @@ from numpy.typing import ArrayLike, NDArray
 from . import veclog_pb2 as api
 from ._attributes import encode_attributes
 from ._errors import InvalidArgumentError
-from ._token import append_varint
-from ._types import Collection, Index, IndexState, Metric
-
-_LENGTH_DELIMITED_WIRE_TYPE = 2
-_WIRE_FLOAT = np.dtype("<f4")
-_NON_VECTOR_FIELDS: list[typing.Any] = [field.name for field in api.Row.DESCRIPTOR.fields if field.name != "vector"]
+from ._types import Collection, Index, IndexState, Metric, VectorType
+from ._vectors import WIRE_FLOAT
 
 
 def convert_strings(name: str, values: Iterable[str]) -> list[str]:
@@ -62,9 +57,9 @@ def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.g
         # PyTorch raises these for a tensor that is bfloat16, is on a GPU or requires a gradient.
         raise InvalidArgumentError(f"{name} cannot be converted to a NumPy array: {error}") from None
     if axis_count == 2 and array.shape[:1] == (0,):
-        return np.empty((0, 0), _WIRE_FLOAT)
+        return np.empty((0, 0), WIRE_FLOAT)
     # The types of ml_dtypes, such as bfloat16, have no kind of their own, but declare a safe cast.
-    is_real = array.dtype.kind in "fiu" or (array.dtype.kind == "V" and np.can_cast(array.dtype, _WIRE_FLOAT))
+    is_real = array.dtype.kind in "fiu" or (array.dtype.kind == "V" and np.can_cast(array.dtype, WIRE_FLOAT))
     if not is_real or array.ndim != axis_count or array.size == 0:
         expected_shape = "(dimension,)" if axis_count == 1 else "(row_count, dimension)"
         raise InvalidArgumentError(
@@ -75,17 +70,9 @@ def convert_array(name: str, values: ArrayLike, axis_count: int) -> NDArray[np.g
 
 def encode_query_vector(vector: ArrayLike) -> bytes:
     """Return the encoding of a SearchRequest that has only a vector."""
-    components = convert_array("vector", vector, axis_count=1).astype(_WIRE_FLOAT).tobytes()
+    components = convert_array("vector", vector, axis_count=1).astype(WIRE_FLOAT).tobytes()
     # Packed floats are encoded like bytes, and Any.value has the same field number as SearchRequest.vector.
     return Any(value=components).SerializeToString()
-
-
-def encode_packed_vectors(vectors: NDArray[np.generic]) -> list[bytes | memoryview]:
-    """Return the encoding of InsertRequest.packed_vectors in parts. The protobuf library would copy it three times."""
-    content = np.ascontiguousarray(vectors, _WIRE_FLOAT).data
-    header = bytearray([api.InsertRequest.PACKED_VECTORS_FIELD_NUMBER << 3 | _LENGTH_DELIMITED_WIRE_TYPE])
-    append_varint(header, content.nbytes)
-    return [bytes(header), content]
 
 
 def build_insert_request(keys: Sequence[str], attributes: Sequence[Mapping[str, object] | None]) -> api.InsertRequest:
@@ -98,20 +85,6 @@ def build_insert_request(keys: Sequence[str], attributes: Sequence[Mapping[str, 
     return request
 
 
-def extract_vectors(rows: Sequence[api.Row]) -> NDArray[np.float32]:
-    """Return the vectors as a matrix, and clear the other fields of rows."""
-    dimension = len(rows[0].vector) if rows else 0
-    packed = bytearray()
-    for row in rows:
-        # The encoding of a row with no other field ends with its raw components. Reading the
-        # repeated field instead would create a Python float for each of them.
-        for name in _NON_VECTOR_FIELDS:
-            row.ClearField(name)
-        row.DiscardUnknownFields()
-        packed += row.SerializeToString()[-dimension * _WIRE_FLOAT.itemsize :]
-    return np.frombuffer(packed, _WIRE_FLOAT).astype(np.float32, copy=False).reshape(len(rows), dimension)
-
-
 def decode_collection(message: api.Collection) -> Collection:
     """Decode a schema."""
     return Collection(
@@ -121,6 +94,7 @@ def decode_collection(message: api.Collection) -> Collection:
         shard_count=message.shard_count,
         seal_interval_seconds=message.seal_interval.ToTimedelta().total_seconds(),
         id=message.id,
+        vector_type=cast(VectorType, message.vector_type or "float32"),
     )
 
 

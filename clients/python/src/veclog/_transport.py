@@ -14,6 +14,7 @@ from google.protobuf.message import Message
 from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
 from ._fork import grpc_runtime
 from ._scheduler import Result, Scheduler
+from ._vectors import ACCEPT_16_BIT_VECTORS
 
 Response = TypeVar("Response", bound=Message)
 EncodedFields = Sequence[bytes | memoryview]
@@ -124,7 +125,8 @@ class Transport:
         self.scheduler = scheduler
         self._release_runtime = grpc_runtime.add_user(self)
         self._gateways = [_Gateway(address, credentials) for address in addresses]
-        self._metadata = (("authorization", f"Bearer {api_key}"),) if api_key else ()
+        authorization = (("authorization", f"Bearer {api_key}"),) if api_key else ()
+        self._metadata = (ACCEPT_16_BIT_VECTORS, *authorization)
         self._call_numbers = itertools.count(_jitter.randrange(len(addresses)))
         self._process_id, self._is_closed = os.getpid(), False
 

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 Metric = Literal["l2", "cosine", "dot"]
+VectorType = Literal["float32", "float16", "bfloat16"]
 Consistency = Literal["bounded", "strong"]
 IndexState = Literal["untrained", "building", "ready"]
 AttributeValue = str | float | bool | Sequence["AttributeValue"] | Mapping[str, "AttributeValue"]
@@ -24,6 +25,7 @@ class Collection:
     shard_count: int
     seal_interval_seconds: float
     id: str
+    vector_type: VectorType = "float32"
 
 
 @dataclass(frozen=True)

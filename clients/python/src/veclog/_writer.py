@@ -13,11 +13,13 @@ from collections.abc import Awaitable, Callable, Iterator
 import numpy as np
 
 from . import veclog_pb2 as api
+from ._conversion import decode_collection
 from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, OverloadedError, VeclogError
 from ._resend_window import ResendWindow
 from ._session import Session
 from ._token import Token, decode_token, encode_token
 from ._transport import EncodedFields, Transport, is_throughput_refusal
+from ._types import Collection, VectorType
 
 WriteRequest = api.InsertRequest | api.DeleteRequest
 
@@ -117,6 +119,7 @@ class Writer:
         self._producer = _Producer()
         self._resend_window = ResendWindow(transport.scheduler)
         self._ids_by_name: dict[str, str] = {}
+        self._schemas_by_name: dict[str, Collection] = {}
         # The collections whose retry tables may hold the producer.
         self._written_names_by_id: dict[str, str] = {}
         _raise_malloc_thresholds()
@@ -128,7 +131,7 @@ class Writer:
         request_id: str,
         expected_id: str,
         rows_per_request: int,
-        build_request: Callable[[slice], tuple[WriteRequest, EncodedFields]],
+        build_request: Callable[[slice, VectorType], tuple[WriteRequest, EncodedFields]],
     ) -> str:
         """Write one row for each key and return the position token. No request starts after one has failed."""
         self._transport.check_process()
@@ -145,7 +148,7 @@ class Writer:
             rows = slice(start, start + rows_per_request)
             timeout = self._timeout if start else deadline - time.monotonic()
             try:
-                request, encoded_fields = build_request(rows)
+                request, encoded_fields = build_request(rows, self._get_vector_type(collection, collection_id))
                 request.collection, request.expected_id = collection, collection_id
                 request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
                 await self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
@@ -190,6 +193,16 @@ class Writer:
         """Make the next write to the collection look up its ID."""
         self._ids_by_name.pop(name, None)
 
+    def record_schema(self, message: api.Collection) -> Collection:
+        """Decode a schema, and let later inserts into that collection use its vector type."""
+        schema = self._schemas_by_name[message.name] = decode_collection(message)
+        return schema
+
+    def _get_vector_type(self, name: str, collection_id: str) -> VectorType:
+        """Return float32, which every collection accepts, unless the schema is known."""
+        schema = self._schemas_by_name.get(name)
+        return schema.vector_type if schema and schema.id == collection_id else "float32"
+
     async def _run_with_collection_id(
         self, name: str, outcome: _WriteOutcome, write: Callable[[str], Awaitable[None]], deadline: float
     ) -> None:
@@ -215,8 +228,8 @@ class Writer:
 
     async def _fetch_collection_id(self, name: str, deadline: float, *, allow_stale: bool) -> str:
         request = api.DescribeCollectionRequest(name=name, allow_stale=allow_stale)
-        collection_id = (await self._transport.call_method("DescribeCollection", request, api.Collection, deadline)).id
-        self._ids_by_name[name] = collection_id
+        message = await self._transport.call_method("DescribeCollection", request, api.Collection, deadline)
+        collection_id = self._ids_by_name[name] = self.record_schema(message).id
         return collection_id
 
     async def _send_with_retries(

@@ -48,7 +48,7 @@ class DrainNodeResponse(_message.Message):
     def __init__(self, remaining_count: _Optional[int] = ...) -> None: ...
 
 class Collection(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type")
     NAME_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     METRIC_FIELD_NUMBER: _ClassVar[int]
@@ -56,6 +56,7 @@ class Collection(_message.Message):
     SEAL_INTERVAL_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
     metric: str
@@ -63,23 +64,26 @@ class Collection(_message.Message):
     seal_interval: _duration_pb2.Duration
     id: str
     log_group_count: int
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ...) -> None: ...
+    vector_type: str
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ...) -> None: ...
 
 class CreateCollectionRequest(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type")
     NAME_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     METRIC_FIELD_NUMBER: _ClassVar[int]
     SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     SEAL_INTERVAL_FIELD_NUMBER: _ClassVar[int]
     LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
     metric: str
     shard_count: int
     seal_interval: _duration_pb2.Duration
     log_group_count: int
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ...) -> None: ...
+    vector_type: str
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ...) -> None: ...
 
 class ListCollectionsRequest(_message.Message):
     __slots__ = ()
@@ -156,16 +160,20 @@ class DropIndexResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Row(_message.Message):
-    __slots__ = ("key", "vector", "attributes", "exact_integers")
+    __slots__ = ("key", "vector", "attributes", "exact_integers", "float16_vector", "bfloat16_vector")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
+    FLOAT16_VECTOR_FIELD_NUMBER: _ClassVar[int]
+    BFLOAT16_VECTOR_FIELD_NUMBER: _ClassVar[int]
     key: str
     vector: _containers.RepeatedScalarFieldContainer[float]
     attributes: _struct_pb2.Struct
     exact_integers: _struct_pb2.Struct
-    def __init__(self, key: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+    float16_vector: bytes
+    bfloat16_vector: bytes
+    def __init__(self, key: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ...) -> None: ...
 
 class Producer(_message.Message):
     __slots__ = ("id", "sequence", "lowest_pending_sequence", "retry_age_ms")
@@ -194,20 +202,22 @@ class CloseProducerResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class InsertRequest(_message.Message):
-    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors", "expected_id")
+    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors", "packed_vector_type", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     PACKED_VECTORS_FIELD_NUMBER: _ClassVar[int]
+    PACKED_VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     request_id: str
     producer: Producer
     packed_vectors: bytes
+    packed_vector_type: str
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ..., packed_vector_type: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
     __slots__ = ("collection", "keys", "request_id", "producer", "expected_id")

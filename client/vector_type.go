@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
+)
+
+// VectorType is the floating-point format in which a collection stores vectors. Rows and queries are rounded to it,
+// to nearest even, and reads return the stored values as float32.
+type VectorType string
+
+const (
+	// Float32 stores vectors bit for bit.
+	Float32 VectorType = "float32"
+	// Float16 has 11 significant bits and magnitudes up to 65,504.
+	Float16 VectorType = "float16"
+	// BFloat16 has 8 significant bits and the range of a float32.
+	BFloat16 VectorType = "bfloat16"
+)
+
+// encodeVectorType omits the default, because a gateway of the first release rejects the field.
+func encodeVectorType(vectorType VectorType) string {
+	if vectorType == Float32 {
+		return ""
+	}
+	return string(vectorType)
+}
+
+// vectorTypeCache holds the type of the latest collection that the client has seen under each name.
+type vectorTypeCache struct{ entriesByName sync.Map }
+
+type vectorTypeEntry struct {
+	collectionID string
+	vectorType   vectortype.Type
+}
+
+// recordCollection ignores nil.
+func (c *vectorTypeCache) recordCollection(collection *veclogv1.Collection) {
+	if vectorType, _ := vectortype.Parse(collection.GetVectorType()); vectorType != vectortype.Float32 {
+		c.entriesByName.Store(collection.Name, vectorTypeEntry{collection.Id, vectorType})
+	}
+}
+
+// getType returns Float32, which every collection accepts, unless it knows the collection.
+func (c *vectorTypeCache) getType(name, collectionID string) vectortype.Type {
+	if entry, _ := c.entriesByName.Load(name); entry != nil && entry.(vectorTypeEntry).collectionID == collectionID {
+		return entry.(vectorTypeEntry).vectorType
+	}
+	return vectortype.Float32
+}
+
+// accept16BitVectors permits the responses that decodeVector reads.
+func accept16BitVectors(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, veclogv1.Accept16BitVectorsKey, "true")
+}
+
+func decodeVector(row *veclogv1.Row) []float32 {
+	switch {
+	case len(row.Float16Vector) > 0:
+		return vectortype.Float16.AppendDecoded(nil, row.Float16Vector)
+	case len(row.Bfloat16Vector) > 0:
+		return vectortype.BFloat16.AppendDecoded(nil, row.Bfloat16Vector)
+	default:
+		return row.Vector
+	}
+}

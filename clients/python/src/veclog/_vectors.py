@@ -1,0 +1,69 @@
+"""Conversion between arrays and the vector bytes of requests and responses."""
+
+import typing
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import veclog_pb2 as api
+from ._token import append_varint
+from ._types import VectorType
+
+# The gRPC metadata that permits Row.float16_vector and Row.bfloat16_vector in a response.
+ACCEPT_16_BIT_VECTORS = ("veclog-accept-16-bit-vectors", "true")
+WIRE_FLOAT = np.dtype("<f4")
+
+_LENGTH_DELIMITED_WIRE_TYPE = 2
+_INFINITY_BITS = {"float16": 0x7C00, "bfloat16": 0x7F80}
+_NON_VECTOR_FIELDS: list[typing.Any] = [field.name for field in api.Row.DESCRIPTOR.fields if field.name != "vector"]
+
+
+def encode_packed_vectors(vectors: NDArray[np.generic], vector_type: VectorType) -> list[bytes | memoryview]:
+    """Return the encoding of InsertRequest.packed_vectors in parts. The protobuf library would copy it three times."""
+    bits = None if vector_type == "float32" else _round_to_16_bits(vectors, vector_type)
+    if bits is None:
+        header, content = bytearray(), np.ascontiguousarray(vectors, WIRE_FLOAT).data
+    else:
+        header = bytearray(api.InsertRequest(packed_vector_type=vector_type).SerializeToString())
+        content = np.ascontiguousarray(bits, "<u2").data
+    header.append(api.InsertRequest.PACKED_VECTORS_FIELD_NUMBER << 3 | _LENGTH_DELIMITED_WIRE_TYPE)
+    append_varint(header, content.nbytes)
+    return [bytes(header), content]
+
+
+def _round_to_16_bits(vectors: NDArray[np.generic], vector_type: VectorType) -> NDArray[np.uint16] | None:
+    """Round as a gateway does. Return None if a row is not finite or is zero, so that an error can name its value."""
+    if vectors.dtype.name == vector_type and vectors.dtype.isnative:
+        bits = vectors.view(np.uint16)
+    elif vector_type == "float16":
+        with np.errstate(over="ignore", under="ignore"):
+            bits = vectors.astype(np.float32, copy=False).astype(np.float16).view(np.uint16)
+    else:
+        values = vectors.astype(np.float32, copy=False)
+        if np.isnan(values).any():
+            return None
+        wide = values.view(np.uint32)
+        bits = ((wide + (wide >> 16 & 1) + 0x7FFF) >> 16).astype(np.uint16)
+    max_magnitudes = (bits & 0x7FFF).max(axis=1)
+    return bits if max_magnitudes.min() > 0 and max_magnitudes.max() < _INFINITY_BITS[vector_type] else None
+
+
+def extract_vectors(rows: Sequence[api.Row]) -> NDArray[np.float32]:
+    """Return the vectors as a matrix. It may clear the other fields of rows."""
+    if rows and rows[0].float16_vector:
+        halves = np.frombuffer(b"".join(row.float16_vector for row in rows), "<f2")
+        return halves.astype(np.float32).reshape(len(rows), -1)
+    if rows and rows[0].bfloat16_vector:
+        bits = np.frombuffer(b"".join(row.bfloat16_vector for row in rows), "<u2")
+        return (bits.astype(np.uint32) << 16).view(np.float32).reshape(len(rows), -1)
+    dimension = len(rows[0].vector) if rows else 0
+    packed = bytearray()
+    for row in rows:
+        # The encoding of a row with no other field ends with its raw components. Reading the
+        # repeated field instead would create a Python float for each of them.
+        for name in _NON_VECTOR_FIELDS:
+            row.ClearField(name)
+        row.DiscardUnknownFields()
+        packed += row.SerializeToString()[-dimension * WIRE_FLOAT.itemsize :]
+    return np.frombuffer(packed, WIRE_FLOAT).astype(np.float32, copy=False).reshape(len(rows), dimension)
