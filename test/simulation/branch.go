@@ -1,51 +1,42 @@
 package simulation
 
-// Branch is a rare situation that the simulation is meant to reach.
-type Branch string
+import "github.com/gunnarsen-visual/veclog/test/simulation/harness"
 
 // noBranch marks a request whose late execution has no effect.
-const noBranch Branch = ""
-
-// Branches lists every branch.
-var Branches []Branch
-
-func registerBranch(description string) Branch {
-	Branches = append(Branches, Branch(description))
-	return Branch(description)
-}
+const noBranch harness.Branch = ""
 
 var (
-	branchAmbiguousFence  = registerBranch("metadata: fence lands although its caller times out")
-	branchAmbiguousCommit = registerBranch("metadata: commit lands although its caller times out")
-	branchRepeatedCommit  = registerBranch("metadata: retry finds its commit already stored")
-	branchFencedCommit    = registerBranch("metadata: commit of a deposed owner is refused")
+	branchAmbiguousFence  = harness.RegisterBranch("metadata: fence lands although its caller times out")
+	branchAmbiguousCommit = harness.RegisterBranch("metadata: commit lands although its caller times out")
+	branchRepeatedCommit  = harness.RegisterBranch("metadata: retry finds its commit already stored")
+	branchFencedCommit    = harness.RegisterBranch("metadata: commit of a deposed owner is refused")
 
-	branchAmbiguousCreate = registerBranch("storage: upload lands although its caller times out")
-	branchAmbiguousDelete = registerBranch("storage: delete lands although its caller times out")
-	branchSealConflict    = registerBranch("storage: seal already exists")
-	branchDeposedUpload   = registerBranch("storage: deposed owner uploads a segment")
-	branchDeposedDelete   = registerBranch("storage: deposed owner deletes an object")
-	branchCorruptRead     = registerBranch("storage: read returns a flipped bit")
+	branchAmbiguousCreate = harness.RegisterBranch("storage: upload lands although its caller times out")
+	branchAmbiguousDelete = harness.RegisterBranch("storage: delete lands although its caller times out")
+	branchSealConflict    = harness.RegisterBranch("storage: seal already exists")
+	branchDeposedUpload   = harness.RegisterBranch("storage: deposed owner uploads a segment")
+	branchDeposedDelete   = harness.RegisterBranch("storage: deposed owner deletes an object")
+	branchCorruptRead     = harness.RegisterBranch("storage: read returns a flipped bit")
 
-	branchAdoption       = registerBranch("flush: seal of an earlier owner is adopted")
-	branchSpaceEstimate  = registerBranch("flush: live space is estimated")
-	branchAbandonedMerge = registerBranch("flush: compaction job is abandoned")
-	branchTailMerge      = registerBranch("flush: segments are merged beside another job")
-	branchCachedKeys     = registerBranch("flush: keys are read from the local cache")
-	branchEmptySegment   = registerBranch("flush: compaction drops every row")
-	branchTruncatedOwner = registerBranch("flush: log is truncated past a deposed owner")
-	branchRenamedSeal    = registerBranch("flush: seal is renamed after a corrupt conflict")
+	branchAdoption       = harness.RegisterBranch("flush: seal of an earlier owner is adopted")
+	branchSpaceEstimate  = harness.RegisterBranch("flush: live space is estimated")
+	branchAbandonedMerge = harness.RegisterBranch("flush: compaction job is abandoned")
+	branchTailMerge      = harness.RegisterBranch("flush: segments are merged beside another job")
+	branchCachedKeys     = harness.RegisterBranch("flush: keys are read from the local cache")
+	branchEmptySegment   = harness.RegisterBranch("flush: compaction drops every row")
+	branchTruncatedOwner = harness.RegisterBranch("flush: log is truncated past a deposed owner")
+	branchRenamedSeal    = harness.RegisterBranch("flush: seal is renamed after a corrupt conflict")
 
-	branchSkippedVersion     = registerBranch("query: handoff skips a manifest version")
-	branchCompactedGrowing   = registerBranch("query: growing rows are compacted before their handoff")
-	branchCheckpointAhead    = registerBranch("query: manifest arrives before the log reaches its checkpoint")
-	branchTruncatedReplica   = registerBranch("query: log is truncated past the applied position")
-	branchIncrementalRebuild = registerBranch("query: replica with rows is rebuilt")
-	branchCollectedSegment   = registerBranch("query: segment is deleted before its download")
-	branchViewAcrossHandoff  = registerBranch("query: view is held across a handoff")
-	branchSpillAcrossHandoff = registerBranch("query: spill completes after a handoff")
+	branchSkippedVersion     = harness.RegisterBranch("query: handoff skips a manifest version")
+	branchCompactedGrowing   = harness.RegisterBranch("query: growing rows are compacted before their handoff")
+	branchCheckpointAhead    = harness.RegisterBranch("query: manifest arrives before the log reaches its checkpoint")
+	branchTruncatedReplica   = harness.RegisterBranch("query: log is truncated past the applied position")
+	branchIncrementalRebuild = harness.RegisterBranch("query: replica with rows is rebuilt")
+	branchCollectedSegment   = harness.RegisterBranch("query: segment is deleted before its download")
+	branchViewAcrossHandoff  = harness.RegisterBranch("query: view is held across a handoff")
+	branchSpillAcrossHandoff = harness.RegisterBranch("query: spill completes after a handoff")
 
-	branchOmittedNeighbor   = registerBranch("index: search omits a neighbor")
-	branchSweepBehindSearch = registerBranch("index: sweep waits for a search with an older view")
-	branchReusedSlot        = registerBranch("index: slot is reused after a sweep")
+	branchOmittedNeighbor   = harness.RegisterBranch("index: search omits a neighbor")
+	branchSweepBehindSearch = harness.RegisterBranch("index: sweep waits for a search with an older view")
+	branchReusedSlot        = harness.RegisterBranch("index: slot is reused after a sweep")
 )

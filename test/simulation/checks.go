@@ -11,19 +11,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
-
-func checkCondition(condition bool, format string, arguments ...any) {
-	if !condition {
-		panic(fmt.Sprintf(format, arguments...))
-	}
-}
-
-func checkNoError(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 func (c *cluster) getBucket() bucket.Shard {
 	return bucket.Shard{Store: c.objects, ID: shardID, Dimension: space.Dimension}
@@ -31,14 +20,14 @@ func (c *cluster) getBucket() bucket.Shard {
 
 func (c *cluster) checkView(view replica.View) {
 	c.result.ViewCount++
-	checkNoError(c.log.CheckView(view))
+	harness.CheckNoError(c.log.CheckView(view))
 }
 
 // checkUploadedSegment requires that every writer, even a deposed one, uploads rows of the log, and
 // that a name always denotes the same rows.
 func (c *cluster) checkUploadedSegment(id manifest.SegmentID, data []byte) {
 	file, err := segment.Decode(data)
-	checkNoError(err)
+	harness.CheckNoError(err)
 	var positions []uint64
 	for _, batch := range file.Batches {
 		for row, position := range batch.Positions {
@@ -51,37 +40,37 @@ func (c *cluster) checkUploadedSegment(id manifest.SegmentID, data []byte) {
 		positions = append(positions, batch.Positions...)
 	}
 	previous, isNameUsed := c.uploadedPositions[id]
-	checkCondition(!isNameUsed || slices.Equal(previous, positions), "the name of segment %v was reused for other rows", id)
-	checkCondition(!id.IsSeal() || uint64(len(positions)) == id.End-id.Start, "seal %v has only %d rows", id, len(positions))
+	harness.CheckCondition(!isNameUsed || slices.Equal(previous, positions), "the name of segment %v was reused for other rows", id)
+	harness.CheckCondition(!id.IsSeal() || uint64(len(positions)) == id.End-id.Start, "seal %v has only %d rows", id, len(positions))
 	c.uploadedPositions[id] = positions
-	c.recordBranchIf(len(positions) == 0, branchEmptySegment)
+	c.RecordBranchIf(len(positions) == 0, branchEmptySegment)
 }
 
 // checkManifest checks the successor of the committed manifest.
 func (c *cluster) checkManifest(next manifest.Manifest) {
-	checkCondition(next.Checkpoint >= c.committed.Checkpoint, "the checkpoint decreases from %d to %d", c.committed.Checkpoint, next.Checkpoint)
+	harness.CheckCondition(next.Checkpoint >= c.committed.Checkpoint, "the checkpoint decreases from %d to %d", c.committed.Checkpoint, next.Checkpoint)
 	c.checkSegmentsEqualLog(next)
 }
 
 // checkSegmentsEqualLog requires that the segments of m exist, and that their replay equals the log's.
 func (c *cluster) checkSegmentsEqualLog(m manifest.Manifest) {
-	checkNoError(m.Validate())
+	harness.CheckNoError(m.Validate())
 	livePositions := make(map[string]uint64)
 	for _, entry := range m.Segments {
 		_, err := c.objects.GetSize(context.Background(), entry.GetObjectKey(shardID))
-		checkNoError(err)
+		harness.CheckNoError(err)
 		for _, position := range c.uploadedPositions[entry.SegmentID] {
 			c.log.ReplayRow(livePositions, position)
 		}
 	}
 	expected := c.log.Replay(m.Checkpoint)
-	checkCondition(maps.Equal(livePositions, expected), "segments hold live rows %v, expected %v", livePositions, expected)
+	harness.CheckCondition(maps.Equal(livePositions, expected), "segments hold live rows %v, expected %v", livePositions, expected)
 }
 
 // observeFlushedPosition checks a position for which an owner would report a successful flush.
 func (c *cluster) observeFlushedPosition(position uint64) {
 	if position > c.flushedPosition {
-		checkCondition(position <= c.committed.Checkpoint, "position %d is reported as flushed at checkpoint %d", position, c.committed.Checkpoint)
+		harness.CheckCondition(position <= c.committed.Checkpoint, "position %d is reported as flushed at checkpoint %d", position, c.committed.Checkpoint)
 		c.flushedPosition = position
 		c.checkBucketRestoresFlushedRows()
 	}
@@ -89,34 +78,34 @@ func (c *cluster) observeFlushedPosition(position uint64) {
 
 func (c *cluster) checkBucketRestoresFlushedRows() {
 	segments, err := c.getBucket().RecoverSegments(context.Background())
-	checkCondition(err == nil, "the bucket cannot be restored: %v", err)
+	harness.CheckCondition(err == nil, "the bucket cannot be restored: %v", err)
 	restored := manifest.Manifest{Segments: segments}
 	if len(segments) > 0 {
 		restored.Checkpoint = segments[len(segments)-1].End
 	}
-	checkCondition(restored.Checkpoint >= c.flushedPosition, "the bucket restores %d positions, but %d are flushed", restored.Checkpoint, c.flushedPosition)
+	harness.CheckCondition(restored.Checkpoint >= c.flushedPosition, "the bucket restores %d positions, but %d are flushed", restored.Checkpoint, c.flushedPosition)
 	c.checkSegmentsEqualLog(restored)
 }
 
 // checkConvergence requires that an idle, healed cluster has sealed, compacted, collected and handed off everything.
 func (c *cluster) checkConvergence() {
 	m := c.committed
-	checkCondition(m.Checkpoint == c.log.Head(), "the checkpoint stays at %d, behind head %d", m.Checkpoint, c.log.Head())
-	checkCondition(c.flushedPosition == m.Checkpoint, "the flushed position stays at %d, behind checkpoint %d", c.flushedPosition, m.Checkpoint)
-	checkCondition(len(m.Segments) <= c.parameters.owner.Compaction.TargetSegmentCount, "%d segments are never merged", len(m.Segments))
+	harness.CheckCondition(m.Checkpoint == c.log.Head(), "the checkpoint stays at %d, behind head %d", m.Checkpoint, c.log.Head())
+	harness.CheckCondition(c.flushedPosition == m.Checkpoint, "the flushed position stays at %d, behind checkpoint %d", c.flushedPosition, m.Checkpoint)
+	harness.CheckCondition(len(m.Segments) <= c.parameters.owner.Compaction.TargetSegmentCount, "%d segments are never merged", len(m.Segments))
 	for _, q := range c.queryNodes {
 		statistics := q.replica.GetStatistics()
-		checkCondition(q.replica.Manifest().Version == m.Version && statistics.ResidentBytes+statistics.SpilledBytes == 0,
+		harness.CheckCondition(q.replica.Manifest().Version == m.Version && statistics.ResidentBytes+statistics.SpilledBytes == 0,
 			"query node %d stays at version %d of %d, with %+v", q.index, q.replica.Manifest().Version, m.Version, statistics)
 	}
 	listing, err := c.getBucket().ListObjects(context.Background())
-	checkNoError(err)
-	checkCondition(len(listing.Segments) == len(m.Segments) && len(listing.CopyVersions) == 1, "garbage is never collected: %+v", listing)
+	harness.CheckNoError(err)
+	harness.CheckCondition(len(listing.Segments) == len(m.Segments) && len(listing.CopyVersions) == 1, "garbage is never collected: %+v", listing)
 
 	livePositions := c.log.Replay(m.Checkpoint)
 	for _, entry := range m.Segments {
 		for _, position := range c.uploadedPositions[entry.SegmentID] {
-			checkCondition(livePositions[string(c.log.GetRow(position).Key)] != 0, "position %d of a deleted key is never purged", position)
+			harness.CheckCondition(livePositions[string(c.log.GetRow(position).Key)] != 0, "position %d of a deleted key is never purged", position)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 // nodeIndex keeps the real inverted lists of a query node complete, in the order of package liveindex.
@@ -60,7 +61,7 @@ func (x *nodeIndex) addStoredRows() {
 
 // runRandomOperation follows each change to the replica.
 func (x *nodeIndex) runRandomOperation() {
-	switch choice := x.random.IntN(64); {
+	switch choice := x.Random.IntN(64); {
 	case choice < 2:
 		x.beginSearch()()
 	case choice < 4 && !x.isHoldingSearch:
@@ -72,7 +73,7 @@ func (x *nodeIndex) runRandomOperation() {
 		previous := x.lists.slot
 		x.lists.RetireSlot(previous)
 		x.lists.slot, x.lastCovered = x.lists.allocateSlot(), 0
-		x.recordBranchIf(x.lists.slot < previous, branchReusedSlot)
+		x.RecordBranchIf(x.lists.slot < previous, branchReusedSlot)
 		x.addStoredRows()
 	}
 }
@@ -91,10 +92,10 @@ func (x *nodeIndex) beginSearch() (finishSearch func()) {
 func (x *nodeIndex) holdSearch() {
 	finishSearch := x.beginSearch()
 	x.isHoldingSearch = true
-	x.scheduleEvent(x.drawDuration(3*sealInterval), func() {
+	x.ScheduleEvent(x.DrawDuration(3*sealInterval), func() {
 		finishSearch()
 		if x.isHoldingSearch = false; x.finishSweepStep != nil {
-			x.recordBranch(branchSweepBehindSearch)
+			x.RecordBranch(branchSweepBehindSearch)
 			x.finishSweepStep()
 		}
 		if x.isClosed {
@@ -109,7 +110,7 @@ func (x *nodeIndex) startSweepStep() {
 	if x.sweep == nil {
 		x.sweep = x.lists.StartSweep()
 	}
-	view, entryCount, isComplete := x.replica.AcquireView(), drawChoice(x.random, staticRowCount/4, 4*staticRowCount), make(chan bool, 1)
+	view, entryCount, isComplete := x.replica.AcquireView(), harness.DrawChoice(x.Random, staticRowCount/4, 4*staticRowCount), make(chan bool, 1)
 	sweep, views := x.sweep, x.lists.buildViews(&view)
 	go func() {
 		isComplete <- sweep.RunStep(views, entryCount, parallel.Workers{})

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 const searchesPerCheck = 3
@@ -45,12 +46,12 @@ func (x *nodeIndex) checkIndexedSearches(lists shardLists, view *replica.View) {
 	for range searchesPerCheck {
 		// The guarantees hold for any probe factor, and one below 1 leaves no margin that could hide a fault.
 		query := postings.Query{
-			Vector: data.drawVector(x.random), TopK: drawChoice(x.random, 1, 5, 20), ProbeFactor: drawChoice(x.random, 0.25, 4), MaxFilteredRowCount: math.MaxInt,
+			Vector: data.drawVector(x.Random), TopK: harness.DrawChoice(x.Random, 1, 5, 20), ProbeFactor: harness.DrawChoice(x.Random, 0.25, 4), MaxFilteredRowCount: math.MaxInt,
 		}
-		if simulatedRowCount > 0 && x.random.IntN(2) == 0 {
-			query.Vector = vector.AsFloats(rows[x.random.IntN(simulatedRowCount)].Vector)
+		if simulatedRowCount > 0 && x.Random.IntN(2) == 0 {
+			query.Vector = vector.AsFloats(rows[x.Random.IntN(simulatedRowCount)].Vector)
 		}
-		acceptKey := drawChoice(x.random, keyFilters...)
+		acceptKey := harness.DrawChoice(x.Random, keyFilters...)
 		if acceptKey != nil {
 			query.Accept = func(row replica.StoredRow) bool { return acceptKey(row.GetKey()) }
 		}
@@ -58,13 +59,13 @@ func (x *nodeIndex) checkIndexedSearches(lists shardLists, view *replica.View) {
 		x.result.SearchCount++
 		x.checkHits(hits, isExact, rankRows(rows, query.Vector, acceptKey), query.TopK)
 		referenceHits, _ := searchLists(reference, view, &query)
-		checkCondition(slices.Equal(hits, referenceHits), "the result depends on the history of the lists: hits are %v, expected %v", hits, referenceHits)
+		harness.CheckCondition(slices.Equal(hits, referenceHits), "the result depends on the history of the lists: hits are %v, expected %v", hits, referenceHits)
 	}
 }
 
 func searchLists(lists shardLists, view *replica.View, query *postings.Query) (hits []searchHit, isExact bool) {
 	result, err := lists.NewSearcher(space.ComputeDistances).Search(context.Background(), lists.buildViews(view), query)
-	checkNoError(err)
+	harness.CheckNoError(err)
 	for _, hit := range result.Hits {
 		hits = append(hits, searchHit{string(hit.GetKey()), hit.GetPosition(), hit.Distance})
 	}
@@ -93,15 +94,15 @@ func (c *cluster) checkHits(hits []searchHit, isExact bool, ranked []searchHit, 
 	remaining, expected := ranked, ranked[:min(len(ranked), topK)]
 	for _, hit := range hits {
 		index := slices.Index(remaining, hit)
-		checkCondition(index >= 0, "hit %v is dead, repeated, out of order, filtered out or has a wrong distance", hit)
+		harness.CheckCondition(index >= 0, "hit %v is dead, repeated, out of order, filtered out or has a wrong distance", hit)
 		remaining = remaining[index+1:]
 	}
-	checkCondition(len(hits) == len(expected), "the search has %d hits, expected %d", len(hits), len(expected))
+	harness.CheckCondition(len(hits) == len(expected), "the search has %d hits, expected %d", len(hits), len(expected))
 	for _, hit := range expected {
 		if !slices.Contains(hits, hit) {
-			checkCondition(hit.distance > 0, "the vector of row %v does not find it", hit)
-			checkCondition(!isExact, "an exact result omits row %v", hit)
-			c.recordBranch(branchOmittedNeighbor)
+			harness.CheckCondition(hit.distance > 0, "the vector of row %v does not find it", hit)
+			harness.CheckCondition(!isExact, "an exact result omits row %v", hit)
+			c.RecordBranch(branchOmittedNeighbor)
 		}
 	}
 }

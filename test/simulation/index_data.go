@@ -14,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 const (
@@ -39,7 +40,7 @@ var getIndexData = sync.OnceValue(func() *indexData {
 		trainer.AddRow(drawUniqueVector(random))
 	}
 	codebook, err := trainer.Train(context.Background(), 1)
-	checkNoError(err)
+	harness.CheckNoError(err)
 	data := &indexData{codebook: codebook, staticLog: replicatest.Log{Dimension: space.Dimension}}
 	for len(data.sharedVectors) < sharedVectorCount {
 		// A positive estimate could hide a row from the search for its own vector.
@@ -52,7 +53,7 @@ var getIndexData = sync.OnceValue(func() *indexData {
 		// These keys sort among the one-byte keys of the simulated shard.
 		row := record.Row{Key: fmt.Append([]byte{byte('0' + random.IntN(64))}, position), Vector: vector.AsBytes(data.drawVector(random))}
 		data.staticLog.Append(row)
-		checkNoError(static.Apply(position, data.staticLog.GetRecordAfter(position-1)))
+		harness.CheckNoError(static.Apply(position, data.staticLog.GetRecordAfter(position-1)))
 		data.staticEntries = append(data.staticEntries, data.encodeEntry(codebook.NewEncoder(), position, vector.AsFloats(row.Vector)))
 	}
 	data.staticView = static.AcquireView()
@@ -62,7 +63,7 @@ var getIndexData = sync.OnceValue(func() *indexData {
 // drawVector returns one of a few shared vectors half of the time.
 func (d *indexData) drawVector(random *rand.Rand) []float32 {
 	if random.IntN(2) == 0 {
-		return drawChoice(random, d.sharedVectors...)
+		return harness.DrawChoice(random, d.sharedVectors...)
 	}
 	return drawUniqueVector(random)
 }
@@ -106,7 +107,7 @@ func newShardLists(isStaticSlotFirst bool) shardLists {
 
 func (l shardLists) allocateSlot() postings.Slot {
 	slot, err := l.AllocateSlot()
-	checkNoError(err)
+	harness.CheckNoError(err)
 	return slot
 }
 

@@ -11,14 +11,14 @@ import (
 
 // appendRecord commits a record, and tells each subscriber after its own delay.
 func (c *cluster) appendRecord() {
-	rows := make([]record.Row, 1+c.random.IntN(3))
+	rows := make([]record.Row, 1+c.Random.IntN(3))
 	for index := range rows {
-		c.acknowledgeTimes = append(c.acknowledgeTimes, c.now)
+		c.acknowledgeTimes = append(c.acknowledgeTimes, c.Now)
 		rows[index] = c.drawRow(len(c.acknowledgeTimes))
 	}
 	c.log.Append(rows...)
 	head := c.log.Head()
-	c.traceEvent("log: head %d", head)
+	c.TraceEvent("log: head %d", head)
 	for _, o := range c.owners {
 		o.scheduleHandler(c.drawLatency(), func() { o.receiveRecords(head) })
 	}
@@ -28,10 +28,10 @@ func (c *cluster) appendRecord() {
 }
 
 func (c *cluster) drawRow(position int) record.Row {
-	row := record.Row{Key: []byte{byte('0' + c.random.IntN(c.parameters.keyCount))}, Deleted: c.random.Float64() < c.parameters.deleteRate}
+	row := record.Row{Key: []byte{byte('0' + c.Random.IntN(c.parameters.keyCount))}, Deleted: c.Random.Float64() < c.parameters.deleteRate}
 	if !row.Deleted {
-		row.Vector = vector.AsBytes(getIndexData().drawVector(c.random))
-		row.Attributes = bytes.Repeat([]byte{byte(position)}, c.random.IntN(c.parameters.maxAttributeSize+1))
+		row.Vector = vector.AsBytes(getIndexData().drawVector(c.Random))
+		row.Attributes = bytes.Repeat([]byte{byte(position)}, c.Random.IntN(c.parameters.maxAttributeSize+1))
 	}
 	return row
 }
@@ -43,5 +43,5 @@ func (c *cluster) getHeadBefore(moment time.Duration) uint64 {
 }
 
 func (c *cluster) scheduleTruncation(checkpoint uint64) {
-	c.scheduleEvent(c.drawDuration(2*sealInterval), func() { c.truncatedPosition = max(c.truncatedPosition, checkpoint) })
+	c.ScheduleEvent(c.DrawDuration(2*sealInterval), func() { c.truncatedPosition = max(c.truncatedPosition, checkpoint) })
 }

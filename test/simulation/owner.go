@@ -8,6 +8,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 // owner is a flush process that drives one shardowner.Machine for one epoch.
@@ -24,7 +25,7 @@ type owner struct {
 func (c *cluster) startOwner() {
 	o := &owner{process: process{cluster: c}, receivedHead: c.log.Head()}
 	c.owners = append(c.owners, o)
-	c.startTask(func() {
+	c.StartTask(func() {
 		var current manifest.Manifest
 		err := o.callServer(branchAmbiguousFence, func() error {
 			current = c.fenceShard()
@@ -35,7 +36,7 @@ func (c *cluster) startOwner() {
 			return
 		}
 		o.environment.Store, o.environment.Committer = remoteStore{&o.process, current.Epoch}, o
-		o.machine = shardowner.New(c.parameters.owner, current, c.getTime())
+		o.machine = shardowner.New(c.parameters.owner, current, c.GetTime())
 		o.advanceMachine()
 	})
 }
@@ -79,8 +80,8 @@ func (o *owner) receiveRecords(head uint64) {
 
 func (o *owner) advanceMachine() {
 	for isAppended := true; isAppended && !o.isCrashed; isAppended = o.appendNextRecord() {
-		for _, action := range o.machine.Poll(o.getTime()) {
-			o.startTask(func() { o.executeAction(action) })
+		for _, action := range o.machine.Poll(o.GetTime()) {
+			o.StartTask(func() { o.executeAction(action) })
 		}
 		o.observeFlushedPosition(o.machine.GetFlushedPosition())
 	}
@@ -89,7 +90,7 @@ func (o *owner) advanceMachine() {
 	}
 	if deadline := o.machine.GetDeadline(); !deadline.IsZero() && !deadline.Equal(o.timerDeadline) {
 		o.timerDeadline = deadline
-		o.scheduleHandler(deadline.Sub(o.getTime()), o.advanceMachine)
+		o.scheduleHandler(deadline.Sub(o.GetTime()), o.advanceMachine)
 	}
 }
 
@@ -99,12 +100,12 @@ func (o *owner) appendNextRecord() (isAppended bool) {
 		return false
 	}
 	if position < o.truncatedPosition {
-		checkCondition(o.machine.GetManifest().Epoch < o.epoch, "the current owner needs truncated position %d", position+1)
-		o.recordBranch(branchTruncatedOwner)
+		harness.CheckCondition(o.machine.GetManifest().Epoch < o.epoch, "the current owner needs truncated position %d", position+1)
+		o.RecordBranch(branchTruncatedOwner)
 		o.crash()
 		return false
 	}
-	o.machine.Append(o.getTime(), position+1, o.log.GetRecordAfter(position))
+	o.machine.Append(o.GetTime(), position+1, o.log.GetRecordAfter(position))
 	return true
 }
 
@@ -113,10 +114,10 @@ func (o *owner) executeAction(action *shardowner.Action) {
 	if o.isCrashed {
 		return
 	}
-	o.recordBranchIf(action.Kind == shardowner.Adopt && o.environment.Counters.AdoptedRows.Load() > 0, branchAdoption)
-	o.recordBranchIf(action.Kind == shardowner.Estimate && err == nil, branchSpaceEstimate)
-	o.recordBranchIf(action.Kind == shardowner.CompactTail && err == nil, branchTailMerge)
-	o.recordBranchIf(action.Kind == shardowner.Compact && err != nil, branchAbandonedMerge)
-	o.machine.Complete(o.getTime(), action, err)
+	o.RecordBranchIf(action.Kind == shardowner.Adopt && o.environment.Counters.AdoptedRows.Load() > 0, branchAdoption)
+	o.RecordBranchIf(action.Kind == shardowner.Estimate && err == nil, branchSpaceEstimate)
+	o.RecordBranchIf(action.Kind == shardowner.CompactTail && err == nil, branchTailMerge)
+	o.RecordBranchIf(action.Kind == shardowner.Compact && err != nil, branchAbandonedMerge)
+	o.machine.Complete(o.GetTime(), action, err)
 	o.advanceMachine()
 }

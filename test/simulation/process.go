@@ -3,6 +3,8 @@ package simulation
 import (
 	"errors"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 const (
@@ -24,18 +26,18 @@ type process struct {
 }
 
 func (p *process) waitWhilePaused() {
-	for p.now < p.resumeTime {
-		p.sleep(p.resumeTime - p.now)
+	for p.Now < p.resumeTime {
+		p.Sleep(p.resumeTime - p.Now)
 	}
 }
 
 // scheduleHandler runs handle after delay and after any pause, unless the process has crashed.
 func (p *process) scheduleHandler(delay time.Duration, handle func()) {
-	p.scheduleEvent(delay, func() {
+	p.ScheduleEvent(delay, func() {
 		switch {
 		case p.isCrashed:
-		case p.now < p.resumeTime:
-			p.scheduleHandler(p.resumeTime-p.now, handle)
+		case p.Now < p.resumeTime:
+			p.scheduleHandler(p.resumeTime-p.Now, handle)
 		default:
 			handle()
 		}
@@ -44,22 +46,22 @@ func (p *process) scheduleHandler(delay time.Duration, handle func()) {
 
 // callServer is a remote call from a task. execute runs at the server: once, never, or long after
 // the caller has timed out or crashed. If it runs and the caller cannot know, ambiguousBranch is recorded.
-func (p *process) callServer(ambiguousBranch Branch, execute func() error) error {
+func (p *process) callServer(ambiguousBranch harness.Branch, execute func() error) error {
 	if p.isCrashed {
 		return errCrashed
 	}
 	err := errTimeout
-	if p.drawFault(p.parameters.requestFailureRate) {
-		if ambiguousBranch != noBranch && p.random.IntN(3) > 0 {
-			p.scheduleEvent(p.drawDuration([]time.Duration{requestTimeout, maxFaultDuration}[p.random.IntN(2)]), func() {
-				p.recordBranchIf(execute() == nil, ambiguousBranch)
+	if p.DrawFault(p.parameters.requestFailureRate) {
+		if ambiguousBranch != noBranch && p.Random.IntN(3) > 0 {
+			p.ScheduleEvent(p.DrawDuration([]time.Duration{requestTimeout, maxFaultDuration}[p.Random.IntN(2)]), func() {
+				p.RecordBranchIf(execute() == nil, ambiguousBranch)
 			})
 		}
-		p.sleep(requestTimeout)
+		p.Sleep(requestTimeout)
 	} else {
-		p.sleep(p.drawLatency())
+		p.Sleep(p.drawLatency())
 		err = execute()
-		p.sleep(p.drawLatency())
+		p.Sleep(p.drawLatency())
 	}
 	if p.waitWhilePaused(); p.isCrashed {
 		return errCrashed

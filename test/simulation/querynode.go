@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 // queryNode is a query process that drives one replica.Replica, in the order of the real shard loader.
@@ -30,7 +31,7 @@ type queryNode struct {
 
 func (c *cluster) startQueryNode(index int) *queryNode {
 	// The second mask makes the hashes of different keys collide.
-	hashMask := drawChoice(c.random, ^uint64(0), 3<<30)
+	hashMask := harness.DrawChoice(c.Random, ^uint64(0), 3<<30)
 	q := &queryNode{
 		process:  process{cluster: c},
 		index:    index,
@@ -41,7 +42,7 @@ func (c *cluster) startQueryNode(index int) *queryNode {
 		}),
 	}
 	q.lists = c.newNodeIndex(q.replica)
-	c.traceEvent("query %d: start", index)
+	c.TraceEvent("query %d: start", index)
 	q.receiveRecords(c.log.Head())
 	q.requestManifest()
 	return q
@@ -57,18 +58,18 @@ func (q *queryNode) crash() {
 func (q *queryNode) receiveRecords(head uint64) {
 	q.receivedHead = max(q.receivedHead, head)
 	if q.replica.Applied() < q.truncatedPosition {
-		q.recordBranchIf(q.replica.Applied() > 0, branchTruncatedReplica)
+		q.RecordBranchIf(q.replica.Applied() > 0, branchTruncatedReplica)
 		q.requestManifest()
 	} else {
 		for applied := q.replica.Applied(); applied < q.receivedHead; applied = q.replica.Applied() {
 			q.lists.addNextRecord()
-			checkNoError(q.replica.Apply(applied+1, q.log.GetRecordAfter(applied)))
+			harness.CheckNoError(q.replica.Apply(applied+1, q.log.GetRecordAfter(applied)))
 		}
 	}
 	q.freshness.ObserveApplied(q.replica.Applied())
 	q.checkFreshness()
 	q.readView()
-	switch q.random.IntN(8) {
+	switch q.Random.IntN(8) {
 	case 0:
 		q.startSpill()
 	case 1, 2:
@@ -81,20 +82,20 @@ func (q *queryNode) readView() {
 	view := q.replica.AcquireView()
 	q.checkView(view)
 	q.lists.runRandomOperation()
-	if q.random.IntN(8) > 0 {
+	if q.Random.IntN(8) > 0 {
 		view.Release()
 		return
 	}
-	q.scheduleEvent(q.drawDuration(3*sealInterval), func() {
-		q.recordBranchIf(!q.isCrashed && q.replica.Manifest().Checkpoint > view.Manifest().Checkpoint, branchViewAcrossHandoff)
+	q.ScheduleEvent(q.DrawDuration(3*sealInterval), func() {
+		q.RecordBranchIf(!q.isCrashed && q.replica.Manifest().Checkpoint > view.Manifest().Checkpoint, branchViewAcrossHandoff)
 		q.checkView(view)
 		view.Release()
 	})
 }
 
 func (q *queryNode) requestHead() {
-	requestTime := q.now
-	q.scheduleEvent(q.drawLatency(), func() {
+	requestTime := q.Now
+	q.ScheduleEvent(q.drawLatency(), func() {
 		head := q.log.Head()
 		q.scheduleHandler(q.drawLatency(), func() {
 			q.freshness.ObserveHead(head, requestTime, q.replica.Applied())
@@ -105,20 +106,20 @@ func (q *queryNode) requestHead() {
 
 func (q *queryNode) checkFreshness() {
 	freshTime := q.freshness.GetFreshTime()
-	checkCondition(q.replica.Applied() >= q.getHeadBefore(freshTime), "replica at position %d claims to be fresh as of %s", q.replica.Applied(), freshTime)
+	harness.CheckCondition(q.replica.Applied() >= q.getHeadBefore(freshTime), "replica at position %d claims to be fresh as of %s", q.replica.Applied(), freshTime)
 }
 
 func (q *queryNode) startSpill() {
-	if q.random.IntN(2) == 0 {
+	if q.Random.IntN(2) == 0 {
 		q.replica.FreezeActiveChunk()
 	}
 	chunks, checkpoint := q.replica.RetainFrozenChunks(2048), q.replica.Manifest().Checkpoint
-	q.scheduleEvent(q.drawDuration(sealInterval/2), func() {
+	q.ScheduleEvent(q.DrawDuration(sealInterval/2), func() {
 		if q.isCrashed || len(chunks) == 0 {
 			replica.ReleaseAll(chunks)
 			return
 		}
-		q.recordBranchIf(q.replica.Manifest().Checkpoint > checkpoint, branchSpillAcrossHandoff)
+		q.RecordBranchIf(q.replica.Manifest().Checkpoint > checkpoint, branchSpillAcrossHandoff)
 		q.allocator.SpillChunks(q.replica, chunks)
 		q.readView()
 	})
@@ -135,7 +136,7 @@ func (q *queryNode) receiveManifest(m manifest.Manifest) {
 	}
 	if q.latestManifest = m; !q.isLoading {
 		q.isLoading = true
-		q.startTask(func() {
+		q.StartTask(func() {
 			for !q.isCrashed && q.latestManifest.Version > q.replica.Manifest().Version {
 				q.loadManifest(q.latestManifest)
 			}
@@ -149,19 +150,19 @@ func (q *queryNode) loadManifest(m manifest.Manifest) {
 		return remoteStore{process: &q.process}.readObject(context.Background(), id.GetObjectKey(shardID))
 	})
 	if err != nil {
-		q.recordBranchIf(errors.Is(err, objectstore.ErrNotFound), branchCollectedSegment)
-		q.sleep(time.Second)
+		q.RecordBranchIf(errors.Is(err, objectstore.ErrNotFound), branchCollectedSegment)
+		q.Sleep(time.Second)
 		return
 	}
 	if q.tryInstall(m, segments) {
 		return
 	}
-	q.recordBranchIf(q.replica.Applied() >= q.truncatedPosition, branchCheckpointAhead)
-	if q.sleep(q.drawDuration(sealInterval)); q.isCrashed || q.tryInstall(m, segments) {
+	q.RecordBranchIf(q.replica.Applied() >= q.truncatedPosition, branchCheckpointAhead)
+	if q.Sleep(q.DrawDuration(sealInterval)); q.isCrashed || q.tryInstall(m, segments) {
 		return
 	}
-	q.traceEvent("query %d: rebuild from position %d at version %d", q.index, q.replica.Applied(), m.Version)
-	q.recordBranchIf(q.replica.Applied() > 0, branchIncrementalRebuild)
+	q.TraceEvent("query %d: rebuild from position %d at version %d", q.index, q.replica.Applied(), m.Version)
+	q.RecordBranchIf(q.replica.Applied() > 0, branchIncrementalRebuild)
 	q.replica.Rebuild(m, segments)
 	q.lists.addStoredRows()
 	q.readView()
@@ -175,13 +176,13 @@ func (q *queryNode) tryInstall(m manifest.Manifest, segments []*replica.Segment)
 	if errors.Is(err, replica.ErrCheckpointAhead) {
 		return false
 	}
-	checkNoError(err)
-	q.traceEvent("query %d: install version %d at position %d", q.index, m.Version, q.replica.Applied())
+	harness.CheckNoError(err)
+	q.TraceEvent("query %d: install version %d at position %d", q.index, m.Version, q.replica.Applied())
 	if m.Checkpoint > previous.Checkpoint {
 		q.result.HandoffCount++
 	}
-	q.recordBranchIf(m.Version > previous.Version+1, branchSkippedVersion)
-	q.recordBranchIf(q.countRowsAfter(m, previous.Checkpoint) < m.Checkpoint-previous.Checkpoint, branchCompactedGrowing)
+	q.RecordBranchIf(m.Version > previous.Version+1, branchSkippedVersion)
+	q.RecordBranchIf(q.countRowsAfter(m, previous.Checkpoint) < m.Checkpoint-previous.Checkpoint, branchCompactedGrowing)
 	q.readView()
 	return true
 }

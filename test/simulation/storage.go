@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction/compactiontest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 // remoteStore is the object store as one process sees it over the network. Every method suspends the
@@ -36,11 +37,11 @@ func (s remoteStore) Create(ctx context.Context, key string, write func(io.Write
 	}
 	return s.callServer(branchAmbiguousCreate, func() error {
 		err := objectstore.CreateFromBytes(ctx, s.objects, key, content.Bytes())
-		s.traceEvent("storage: epoch %d creates %s: %v", s.ownerEpoch, key, err)
+		s.TraceEvent("storage: epoch %d creates %s: %v", s.ownerEpoch, key, err)
 		if id, isSegment := parseSegmentKey(key); isSegment {
 			s.checkUploadedSegment(id, content.Bytes())
-			s.recordBranchIf(errors.Is(err, objectstore.ErrExists), branchSealConflict)
-			s.recordBranchIf(s.ownerEpoch < s.epoch, branchDeposedUpload)
+			s.RecordBranchIf(errors.Is(err, objectstore.ErrExists), branchSealConflict)
+			s.RecordBranchIf(s.ownerEpoch < s.epoch, branchDeposedUpload)
 		}
 		return err
 	})
@@ -48,10 +49,10 @@ func (s remoteStore) Create(ctx context.Context, key string, write func(io.Write
 
 func (s remoteStore) Delete(ctx context.Context, key string) error {
 	return s.callServer(branchAmbiguousDelete, func() error {
-		s.traceEvent("storage: epoch %d deletes %s", s.ownerEpoch, key)
-		s.recordBranchIf(s.ownerEpoch < s.epoch, branchDeposedDelete)
+		s.TraceEvent("storage: epoch %d deletes %s", s.ownerEpoch, key)
+		s.RecordBranchIf(s.ownerEpoch < s.epoch, branchDeposedDelete)
 		id, isSegment := parseSegmentKey(key)
-		checkCondition(!isSegment || !s.committed.Contains(id), "%s was deleted while the manifest names it", key)
+		harness.CheckCondition(!isSegment || !s.committed.Contains(id), "%s was deleted while the manifest names it", key)
 		err := s.objects.Delete(ctx, key)
 		s.checkBucketRestoresFlushedRows()
 		return err
@@ -100,9 +101,9 @@ func (s remoteStore) List(ctx context.Context, prefix string) (keys []string, er
 }
 
 func (c *cluster) injectBitFlip(data []byte) {
-	if len(data) > 0 && c.drawFault(c.parameters.bitFlipRate) {
-		data[c.random.IntN(len(data))] ^= 1 << c.random.IntN(8)
-		c.recordBranch(branchCorruptRead)
+	if len(data) > 0 && c.DrawFault(c.parameters.bitFlipRate) {
+		data[c.Random.IntN(len(data))] ^= 1 << c.Random.IntN(8)
+		c.RecordBranch(branchCorruptRead)
 	}
 }
 
@@ -116,6 +117,6 @@ func (c *cluster) createKeyFile() (compaction.File, error) { return &keyFile{clu
 
 func (f *keyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.cluster.injectBitFlip(f.Bytes())
-	f.cluster.recordBranch(branchCachedKeys)
+	f.cluster.RecordBranch(branchCachedKeys)
 	return f.MemoryFile.ReadAt(buffer, offset)
 }
