@@ -17,6 +17,8 @@ const (
 	keyScanRowSize = 48
 	// urgentExcess is the number of excess segments from which merging them precedes every other job.
 	urgentExcess = 3
+	// minFirstMergeThreshold is the lowest count above which a shard that has only seals merges some.
+	minFirstMergeThreshold = 10
 	// idleDelay is the time without a write after which a shard merges its small segments.
 	idleDelay        = 30 * time.Second
 	damageRetryDelay = time.Minute
@@ -96,13 +98,13 @@ func (m *Machine) planCompaction(now time.Time) {
 		m.planMergeAfterDamage()
 		return
 	}
-	if isUrgent && (m.tryMerge(Compact, 0, compaction.MaxOutputSize) || m.tryMerge(Compact, 0, smallJobSize)) {
+	maxSize := compaction.GetMaxMergeSize(m.manifest.Segments, config.TargetSegmentCount)
+	if isUrgent && (m.tryMerge(Compact, 0, maxSize) || m.tryMerge(Compact, 0, min(maxSize, smallJobSize))) {
 		return
 	}
 	switch {
 	case m.tryReclaimSpace():
-	case compaction.CountExcessSegments(m.manifest.Segments, m.getMergeThreshold()) > 0:
-		m.tryMerge(Compact, 0, compaction.MaxOutputSize)
+	case compaction.CountExcessSegments(m.manifest.Segments, m.getMergeThreshold()) > 0 && m.tryMerge(Compact, 0, maxSize):
 	default:
 		m.planIdleMerge(now)
 	}
@@ -119,10 +121,15 @@ func (m *Machine) planIdleMerge(now time.Time) {
 }
 
 // getMergeThreshold returns the segment count above which this shard merges. It differs between shards, which
-// under uniform load would otherwise all merge at the same time.
+// under uniform load would otherwise all merge at the same time. The first merges are spread more widely, so that a
+// bulk load does not leave every shard with a merge due (journal/production-disk.md).
 func (m *Machine) getMergeThreshold() int {
 	targetCount := m.config.Compaction.TargetSegmentCount
-	return targetCount - int(m.config.Shard.Index)%(targetCount/4+1)
+	spread := targetCount/4 + 1
+	if !slices.ContainsFunc(m.manifest.Segments, func(entry manifest.Segment) bool { return !entry.IsSeal() }) {
+		spread = max(targetCount-minFirstMergeThreshold, 0) + 1
+	}
+	return targetCount - int(m.config.Shard.Index)%spread
 }
 
 // findSegmentAfter returns the index of the first segment that starts at or after position, or len(segments).

@@ -3,6 +3,7 @@ package shardowner
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 const (
 	modelSealSeconds = 10
+	emptySegmentSize = 1000
 	// maxModelSegmentCount ends a phase in which compaction cannot keep up.
 	maxModelSegmentCount = 100
 )
@@ -27,6 +29,9 @@ type nodeModel struct {
 	jobBytesPerSecond float64
 	shards            []*shardModel
 	second            int
+	// collectionCounts[second] is the number of garbage collections that ran then.
+	collectionCounts map[int]int
+	random           *rand.Rand
 	// due holds the shards that need a poll.
 	due []*shardModel
 }
@@ -36,6 +41,8 @@ type shardModel struct {
 	jobs    []modelJob
 	// hazard is the sum over all overwrites of the chance that one supersedes a given live row.
 	hazard, liveRowCount float64
+	// deadPrefixEnd is the last position that cyclic overwrites have superseded.
+	deadPrefixEnd uint64
 	// seals[position] describes the log through a past checkpoint.
 	seals map[uint64]sealPrefix
 }
@@ -59,7 +66,8 @@ type modelPhase struct {
 	sealRowCount int64
 	// overwriteFraction of the rows replace a uniformly chosen live key.
 	overwriteFraction float64
-	hasDeletes        bool
+	// isCyclic makes every row replace the oldest live row instead.
+	isCyclic, hasDeletes bool
 }
 
 type modelResult struct {
@@ -79,11 +87,11 @@ func (r modelResult) String() string {
 }
 
 func newNodeModel(shardCount int, rowSize int64, jobBytesPerSecond float64) *nodeModel {
-	n := &nodeModel{rowSize: rowSize, jobBytesPerSecond: jobBytesPerSecond}
+	n := &nodeModel{rowSize: rowSize, jobBytesPerSecond: jobBytesPerSecond, collectionCounts: map[int]int{}, random: rand.New(rand.NewPCG(1, 2))}
 	config := Config{ShardCount: uint32(shardCount), GetFeatureVersion: getLatestFeatureVersion, SealInterval: modelSealSeconds * time.Second, Compaction: CompactionConfig{
 		TargetSegmentCount: DefaultTargetSegmentCount, PurgeDelay: 24 * time.Hour, UrgentJobPermits: NewPermits(1),
 		SmallJobPermits: NewPermits(DefaultJobPermitCount), LargeJobPermits: NewPermits(DefaultJobPermitCount),
-	}}
+	}, Garbage: GarbageConfig{GracePeriod: time.Minute, IdleInterval: time.Hour}}
 	for index := range shardCount {
 		config.Shard = shard.ID{Collection: 1, Index: uint32(index)}
 		s := &shardModel{seals: map[uint64]sealPrefix{}}
@@ -111,9 +119,15 @@ func (n *nodeModel) runPhase(phase modelPhase) (result modelResult) {
 	return result
 }
 
-func (s *shardModel) addSeal(phase modelPhase, rowSize int64) {
+func (s *shardModel) addSeal(phase modelPhase, rowSize int64, random *rand.Rand) {
+	// Keys are hashed, so the row count of a seal is a Poisson variable.
+	phase.sealRowCount += int64(random.NormFloat64() * math.Sqrt(float64(phase.sealRowCount)))
 	start, rowCount := s.machine.manifest.Checkpoint, float64(phase.sealRowCount)
-	s.liveRowCount += (1 - phase.overwriteFraction) * rowCount
+	if phase.isCyclic {
+		s.deadPrefixEnd += uint64(phase.sealRowCount)
+	} else {
+		s.liveRowCount += (1 - phase.overwriteFraction) * rowCount
+	}
 	s.hazard += phase.overwriteFraction * rowCount / s.liveRowCount
 	id := manifest.SegmentID{Start: start, End: start + uint64(phase.sealRowCount)}
 	s.seals[id.End] = sealPrefix{s.hazard, s.seals[start].weight + rowCount*math.Exp(s.hazard)}
@@ -124,6 +138,10 @@ func (s *shardModel) addSeal(phase modelPhase, rowSize int64) {
 
 // countLiveRows returns how many rows of entry no write through position supersedes.
 func (s *shardModel) countLiveRows(entry manifest.Segment, position uint64) int64 {
+	if s.deadPrefixEnd > 0 {
+		deadEnd := s.deadPrefixEnd - min(s.deadPrefixEnd, s.machine.manifest.Checkpoint-position)
+		return min(entry.RowCount, int64(entry.End-min(entry.End, deadEnd)))
+	}
 	return min(entry.RowCount, int64(math.Round((s.seals[entry.End].weight-s.seals[entry.Start].weight)*math.Exp(-s.seals[position].hazard))))
 }
 
@@ -138,9 +156,9 @@ func (n *nodeModel) runSecond(phase modelPhase, result *modelResult) {
 			}
 			return job.endSecond == n.second
 		})
-		isSealDue := (index+n.second)%modelSealSeconds == 0
+		isSealDue := phase.sealRowCount > 0 && index*modelSealSeconds/len(n.shards) == n.second%modelSealSeconds
 		if isSealDue {
-			s.addSeal(phase, n.rowSize)
+			s.addSeal(phase, n.rowSize, n.random)
 			result.spaceRatio = max(result.spaceRatio, float64(compaction.SumRowCounts(s.machine.manifest.Segments))/s.liveRowCount)
 		}
 		if deadline := s.machine.GetDeadline(); isSealDue || len(s.jobs) < jobCount || !deadline.IsZero() && !deadline.After(now) {
@@ -180,8 +198,10 @@ func (n *nodeModel) executeAction(s *shardModel, action *Action) (readBytes, wri
 		for _, input := range o.job.GetInputs() {
 			o.result.RowCount += s.countLiveRows(input, lastKnownPosition)
 		}
-		o.result.Size = o.result.RowCount * n.rowSize
+		o.result.Size = emptySegmentSize + o.result.RowCount*n.rowSize
 		return readBytes + compaction.SumSizes(o.job.GetInputs()), o.result.Size
+	case *collection:
+		n.collectionCounts[n.second]++
 	case *spaceEstimation:
 		var liveSizes []float64
 		for _, entry := range current.Segments {
@@ -218,5 +238,39 @@ func TestFullShardsStayWithinTheirBounds(t *testing.T) {
 			require.Less(t, growth.getWriteAmplification(), 4.0)
 			require.Less(t, steady.getWriteAmplification(), 7.0)
 		})
+	}
+}
+
+// The load is that of the production benchmark: 10 million rows in 256 shards, which are then overwritten in order.
+func TestMergesAfterABulkLoadAreSpreadEvenly(t *testing.T) {
+	t.Parallel()
+	node := newNodeModel(46, 3200, 200e6)
+	for _, test := range []struct {
+		phase                 modelPhase
+		maxWriteAmplification float64
+	}{
+		{modelPhase{duration: 4 * time.Minute, sealRowCount: 1630}, 1.3},
+		{modelPhase{duration: time.Minute, sealRowCount: 1400, isCyclic: true}, 2.5},
+		{modelPhase{duration: 30 * time.Minute, sealRowCount: 1400, isCyclic: true}, 1.8},
+	} {
+		result := node.runPhase(test.phase)
+		t.Logf("%v: %v", test.phase.duration, result)
+		require.Less(t, result.peakRatio, 2.6)
+		require.Less(t, result.getWriteAmplification(), test.maxWriteAmplification)
+		require.LessOrEqual(t, result.maxSegmentCount, 28)
+		require.Less(t, result.spaceRatio, 2.0)
+	}
+}
+
+func TestGarbageCollectionsAreSpreadOverTheGracePeriod(t *testing.T) {
+	t.Parallel()
+	node := newNodeModel(60, 3200, 200e6)
+	for _, idleSeconds := range []int{0, 300} {
+		for range idleSeconds {
+			node.runSecond(modelPhase{}, &modelResult{})
+		}
+		clear(node.collectionCounts)
+		node.runPhase(modelPhase{duration: 5 * time.Minute, sealRowCount: 100})
+		require.GreaterOrEqual(t, len(node.collectionCounts), 100, "seconds with a collection after %d idle seconds", idleSeconds)
 	}
 }

@@ -256,6 +256,7 @@ func TestCorruptManifestCopyIsSuperseded(t *testing.T) {
 	f := newCompactingFixture(t, 24)
 	m := f.fenceShard()
 	f.sealKeys(m, "a")
+	f.advanceClock(m, m.getGarbageOffset())
 	f.corruptObject(manifest.GetCopyKey(f.config.Shard, 1))
 	f.advanceClock(m, 2*time.Hour)
 	require.EqualValues(t, 2, f.committed.Version)

@@ -27,6 +27,10 @@ type garbageState struct {
 	copied bool
 	// dueTime is the time of the deletion if copied is set, and otherwise that of the next idle cycle.
 	dueTime time.Time
+	// isContinuing is set from the end of a cycle until the next decision on whether another is needed.
+	isContinuing bool
+	// startTime is zero, or the delayed start of a cycle that does not directly follow another.
+	startTime time.Time
 }
 
 // garbageBasis is a snapshot of the owner's state. What it classifies as garbage stays garbage, even
@@ -36,6 +40,11 @@ type garbageBasis struct {
 	manifest manifest.Manifest
 	// Each output of this epoch through settledSequence is in manifest, or is never committed again.
 	settledSequence uint64
+}
+
+// isFirstManifest reports whether the shard is new, and so has no garbage.
+func (b garbageBasis) isFirstManifest() bool {
+	return b.manifest.Version == 1 && b.manifest.Checkpoint == 0
 }
 
 func (b garbageBasis) isGarbage(id manifest.SegmentID) bool {
@@ -76,10 +85,24 @@ func (m *Machine) planGarbageCollection(now time.Time) {
 		return
 	}
 	basis := garbageBasis{m.manifest, m.getSettledSequence()}
-	if basis.manifest.Version != g.basis.manifest.Version || basis.settledSequence != g.basis.settledSequence || m.isDue(now, g.dueTime) {
-		g.basis = basis
+	isContinuing := g.isContinuing
+	g.isContinuing = false
+	if basis.manifest.Version == g.basis.manifest.Version && basis.settledSequence == g.basis.settledSequence && !m.isDue(now, g.dueTime) {
+		return
+	}
+	if g.startTime.IsZero() {
+		g.startTime = now.Add(m.getGarbageOffset())
+	}
+	if isContinuing || basis.isFirstManifest() || m.isDue(now, g.startTime) {
+		g.basis, g.startTime = basis, time.Time{}
 		m.startAction(CopyManifest, &manifestCopy{manifest: basis.manifest})
 	}
+}
+
+// getGarbageOffset spreads the cycles of a collection's shards over the grace period. Otherwise they would delete that
+// period's garbage together, and the discards would delay log syncs on the same disk (journal/production-disk.md).
+func (m *Machine) getGarbageOffset() time.Duration {
+	return m.config.Garbage.GracePeriod / time.Duration(m.config.ShardCount) * time.Duration(m.config.Shard.Index)
 }
 
 // manifestCopy confirms that the bucket holds a copy of a committed manifest.
@@ -104,6 +127,9 @@ func (o *manifestCopy) applyResult(m *Machine, now time.Time) {
 		return
 	}
 	m.garbage.copied, m.garbage.dueTime = true, now.Add(m.config.Garbage.GracePeriod)
+	if m.garbage.basis.isFirstManifest() {
+		m.garbage.dueTime = m.garbage.dueTime.Add(-m.getGarbageOffset())
+	}
 }
 
 // collection deletes the garbage of one basis.
@@ -112,8 +138,8 @@ type collection struct {
 }
 
 func (o *collection) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
-	if o.basis.manifest.Version == 1 && o.basis.manifest.Checkpoint == 0 {
-		return nil // Nothing precedes a new shard's first manifest.
+	if o.basis.isFirstManifest() {
+		return nil
 	}
 	listing, err := objects.ListObjects(ctx)
 	if err != nil {
@@ -140,5 +166,5 @@ func (o *collection) execute(ctx context.Context, environment *Environment, obje
 }
 
 func (o *collection) applyResult(m *Machine, now time.Time) {
-	m.garbage.copied, m.garbage.dueTime = false, now.Add(m.config.Garbage.IdleInterval)
+	m.garbage.copied, m.garbage.isContinuing, m.garbage.dueTime = false, true, now.Add(m.config.Garbage.IdleInterval)
 }

@@ -10,6 +10,8 @@ const (
 	// MaxOutputSize keeps an output below the 5 GB limit of one S3 PUT.
 	MaxOutputSize = 4 << 30
 	maxInputCount = 64
+	// maxMeanSizeMultiple limits a merge to about a third of a shard at the default target count.
+	maxMeanSizeMultiple = 9
 	// An idle shard keeps at most maxSmallRunLength adjacent segments below smallSegmentSize.
 	smallSegmentSize  = 1 << 20
 	maxSmallRunLength = 4
@@ -26,6 +28,12 @@ func CountExcessSegments(segments []manifest.Segment, targetCount int) int {
 		}
 	}
 	return len(segments) - max(targetCount, fullCount+targetCount/3)
+}
+
+// GetMaxMergeSize limits a merge to a multiple of the mean size that segments have at targetCount. Without the limit,
+// a small shard is rewritten whole, in one burst, into a segment that overwrites can only free by rewriting it again.
+func GetMaxMergeSize(segments []manifest.Segment, targetCount int) int64 {
+	return min(SumSizes(segments)*maxMeanSizeMultiple/int64(targetCount), MaxOutputSize)
 }
 
 // SelectMerge returns the window of at least two segments and at most maxSize bytes whose sizes

@@ -17,6 +17,8 @@ const (
 	// Above rewriteRatio times the live size, segments are rewritten until they reach targetRatio.
 	rewriteRatio = 1.5
 	targetRatio  = 1.3
+	// Adjacent segments that each retain at most garbageUtilization of their size are rewritten at any ratio.
+	garbageUtilization = 0.25
 	// ignoredSize is the space that a shard may waste. It covers the fixed size of its files.
 	ignoredSize = 64 << 10
 )
@@ -80,7 +82,7 @@ func countLargestRows(rowSizes []int32, totalSize float64) (rowCount int) {
 func PlanRewrites(segments []manifest.Segment, retainedSizes []float64, liveSize float64) (rewrites []Range) {
 	size := float64(SumSizes(segments))
 	if size-ignoredSize <= rewriteRatio*liveSize {
-		return nil
+		return findGarbageRuns(segments, retainedSizes)
 	}
 	indexes := make([]int, len(segments))
 	for index := range indexes {
@@ -102,4 +104,19 @@ func PlanRewrites(segments []manifest.Segment, retainedSizes []float64, liveSize
 		}
 	}
 	return rewrites
+}
+
+// findGarbageRuns returns the runs of at least two segments that are mostly garbage. Rewriting one lowers the segment
+// count for fewer written bytes than any merge of live rows.
+func findGarbageRuns(segments []manifest.Segment, retainedSizes []float64) (runs []Range) {
+	for first, limit := 0, 0; first < len(segments); first = limit + 1 {
+		limit = first
+		for limit < len(segments) && retainedSizes[limit] <= garbageUtilization*float64(segments[limit].Size) {
+			limit++
+		}
+		if limit-first >= 2 && SumSizes(segments[first:limit]) > ignoredSize {
+			runs = append(runs, Range{segments[first].Start, segments[limit-1].End})
+		}
+	}
+	return runs
 }
