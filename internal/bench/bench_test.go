@@ -87,7 +87,7 @@ func TestGrowingLagIsUnsustainedButSpikeIsNot(t *testing.T) {
 }
 
 func TestCounterIncreaseSurvivesRestart(t *testing.T) {
-	usage := nodeUsage{increases: map[string]float64{}}
+	usage := newNodeUsage("query")
 	for _, metrics := range []map[string]float64{
 		{startTimeMetric: 1, cpuMetric: 10}, {startTimeMetric: 1, cpuMetric: 12}, nil, {startTimeMetric: 2, cpuMetric: 3},
 	} {

@@ -51,6 +51,10 @@ type nodeUsage struct {
 	firstAnonymous, peakAnonymous, lastAnonymous uint64
 }
 
+func newNodeUsage(role string) *nodeUsage {
+	return &nodeUsage{role: role, increases: map[string]float64{}, applyIncreases: map[float64]float64{}, diskIncreases: map[string]float64{}}
+}
+
 func (u *nodeUsage) addSample(sample NodeSample) {
 	if u.firstAnonymous == 0 {
 		u.firstAnonymous = sample.AnonymousBytes
@@ -113,7 +117,7 @@ func (m *monitor) sampleNodes(ctx context.Context) map[string]NodeSample {
 	group.Wait()
 	for name, sample := range samples {
 		if m.usages[name] == nil {
-			m.usages[name] = &nodeUsage{role: sample.Role, increases: map[string]float64{}, applyIncreases: map[float64]float64{}, diskIncreases: map[string]float64{}}
+			m.usages[name] = newNodeUsage(sample.Role)
 		}
 		m.usages[name].addSample(sample)
 		m.maxSegmentCount = max(m.maxSegmentCount, int(sample.Metrics[segmentCountMetric]))
