@@ -15,7 +15,7 @@ import (
 // a blocked call delays every shard that the same log node serves.
 type Consumer interface {
 	// Consume returns false to leave the record unconsumed and pause the subscription until Resume.
-	// The record shares its memory with other records, so a consumer copies what it keeps.
+	// The record is unpacked, and valid only during the call, so a consumer copies what it keeps.
 	Consume(firstPosition uint64, r record.Record) (accepted bool)
 	// Fail ends the subscription, with ErrTruncated, ErrDropped or a protocol error.
 	Fail(err error)

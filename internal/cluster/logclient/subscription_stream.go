@@ -150,6 +150,8 @@ func (t *subscriptionTable) handleEnd(end *logpb.SubscriptionEnd) {
 	}
 }
 
+var unpackBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // deliverRecord passes a record that arrived under subscription ID id to the consumer.
 func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) error {
 	s.deliveryMutex.Lock()
@@ -173,7 +175,9 @@ func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) erro
 		return err
 	}
 	resumeCount := s.resumeCount.Load()
-	if s.consumer.Consume(firstPosition, decoded) {
+	buffer := unpackBuffers.Get().(*[]byte)
+	defer unpackBuffers.Put(buffer)
+	if s.consumer.Consume(firstPosition, decoded.Unpack(buffer)) {
 		s.position.Store(lastPosition)
 		return nil
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// EncodedSize returns the size of a record that holds only w. Each further write adds less than its own EncodedSize.
+// EncodedSize returns the unpacked size of a record that holds only w. Each further write adds less than its own EncodedSize.
 func (w *Write) EncodedSize() int {
 	size := headerSize + writeHeaderSize + w.Condition.getEncodedSize()
 	for index := range w.Rows {
@@ -25,8 +25,8 @@ func (f Format) Append(buffer []byte, writes []Write) []byte {
 		rowCount += len(writes[index].Rows)
 	}
 	buffer = slices.Grow(buffer, size)
-	version := f.encodeVersion()
-	buffer = append(buffer, version[:]...)
+	start := len(buffer)
+	buffer = append(buffer, 0, 0) // appendVectors sets the version.
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(f.Dimension))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(writes)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(rowCount))
@@ -36,7 +36,7 @@ func (f Format) Append(buffer []byte, writes []Write) []byte {
 	visitRows(writes, func(row *Row) { buffer = appendRowHeader(buffer, f.getVectorSize(), row) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Key...) })
 	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Attributes...) })
-	visitRows(writes, func(row *Row) { buffer = append(buffer, row.Vector...) })
+	buffer = f.appendVectors(buffer, start, writes)
 	for index := range writes {
 		buffer = appendCondition(buffer, writes[index].Condition)
 	}

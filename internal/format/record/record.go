@@ -9,14 +9,9 @@ import (
 	"fmt"
 	"iter"
 	"math"
-
-	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 const (
-	// A float32 record has version 1, so that every build reads it.
-	formatVersion1, formatVersion2 = 1, 2
-
 	headerSize      = 12
 	writeHeaderSize = 48
 	// rowHeaderSize covers a row's key length, attribute length and operation.
@@ -66,27 +61,12 @@ type Write struct {
 	Condition *Condition
 }
 
-// Format describes the vectors of a record.
-type Format struct {
-	Dimension  int
-	VectorType vectortype.Type
-}
-
-func (f Format) getVectorSize() int { return f.VectorType.GetSize(f.Dimension) }
-
-// encodeVersion returns the format version and the vector encoding.
-func (f Format) encodeVersion() [2]byte {
-	if f.VectorType == vectortype.Float32 {
-		return [2]byte{formatVersion1, 0}
-	}
-	return [2]byte{formatVersion2, byte(f.VectorType)}
-}
-
 // Record is a validated view of encoded bytes. Rows alias those bytes.
 type Record struct {
-	data                                    []byte
-	keysStart, attributesStart, vectorStart int
-	hasClaims                               bool
+	data                                               []byte
+	keysStart, attributesStart, vectorStart, vectorEnd int
+	insertCount                                        int
+	hasClaims                                          bool
 	// conditions is indexed by write, or nil if no write has one.
 	conditions []*Condition
 }
@@ -114,13 +94,13 @@ func Decode(data []byte) (Record, error) {
 	if writtenRowCount != r.RowCount() {
 		return Record{}, fmt.Errorf("%w: writes hold %d rows, expected %d", ErrMalformed, writtenRowCount, r.RowCount())
 	}
-	var keyBytes, attributeBytes, insertCount int
+	var keyBytes, attributeBytes int
 	for headers := data[r.rowHeadersStart():r.keysStart]; len(headers) > 0; headers = headers[rowHeaderSize:] {
 		keyBytes += int(binary.LittleEndian.Uint16(headers))
 		attributeBytes += int(binary.LittleEndian.Uint16(headers[2:]))
 		switch operation := headers[4]; operation {
 		case operationInsert:
-			insertCount++
+			r.insertCount++
 		case operationDelete:
 		default:
 			return Record{}, fmt.Errorf("%w: unknown operation %d", ErrMalformed, operation)
@@ -128,7 +108,10 @@ func Decode(data []byte) (Record, error) {
 	}
 	r.attributesStart = r.keysStart + keyBytes
 	r.vectorStart = r.attributesStart + attributeBytes
-	if size := r.vectorStart + insertCount*r.Format().getVectorSize(); hasConditions {
+	if err := r.findVectorEnd(); err != nil {
+		return Record{}, err
+	}
+	if size := r.vectorEnd; hasConditions {
 		if err := r.decodeConditions(size); err != nil {
 			return Record{}, err
 		}
@@ -141,19 +124,6 @@ func Decode(data []byte) (Record, error) {
 // Bytes returns the encoded record.
 func (r Record) Bytes() []byte { return r.data }
 
-// Format returns the format of the record's vectors.
-func (r Record) Format() Format {
-	return Format{Dimension: int(binary.LittleEndian.Uint16(r.data[2:])), VectorType: vectortype.Type(r.data[1])}
-}
-
-// CheckVectors returns an error unless the record's vectors have the given dimension and type.
-func (r Record) CheckVectors(dimension int, vectorType vectortype.Type) error {
-	if format := r.Format(); format.Dimension != dimension || format.VectorType != vectorType {
-		return fmt.Errorf("dimension %d and vector type %v, expected %d and %v", format.Dimension, format.VectorType, dimension, vectorType)
-	}
-	return nil
-}
-
 // HasClaims reports whether some write has no rows.
 func (r Record) HasClaims() bool { return r.hasClaims }
 
@@ -162,15 +132,6 @@ func (r Record) WriteCount() int { return int(binary.LittleEndian.Uint32(r.data[
 
 // RowCount returns the number of rows of all writes, which is the number of positions that the record occupies.
 func (r Record) RowCount() int { return int(binary.LittleEndian.Uint32(r.data[8:])) }
-
-// GetVectorSize returns the bytes of the vectors of all inserts.
-func (r Record) GetVectorSize() int {
-	size := len(r.data) - r.vectorStart
-	for _, condition := range r.conditions {
-		size -= condition.getEncodedSize()
-	}
-	return size
-}
 
 func (r Record) rowHeadersStart() int { return headerSize + r.WriteCount()*writeHeaderSize }
 
@@ -194,12 +155,22 @@ func (r Record) GetWrite(index int) (header WriteHeader, rowCount int) {
 	}, r.getWriteRowCount(index)
 }
 
-// Rows iterates over the rows and their indexes in log order.
+// Rows iterates over the rows and their indexes in log order. It allocates the vectors of a packed record.
 func (r Record) Rows() iter.Seq2[int, Row] {
+	vectors := r.data[r.vectorStart:]
+	if r.Format().IsPacked {
+		vectors = r.appendUnpackedVectors(nil)
+	}
+	return r.iterateRows(vectors, r.Format().getVectorSize())
+}
+
+// RowsWithoutVectors is Rows with empty vectors.
+func (r Record) RowsWithoutVectors() iter.Seq2[int, Row] { return r.iterateRows(nil, 0) }
+
+func (r Record) iterateRows(allVectors []byte, vectorSize int) iter.Seq2[int, Row] {
 	return func(yield func(int, Row) bool) {
 		headers := r.data[r.rowHeadersStart():r.keysStart]
-		keys, attributes, vectors := r.data[r.keysStart:], r.data[r.attributesStart:], r.data[r.vectorStart:]
-		vectorSize := r.Format().getVectorSize()
+		keys, attributes, vectors := r.data[r.keysStart:], r.data[r.attributesStart:], allVectors
 		for index := 0; len(headers) > 0; index, headers = index+1, headers[rowHeaderSize:] {
 			row := Row{Deleted: headers[4] == operationDelete}
 			row.Key, keys = splitAt(keys, int(binary.LittleEndian.Uint16(headers)))

@@ -11,7 +11,19 @@ import (
 )
 
 func drawFormat(t *rapid.T) Format {
-	return Format{Dimension: rapid.IntRange(1, 9).Draw(t, "dimension"), VectorType: vectortype.Type(rapid.IntRange(0, 2).Draw(t, "vector_type"))}
+	return Format{
+		Dimension: rapid.SampledFrom([]int{1, 2, 9, 70}).Draw(t, "dimension"), IsPacked: rapid.Bool().Draw(t, "is_packed"),
+		VectorType: rapid.SampledFrom([]vectortype.Type{vectortype.Float32, vectortype.Float32, vectortype.Float16, vectortype.BFloat16}).Draw(t, "vector_type"),
+	}
+}
+
+func drawVector(t *rapid.T, format Format) []byte {
+	if rapid.Bool().Draw(t, "has_arbitrary_bits") {
+		return rapid.SliceOfN(rapid.Byte(), format.getVectorSize(), format.getVectorSize()).Draw(t, "vector")
+	}
+	values := rapid.SliceOfN(rapid.Float32Range(0.001, 1), format.Dimension, format.Dimension).Draw(t, "values")
+	vectortype.Type(rapid.IntRange(0, 2).Draw(t, "precision")).Round(values)
+	return format.VectorType.AppendEncoded(nil, values)
 }
 
 func drawWrites(t *rapid.T, format Format) []Write {
@@ -19,7 +31,7 @@ func drawWrites(t *rapid.T, format Format) []Write {
 		row := Row{Key: rapid.SliceOfN(rapid.Byte(), 1, 512).Draw(t, "key"), Deleted: rapid.Bool().Draw(t, "deleted"), Attributes: []byte{}}
 		if !row.Deleted {
 			row.Attributes = rapid.SliceOf(rapid.Byte()).Draw(t, "attributes")
-			row.Vector = rapid.SliceOfN(rapid.Byte(), format.getVectorSize(), format.getVectorSize()).Draw(t, "vector")
+			row.Vector = drawVector(t, format)
 		}
 		return row
 	})
@@ -43,14 +55,49 @@ func TestRoundTrip(t *testing.T) {
 		format := drawFormat(t)
 		writes := drawWrites(t, format)
 		encoded := format.Build(writes)
-		require.Equal(t, format, encoded.Format())
+		require.NoError(t, encoded.CheckVectors(format.Dimension, format.VectorType))
 		require.Equal(t, writes, encoded.decodeWrites())
+		require.True(t, format.IsPacked || !encoded.Format().IsPacked)
+		checkUnpacking(t, encoded)
 
 		index := rapid.IntRange(0, len(writes)-1).Draw(t, "index")
 		selected := encoded.SelectWrites([]int{index})
 		require.Equal(t, writes[index:index+1], selected.decodeWrites())
-		require.Len(t, selected.Bytes(), writes[index].EncodedSize())
+		require.LessOrEqual(t, len(selected.Bytes()), writes[index].EncodedSize())
+		require.Len(t, selected.Unpack(new([]byte)).Bytes(), writes[index].EncodedSize())
 	})
+}
+
+// checkUnpacking requires the unpacked record to be the one that an encoder without packing writes.
+func checkUnpacking(t require.TestingT, r Record) {
+	format, writes := r.Format(), r.decodeWrites()
+	format.IsPacked = false
+	expected, actual := format.Build(writes), r.Unpack(new([]byte))
+	require.Equal(t, expected, actual)
+	var keys, expectedKeys [][]byte
+	for _, row := range r.RowsWithoutVectors() {
+		keys = append(keys, row.Key)
+	}
+	for _, row := range expected.Rows() {
+		expectedKeys = append(expectedKeys, row.Key)
+	}
+	require.Equal(t, expectedKeys, keys)
+}
+
+func TestOnlyNewEncodingsHaveVersion2(t *testing.T) {
+	for _, test := range []struct {
+		format   Format
+		vector   []byte
+		expected []byte
+	}{
+		{Format{Dimension: 1}, []byte{0, 0, 0x80, 0x3f}, []byte{1, 0}},
+		{Format{Dimension: 1, IsPacked: true}, []byte{1, 0, 0x80, 0x3f}, []byte{1, 0}},
+		{Format{Dimension: 1, IsPacked: true}, []byte{0, 0, 0x80, 0x3f}, []byte{2, 0x80}},
+		{Format{Dimension: 1, VectorType: vectortype.Float16, IsPacked: true}, []byte{0, 0x3c}, []byte{2, 1}},
+		{Format{Dimension: 1, VectorType: vectortype.BFloat16}, []byte{0x80, 0x3f}, []byte{2, 2}},
+	} {
+		require.Equal(t, test.expected, test.format.Append([]byte{9}, []Write{{Rows: []Row{{Vector: test.vector}}}})[1:3], "%+v", test)
+	}
 }
 
 func TestDecodeRejectsWrongSize(t *testing.T) {
@@ -65,16 +112,19 @@ func TestDecodeRejectsWrongSize(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Format{Dimension: 1}.Append(nil, []Write{{Rows: []Row{
-		{Key: []byte("a"), Attributes: []byte{1}, Vector: make([]byte, 4)},
-		{Key: []byte("b"), Deleted: true},
-	}}, {Condition: &Condition{SkippedRows: RowSet{1}, SkippedKeyHashes: []uint64{2}}}}))
+	for _, format := range []Format{{Dimension: 1}, {Dimension: 1, IsPacked: true}, {Dimension: 64, IsPacked: true}, {Dimension: 2, VectorType: vectortype.Float16}} {
+		f.Add(format.Append(nil, []Write{{Rows: []Row{
+			{Key: []byte("a"), Attributes: []byte{1}, Vector: make([]byte, format.getVectorSize())},
+			{Key: []byte("c"), Vector: bytes.Repeat([]byte{0x3f}, format.getVectorSize())},
+			{Key: []byte("b"), Deleted: true},
+		}}, {Condition: &Condition{SkippedRows: RowSet{1}, SkippedKeyHashes: []uint64{2}}}}))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := Decode(data)
 		if err != nil {
 			require.ErrorIs(t, err, ErrMalformed)
 			return
 		}
-		require.True(t, bytes.Equal(data, decoded.Format().Append(nil, decoded.decodeWrites())))
+		checkUnpacking(t, decoded)
 	})
 }

@@ -9,3 +9,11 @@ func findMaxMagnitudeSIMD([]float32) (maxBits uint32, count int) { return 0, 0 }
 func (Type) encodeHalvesSIMD([]uint16, []float32) int { return 0 }
 
 func (Type) decodeHalvesSIMD([]float32, []uint16) int { return 0 }
+
+func narrowComponents(output *narrowGroup, input *wideGroup, base uint32) (hasExceptions bool) {
+	return narrowComponentsPortable(output, input, base)
+}
+
+func widenComponents(outputs []wideGroup, inputs []narrowGroup, base uint32) {
+	widenComponentsPortable(outputs, inputs, base)
+}
