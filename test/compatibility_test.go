@@ -28,7 +28,7 @@ type archivedWrite struct {
 
 // The committed archives hold this schema and these writes, so neither may change.
 var (
-	archivedSchema = client.Collection{Name: "photos", Dimension: 3, Metric: client.L2, ShardCount: 4, LogGroupCount: 2, SealInterval: manualSealInterval}
+	archivedSchema = client.Collection{Name: "photos", Dimension: 3, Metric: client.L2, VectorType: client.Float32, ShardCount: 4, LogGroupCount: 2, SealInterval: manualSealInterval}
 	archivedWrites = []archivedWrite{
 		{firstKey: 0, endKey: 200, requestID: "sealed-request", isFlushed: true},
 		{firstKey: 0, endKey: 20, isDelete: true},

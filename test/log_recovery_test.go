@@ -49,7 +49,7 @@ func (m versionModel) requireContents(t *testing.T, c *client.Client) {
 func TestRecoverKeepsFlushedAndSurvivingRows(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
-	collection := cluster.CreateCollection(client.Collection{Dimension: 2, LogGroupCount: 3, SealInterval: manualSealInterval})
+	collection := cluster.CreateCollection(client.Collection{Dimension: 2, VectorType: client.Float16, LogGroupCount: 3, SealInterval: manualSealInterval})
 	model := versionModel{}
 	model.insertRange(t, cluster.Client, 0, 300, 1)
 	collection.Flush()

@@ -3,6 +3,7 @@ package vectortype
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,6 +66,20 @@ func TestPackedSizes(t *testing.T) {
 	}
 	values[767] = 1e30
 	require.Equal(t, 1+768*4, checkPacking(t, cast.Slice[byte](values)), "nearly all components are exceptions")
+}
+
+// Logs hold these bytes, which docs/formats/record.md describes.
+func TestNarrowEncodingKeepsItsBytes(t *testing.T) {
+	values := make([]float32, 65)
+	values[0], values[9], values[57], values[64] = 1.5, 0x1p-20, -math.Float32frombits(120<<23|0x123456), 2
+	expected := make([]uint32, 57)
+	expected[0], expected[56] = 15<<23|1<<22, math.Float32bits(2)
+	// Component 57 is lane 1 of the eighth line, and narrows to 0xc123456.
+	for line, nibble := range []uint32{6, 5, 4, 3, 2, 1, 0xc} {
+		expected[8*line+1] = nibble << 28
+	}
+	header, exception := []byte{3, 112, 1, 0}, []byte{9, 0, 0, 0, 0x80, 0x35}
+	require.Equal(t, slices.Concat(header, cast.Slice[byte](expected), exception), AppendPacked(nil, cast.Slice[byte](values)))
 }
 
 func FuzzPacking(f *testing.F) {

@@ -1,0 +1,78 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+func convertFirstRow(request *veclogv1.InsertRequest, storedType vectortype.Type) ([]byte, error) {
+	converter, err := newVectorConverter(request, vector.Space{Dimension: 2, Metric: vector.L2, Type: storedType})
+	if err != nil {
+		return nil, err
+	}
+	return converter.convertRow(0)
+}
+
+func TestEveryFormOfAVectorIsStoredAlike(t *testing.T) {
+	values := []float32{1, -2}
+	half, brain := []byte{0, 0x3c, 0, 0xc0}, []byte{0x80, 0x3f, 0, 0xc0}
+	for storedType, expected := range map[vectortype.Type][]byte{vectortype.Float32: vector.AsBytes(values), vectortype.Float16: half, vectortype.BFloat16: brain} {
+		for _, request := range []*veclogv1.InsertRequest{
+			{Rows: []*veclogv1.Row{{Vector: values}}},
+			{Rows: []*veclogv1.Row{{Float16Vector: half}}},
+			{Rows: []*veclogv1.Row{{Bfloat16Vector: brain}}},
+			{Rows: []*veclogv1.Row{{}}, PackedVectors: vector.AsBytes(values)},
+			{Rows: []*veclogv1.Row{{}}, PackedVectors: half, PackedVectorType: "float16"},
+			{Rows: []*veclogv1.Row{{}}, PackedVectors: brain, PackedVectorType: "bfloat16"},
+		} {
+			actual, err := convertFirstRow(request, storedType)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual, "%v as %v", request, storedType)
+		}
+	}
+}
+
+// version1Catalog belongs to a cluster in which a node is not upgraded.
+type version1Catalog struct{ backend.Catalog }
+
+func (version1Catalog) RequireFeatureVersion(_ context.Context, version feature.Version, subject string) error {
+	return fmt.Errorf("%w: %s needs version %d", metastore.ErrConflict, subject, version)
+}
+
+func Test16BitCollectionsNeedFeatureVersion2(t *testing.T) {
+	a := &administrator{Cluster: &backend.Cluster{Catalog: version1Catalog{}}}
+	require.NoError(t, a.checkVectorType(t.Context(), vectortype.Float32))
+	for _, name := range []string{"float16", "bfloat16"} {
+		_, err := a.createCollection(t.Context(), &veclogv1.CreateCollectionRequest{Name: "a", Dimension: 2, Metric: "l2", VectorType: name})
+		require.ErrorContains(t, err, "vector_type "+name+" needs version 2")
+		require.Equal(t, codes.FailedPrecondition, apierror.Convert(err).Code)
+	}
+}
+
+func TestInvalid16BitVectorsAreRejected(t *testing.T) {
+	for expected, request := range map[string]*veclogv1.InsertRequest{
+		`packed_vector_type: value is "half"`:           {Rows: []*veclogv1.Row{{}}, PackedVectorType: "half"},
+		"imply dimension 4, expected dimension 2":       {Rows: []*veclogv1.Row{{}}, PackedVectors: make([]byte, 8), PackedVectorType: "float16"},
+		"5 bytes of float16 imply dimension 2.5":        {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 5)}}},
+		"more than one of vector":                       {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 4), Vector: []float32{1, 2}}}},
+		"expected none because packed_vectors":          {Rows: []*veclogv1.Row{{Float16Vector: make([]byte, 4)}}, PackedVectors: make([]byte, 8)},
+		"component 1 is NaN":                            {Rows: []*veclogv1.Row{{Float16Vector: []byte{0, 0, 1, 0x7e}}}},
+		"component 0 is -Inf":                           {Rows: []*veclogv1.Row{{Float16Vector: []byte{0, 0xfc, 0, 0}}}},
+		"component 0 is 65536, which overflows float16": {Rows: []*veclogv1.Row{{Bfloat16Vector: []byte{0x80, 0x47, 0, 0}}}},
+	} {
+		_, err := convertFirstRow(request, vectortype.Float16)
+		require.ErrorContains(t, err, expected)
+	}
+}
