@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,19 +83,39 @@ func TestImpairedMirrorGetsFewSearches(t *testing.T) {
 		"paused":  func(ctx context.Context) error { return wait.Sleep(ctx, time.Hour) },
 		"failing": func(context.Context) error { return errors.New("connection refused") },
 	} {
-		t.Run(name, func(t *testing.T) {
-			runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
-				recorder := newSearchRecorder(fixture, func(ctx context.Context, nodeName string) error {
-					if nodeName == "query-0" {
-						return impairment(ctx)
-					}
-					return wait.Sleep(ctx, time.Millisecond)
+		for _, clientCount := range []int{1, 2, 8} {
+			t.Run(fmt.Sprint(name, "/clients=", clientCount), func(t *testing.T) {
+				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+					recorder := newSearchRecorder(fixture, func(ctx context.Context, nodeName string) error {
+						if nodeName == "query-0" {
+							return impairment(ctx)
+						}
+						return wait.Sleep(ctx, time.Millisecond)
+					})
+					require.Less(t, recorder.runSearches(clientCount, false), 150*time.Millisecond)
+					require.Less(t, recorder.callCounts["query-0"], recorder.callCounts["query-1"]/10)
 				})
-				require.Less(t, recorder.runSearches(8, false), 150*time.Millisecond)
-				require.Less(t, recorder.callCounts["query-0"], recorder.callCounts["query-1"]/10)
 			})
-		})
+		}
 	}
+}
+
+func TestRecoveredMirrorGetsItsShareAgain(t *testing.T) {
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		var isRecovered atomic.Bool
+		recorder := newSearchRecorder(fixture, func(ctx context.Context, nodeName string) error {
+			if nodeName == "query-0" && !isRecovered.Load() {
+				return wait.Sleep(ctx, 20*time.Millisecond)
+			}
+			return wait.Sleep(ctx, time.Millisecond)
+		})
+		recorder.runSearches(8, false)
+		isRecovered.Store(true)
+		recorder.runSearches(8, false)
+		clear(recorder.callCounts)
+		recorder.runSearches(8, false)
+		require.InDelta(t, 800, recorder.callCounts["query-0"], 200)
+	})
 }
 
 func TestIndexSearchCombinesMirrorsThatLagOnDifferentShards(t *testing.T) {

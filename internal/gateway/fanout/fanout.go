@@ -124,8 +124,8 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 
 func (f *fanOut[Response]) preferMirrors() {
 	if f.plan.UsesIndex {
-		routes, health := f.reader.getRoutes(f.plan.Collection), f.reader.health
-		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, health.listSuspects(time.Now()), &health.calls))
+		routes := f.reader.getRoutes(f.plan.Collection)
+		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.reader.health.listSuspects(time.Now()), &f.reader.loads))
 		// A node that lacks a served position is behind its mirror, which can answer at once. Any other position is worth waiting for.
 		f.tracker.isTentative = f.plan.requiresOnlyServedPositions()
 	}
@@ -162,7 +162,7 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 		}
 		var callContext context.Context
 		callContext, call.cancel = context.WithCancel(ctx)
-		callCount := f.reader.health.calls.getCounter(call.nodeName)
+		callCount := &f.reader.loads.getLoad(call.nodeName).callCount
 		callCount.Add(1)
 		send, selection := f.query.Send, &querypb.Selection{
 			CollectionId:         f.plan.Schema.Id,
@@ -195,6 +195,8 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 		health.checkNode(call.nodeName, now)
 		if slices.Contains(suspects, call.nodeName) || f.tracker.isSlow(call, now) && health.reserveHedge() {
 			f.tracker.markOverdue(call)
+			// The call may be canceled, so this is all that the estimate learns of it.
+			f.updateLatency(call, nil)
 			f.lastFailure = fmt.Errorf("query node %q has not answered", call.nodeName)
 		}
 	}
@@ -238,17 +240,30 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 			return apierror.New(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 		}
 	}
+	f.updateLatency(call, err)
 	if call.isTentative && errors.Is(err, errNotFresh) {
 		f.reader.Metrics.ReadRedirects.Inc()
 	} else if len(f.tracker.listUncovered(call.shards)) > 0 && ctx.Err() == nil {
 		f.reader.Metrics.ReadRetries.Inc()
-		if status.Code(err) != codes.ResourceExhausted {
-			f.reader.health.calls.recordFailure(call.nodeName)
-		}
 		f.lastFailure = fmt.Errorf("query node %q: %w", call.nodeName, cmp.Or(err, errNotFresh))
 		f.startTokenValidation(ctx)
 	}
 	return nil
+}
+
+// updateLatency passes the outcome of call to the estimate by which searches of the index choose their mirrors.
+func (f *fanOut[Response]) updateLatency(call *replicaCall, err error) {
+	if !f.plan.UsesIndex {
+		return
+	}
+	switch load := f.reader.loads.getLoad(call.nodeName); {
+	case err == nil:
+		load.recordLatency(time.Since(call.startTime))
+	case call.isTentative && errors.Is(err, errNotFresh):
+		load.multiplyLatency(redirectFactor)
+	default:
+		load.multiplyLatency(failureFactor)
+	}
 }
 
 func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) error {

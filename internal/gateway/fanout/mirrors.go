@@ -3,36 +3,9 @@ package fanout
 import (
 	"cmp"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
-	"time"
 )
-
-// failedCallDuration is how long a failed call still counts as outstanding. Otherwise a node that fails
-// quickly would look idle and attract every search.
-const failedCallDuration = time.Second
-
-// outstandingCalls counts this gateway's unanswered calls to each query node. The zero value is ready for use.
-type outstandingCalls struct {
-	counts sync.Map // node name to *atomic.Int32
-}
-
-func (o *outstandingCalls) getCounter(nodeName string) *atomic.Int32 {
-	count, exists := o.counts.Load(nodeName)
-	if !exists {
-		count, _ = o.counts.LoadOrStore(nodeName, new(atomic.Int32))
-	}
-	return count.(*atomic.Int32)
-}
-
-func (o *outstandingCalls) recordFailure(nodeName string) {
-	count := o.getCounter(nodeName)
-	count.Add(1)
-	time.AfterFunc(failedCallDuration, func() { count.Add(-1) })
-}
 
 // mirrorSet is a set of query nodes, and the shards whose replicas are exactly those nodes.
 type mirrorSet struct {
@@ -76,8 +49,8 @@ func buildMirrorSets(replicas [][]string) (sets []*mirrorSet) {
 // chooseMirrors returns one node of each of sets, or nil for a set without nodes.
 //
 // A node's inverted lists span all its shards, so a search costs it the same however few of them it answers. A chosen node
-// therefore answers all its sets, and the choice minimizes the outstanding calls per share of useful work.
-func chooseMirrors(sets []*mirrorSet, suspects []string, calls *outstandingCalls) []*mirrorNode {
+// therefore answers all its sets, and the choice minimizes the expected latency per share of useful work.
+func chooseMirrors(sets []*mirrorSet, suspects []string, loads *nodeLoads) []*mirrorNode {
 	chosen := make([]*mirrorNode, len(sets))
 	computeCost := func(node *mirrorNode) float64 {
 		if slices.Contains(suspects, node.name) {
@@ -89,9 +62,7 @@ func chooseMirrors(sets []*mirrorSet, suspects []string, calls *outstandingCalls
 				remainingShardCount += len(sets[setIndex].shards)
 			}
 		}
-		// The random part breaks ties, so that gateways with few calls do not all prefer the same node.
-		callCount := float64(calls.getCounter(node.name).Load()) + 1 + rand.Float64()
-		return callCount * float64(node.shardCount) / float64(remainingShardCount)
+		return loads.getLoad(node.name).computeCost() * float64(node.shardCount) / float64(remainingShardCount)
 	}
 	for setIndex, set := range sets {
 		if chosen[setIndex] != nil || len(set.nodes) == 0 {
@@ -101,6 +72,11 @@ func chooseMirrors(sets []*mirrorSet, suspects []string, calls *outstandingCalls
 		for _, node := range set.nodes {
 			if cost := computeCost(node); cost < lowestCost {
 				best, lowestCost = node, cost
+			}
+		}
+		for _, node := range set.nodes {
+			if node != best {
+				loads.getLoad(node.name).recordSkip()
 			}
 		}
 		chosen[setIndex] = best

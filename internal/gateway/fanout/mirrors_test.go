@@ -30,7 +30,7 @@ func TestChooseMirrorsScansFewShards(t *testing.T) {
 		}
 		for range 100 {
 			nodes := map[*mirrorNode]bool{}
-			for _, node := range chooseMirrors(buildMirrorSets(replicas), nil, &outstandingCalls{}) {
+			for _, node := range chooseMirrors(buildMirrorSets(replicas), nil, &nodeLoads{}) {
 				nodes[node] = true
 			}
 			scannedShardCount := 0
@@ -48,7 +48,7 @@ func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 		replicas, suspects := rapid.SliceOfN(nodeNames, 1, 20).Draw(t, "replicas"), nodeNames.Draw(t, "suspects")
 		sets := buildMirrorSets(replicas)
 		var shards []uint32
-		for setIndex, node := range chooseMirrors(sets, suspects, &outstandingCalls{}) {
+		for setIndex, node := range chooseMirrors(sets, suspects, &nodeLoads{}) {
 			for _, shardIndex := range sets[setIndex].shards {
 				shards = append(shards, shardIndex)
 				require.Equal(t, len(replicas[shardIndex]) == 0, node == nil)

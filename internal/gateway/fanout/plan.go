@@ -23,6 +23,7 @@ const (
 type Reader struct {
 	*backend.Cluster
 	health *replicaHealth
+	loads  nodeLoads
 	// goroutines may be nil.
 	goroutines *goroutinepool.Pool
 	// Until strongReadDeadline all reads are strong: the positions that this gateway served before a restart are
@@ -32,7 +33,7 @@ type Reader struct {
 
 // NewReader returns a reader whose reads are all strong until strongReadDeadline. goroutines may be nil.
 func NewReader(cluster *backend.Cluster, goroutines *goroutinepool.Pool, strongReadDeadline time.Time) *Reader {
-	return &Reader{cluster, newReplicaHealth(cluster.Connect), goroutines, strongReadDeadline}
+	return &Reader{Cluster: cluster, health: newReplicaHealth(cluster.Connect), goroutines: goroutines, strongReadDeadline: strongReadDeadline}
 }
 
 // Request holds the fields that search, get and count share.

@@ -19,8 +19,8 @@ const (
 	probeTimeout     = time.Second
 
 	// readsPerHedge limits the hedges of slow calls to responsive nodes to 5% of all reads.
-	readsPerHedge = 20
-	maxHedgeBurst = 10
+	readsPerHedge  = 20
+	maxHedgeTokens = 10 * readsPerHedge
 )
 
 // replicaHealth tells an unresponsive query node from a busy one, which a search's duration cannot: a scan may take
@@ -28,12 +28,11 @@ const (
 // gateway sends nothing.
 type replicaHealth struct {
 	connect func(nodeName string) (grpc.ClientConnInterface, error)
-	calls   outstandingCalls
 
 	mutex sync.Mutex
 	nodes map[string]*probeState
-	// hedgeDebt is the number of reads that must still pass to pay for earlier hedges.
-	hedgeDebt int
+	// Each read adds one of hedgeTokens, and each hedge takes readsPerHedge.
+	hedgeTokens int
 }
 
 type probeState struct {
@@ -43,7 +42,7 @@ type probeState struct {
 }
 
 func newReplicaHealth(connect func(string) (grpc.ClientConnInterface, error)) *replicaHealth {
-	return &replicaHealth{connect: connect, nodes: map[string]*probeState{}}
+	return &replicaHealth{connect: connect, nodes: map[string]*probeState{}, hedgeTokens: maxHedgeTokens}
 }
 
 // checkNode probes nodeName in the background, unless a probe is in flight or has just ended.
@@ -113,16 +112,16 @@ func (h *replicaHealth) sendProbe(nodeName string) (isUnresponsive bool) {
 func (h *replicaHealth) recordRead() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.hedgeDebt = max(h.hedgeDebt-1, 0)
+	h.hedgeTokens = min(h.hedgeTokens+1, maxHedgeTokens)
 }
 
 // reserveHedge reports whether the budget allows one more hedge of a call to a responsive node.
 func (h *replicaHealth) reserveHedge() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.hedgeDebt > (maxHedgeBurst-1)*readsPerHedge {
+	if h.hedgeTokens < readsPerHedge {
 		return false
 	}
-	h.hedgeDebt += readsPerHedge
+	h.hedgeTokens -= readsPerHedge
 	return true
 }
