@@ -7,6 +7,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
@@ -28,9 +29,9 @@ func (s *Service) UnmarshalRequest(data []byte, request decode.Request, now time
 	return nil
 }
 
-// admitInsert passes an insert through the gate of target. After a nil error, the caller must release size bytes.
-func admitInsert(target *backend.Collection, now time.Time, rows []*veclogv1.Row, size int) error {
-	err := target.InsertGate.Admit(now, size, func(yield func(uint32) bool) {
+// admitInsert passes an insert through the gate of target. After a nil error, the caller must release the ticket.
+func admitInsert(target *backend.Collection, now time.Time, rows []*veclogv1.Row, size int) (admission.Ticket, error) {
+	ticket, err := target.InsertGate.Admit(now, size, func(yield func(uint32) bool) {
 		for _, row := range rows {
 			if !yield(shard.RouteKey(row.GetKey(), target.Schema.ShardCount)) {
 				return
@@ -38,9 +39,9 @@ func admitInsert(target *backend.Collection, now time.Time, rows []*veclogv1.Row
 		}
 	})
 	if err != nil {
-		return apierror.RefuseAllRows(err, len(rows))
+		return ticket, apierror.RefuseAllRows(err, len(rows))
 	}
-	return nil
+	return ticket, nil
 }
 
 // recordRefusals passes the log's refusals to the gate of target. results[i] belongs to writes[i].

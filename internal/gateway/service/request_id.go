@@ -25,7 +25,7 @@ func hashRequestID(requestID string) record.ProducerID {
 func (w *Writer) claimRequestID(ctx context.Context, prepared *preparedWrite, requestID string) error {
 	schema := prepared.target.Schema
 	claim := logclient.Write{Shard: shard.RouteKey(requestID, schema.ShardCount)}
-	claim.WriteHeader = record.NewClaim(hashRequestID(claimPrefix+requestID), prepared.writes[0].PayloadHash, prepared.insertBytes > 0)
+	claim.WriteHeader = record.NewClaim(hashRequestID(claimPrefix+requestID), prepared.writes[0].PayloadHash, !prepared.rows[0].Deleted)
 	failure := w.Log.Append(ctx, schema, []logclient.Write{claim})[0].Err
 	switch {
 	case failure == nil:

@@ -43,12 +43,11 @@ type WriteRequest interface {
 
 // preparedWrite is a validated and admitted request. It holds resources until finishWrite.
 type preparedWrite struct {
-	target    *backend.Collection
-	startTime time.Time
+	target *backend.Collection
 	// hasExpectedID means that a retry cannot reach a successor of target.
 	hasExpectedID bool
-	// insertBytes is the size acquired from the collection's insert gate, or 0 for a delete.
-	insertBytes int
+	// ticket is zero for a delete.
+	ticket admission.Ticket
 	// ownSequence is the sequence of the gateway's producer, or 0 if the request has its own ID.
 	ownSequence uint64
 	rows        []record.Row
@@ -101,11 +100,10 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 	if err := w.Collections.CheckNotFrozen(target); err != nil {
 		return preparedWrite{}, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
-	prepared = preparedWrite{target: target, startTime: now, hasExpectedID: request.GetExpectedId() != ""}
+	prepared = preparedWrite{target: target, hasExpectedID: request.GetExpectedId() != ""}
 	switch typed := request.(type) {
 	case *decode.Insert:
-		prepared.insertBytes = admission.RequestOverheadBytes + request.SizeVT()
-		if err := admitInsert(target, now, typed.Rows, prepared.insertBytes); err != nil {
+		if prepared.ticket, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
 			return preparedWrite{}, err
 		}
 		if prepared.rows, err = buildInsertRows(typed, target.Space); err == nil {
@@ -149,9 +147,7 @@ func (w *Writer) buildWriteHeader(prepared *preparedWrite, requestID string, cli
 }
 
 func (w *Writer) releaseWrite(prepared *preparedWrite, succeeded bool) {
-	if prepared.insertBytes > 0 {
-		prepared.target.InsertGate.Release(prepared.startTime, time.Now(), prepared.insertBytes, succeeded)
-	}
+	prepared.target.InsertGate.Release(prepared.ticket, time.Now(), succeeded)
 	if prepared.ownSequence > 0 {
 		w.producer.FinishWrite(prepared.ownSequence)
 	}

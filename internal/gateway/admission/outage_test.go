@@ -1,4 +1,4 @@
-package shedding
+package admission
 
 import (
 	"math/rand/v2"
@@ -12,7 +12,7 @@ import (
 type outageSimulation struct {
 	*simulation
 	random  *rand.Rand
-	blocked []time.Time
+	blocked []Ticket
 }
 
 func newOutageSimulation() *outageSimulation {
@@ -27,12 +27,12 @@ func (s *outageSimulation) countRefusals(duration time.Duration, offeredCount in
 		for range offeredCount {
 			if s.random.Float64() >= blockedShare {
 				availableCount++
-			} else if s.limiter.Acquire(s.now, requestSize) {
-				s.blocked = append(s.blocked, s.now)
+			} else if ticket, isAdmitted := s.limit.tryAcquire(s.now, requestSize); isAdmitted {
+				s.blocked = append(s.blocked, ticket)
 			}
 		}
-		for ; len(s.blocked) > 0 && s.now.Sub(s.blocked[0]) >= timeout; s.blocked = s.blocked[1:] {
-			s.limiter.Release(s.blocked[0], s.now, requestSize, false)
+		for ; len(s.blocked) > 0 && s.now.Sub(s.blocked[0].startTime) >= timeout; s.blocked = s.blocked[1:] {
+			s.limit.release(s.blocked[0], s.now, false)
 		}
 		refusedCount += s.runPhase(phase{time.Millisecond, 5 * time.Millisecond, availableCount, capacity}).refusedCount
 	}

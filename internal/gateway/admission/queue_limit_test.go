@@ -1,4 +1,4 @@
-package shedding
+package admission
 
 import (
 	"math/rand/v2"
@@ -18,13 +18,16 @@ const (
 
 // simulation is a first-in, first-out server followed by a fixed delay, in steps of 1 ms.
 type simulation struct {
-	limiter Limiter
-	now     time.Time
-	queued  []time.Time
-	served  []servedRequest
+	limit  queueLimit
+	now    time.Time
+	queued []Ticket
+	served []servedRequest
 }
 
-type servedRequest struct{ startTime, endTime time.Time }
+type servedRequest struct {
+	ticket  Ticket
+	endTime time.Time
+}
 
 type phase struct {
 	duration, delay           time.Duration
@@ -39,8 +42,8 @@ type phaseResult struct {
 func (s *simulation) runPhase(p phase) (result phaseResult) {
 	for end := s.now.Add(p.duration); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
 		for range p.offeredCount {
-			if s.limiter.Acquire(s.now, requestSize) {
-				s.queued = append(s.queued, s.now)
+			if ticket, isAdmitted := s.limit.tryAcquire(s.now, requestSize); isAdmitted {
+				s.queued = append(s.queued, ticket)
 			} else {
 				result.refusedCount++
 			}
@@ -49,9 +52,9 @@ func (s *simulation) runPhase(p phase) (result phaseResult) {
 			s.served, s.queued = append(s.served, servedRequest{s.queued[0], s.now.Add(p.delay)}), s.queued[1:]
 		}
 		for ; len(s.served) > 0 && !s.served[0].endTime.After(s.now); s.served = s.served[1:] {
-			s.limiter.Release(s.served[0].startTime, s.now, requestSize, true)
+			s.limit.release(s.served[0].ticket, s.now, true)
 			result.completedCount++
-			result.maxLatency = max(result.maxLatency, s.now.Sub(s.served[0].startTime))
+			result.maxLatency = max(result.maxLatency, s.now.Sub(s.served[0].ticket.startTime))
 		}
 	}
 	return result
@@ -68,11 +71,11 @@ func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 	s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, 3 * capacity, capacity})
 	result := s.runPhase(phase{time.Minute, 5 * time.Millisecond, 3 * capacity, capacity})
 	require.Greater(t, result.completedCount, capacity*59_000)
-	require.Less(t, result.maxLatency, 2*minTargetLatency)
+	require.Less(t, result.maxLatency, maxQueueDelay+20*time.Millisecond)
 
-	s.runPhase(phase{minTargetLatency, 5 * time.Millisecond, capacity / 2, capacity})
+	s.runPhase(phase{50 * time.Millisecond, 5 * time.Millisecond, capacity / 2, capacity})
 	require.Zero(t, s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity / 2, capacity}).refusedCount)
-	require.Nil(t, s.limiter.controller.Load())
+	require.Zero(t, s.limit.limitExpiry)
 }
 
 func TestFailoverCausesNoRefusal(t *testing.T) {
@@ -93,15 +96,16 @@ func TestSurgeIsLimitedBeforeTheQueueIsLong(t *testing.T) {
 
 // A saturated log commits large batches, so windows with few completions alternate with windows that have many.
 func TestSurgeIsLimitedAlthoughCompletionsAreBursty(t *testing.T) {
+	const windowDuration = 50 * time.Millisecond
 	for _, gapWindowCount := range []int{1, 2, 3} {
 		s, elapsed := newSimulation(), time.Duration(0)
 		s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity / 2, capacity})
-		for windowIndex := 0; s.limiter.controller.Load() == nil && elapsed < time.Minute; windowIndex++ {
+		for windowIndex, refusedCount := 0, 0; refusedCount == 0 && elapsed < time.Minute; windowIndex++ {
 			servedCount := 1
 			if windowIndex%(gapWindowCount+1) == gapWindowCount {
 				servedCount = capacity + gapWindowCount*(capacity-1)
 			}
-			s.runPhase(phase{windowDuration, 5 * time.Millisecond, 3 * capacity, servedCount})
+			refusedCount = s.runPhase(phase{windowDuration, 5 * time.Millisecond, 3 * capacity, servedCount}).refusedCount
 			elapsed += windowDuration
 		}
 		assert.LessOrEqual(t, elapsed, 400*time.Millisecond, "gap of %d windows", gapWindowCount)
@@ -124,9 +128,8 @@ func TestGradualSlowdownAtAConstantLoadIsNoSurge(t *testing.T) {
 	}
 }
 
-// The load needs more than the limit of a probe, and less than the full limit.
-func TestRefusalsOfProbesDoNotProlongTheLimit(t *testing.T) {
-	const delay = minTargetLatency * 3 / 4
+func TestRefusalsEndAtALoadNearTheCapacity(t *testing.T) {
+	const delay = 37 * time.Millisecond
 	s := newSimulation()
 	require.Positive(t, s.runPhase(phase{2 * time.Second, delay, 3 * capacity, capacity}).refusedCount)
 	sustainable := phase{3 * time.Second, delay, capacity - 1, capacity}
@@ -181,17 +184,42 @@ func TestGoodputOfASlowLogThatCommitsInBatches(t *testing.T) {
 }
 
 func TestBackoffCoversOnlyBrieflyRefusedShards(t *testing.T) {
-	var backoff ShardBackoff
+	var backoff shardBackoff
 	now := time.Unix(0, 0)
-	backoff.RecordRefusal(now, 1, "lag", 200*time.Millisecond)
-	backoff.RecordRefusal(now, 2, "queue", 50*time.Millisecond)
-	backoff.RecordRefusal(now, 3, "backlog", time.Second)
+	backoff.recordRefusal(now, 1, "lag", 200*time.Millisecond)
+	backoff.recordRefusal(now, 2, "queue", 50*time.Millisecond)
+	backoff.recordRefusal(now, 3, "backlog", time.Second)
 	findMessage := func(elapsed time.Duration, shards ...uint32) string {
-		refusal, _ := backoff.FindRefusal(now.Add(elapsed), slices.Values(shards))
+		refusal, _ := backoff.findRefusal(now.Add(elapsed), slices.Values(shards))
 		return refusal.Message
 	}
 	require.Empty(t, findMessage(0, 0, 3))
 	require.Equal(t, "queue", findMessage(0, 0, 2))
 	require.Equal(t, "lag", findMessage(50*time.Millisecond, 2, 1))
 	require.Empty(t, findMessage(200*time.Millisecond, 2, 1))
+}
+
+func TestRefusalsEndAfterTheBaseLatencyHasRisenGradually(t *testing.T) {
+	s := newSimulation()
+	for delay := 5 * time.Millisecond; delay < time.Second; delay += 5 * time.Millisecond {
+		s.runPhase(phase{100 * time.Millisecond, delay, capacity / 3, capacity})
+	}
+	slow := phase{40 * time.Second, time.Second, capacity / 3, capacity}
+	s.runPhase(slow)
+	require.Zero(t, s.runPhase(slow).refusedCount)
+}
+
+func TestRefusalsEndWithinASecondAfterAnyHistory(t *testing.T) {
+	const delay = 5 * time.Millisecond
+	for seed := range uint64(30) {
+		s, random := newSimulation(), rand.New(rand.NewPCG(seed, 0))
+		for range 6 {
+			s.runPhase(phase{time.Duration(random.IntN(3000)) * time.Millisecond, delay, random.IntN(4 * capacity), random.IntN(2 * capacity)})
+		}
+		for len(s.queued) > int(capacity*maxQueueDelay.Milliseconds()) {
+			s.runPhase(phase{time.Millisecond, delay, capacity / 2, capacity})
+		}
+		s.runPhase(phase{time.Second, delay, capacity / 2, capacity})
+		require.Zero(t, s.runPhase(phase{3 * time.Second, delay, capacity - 1, capacity}).refusedCount, "seed %d", seed)
+	}
 }

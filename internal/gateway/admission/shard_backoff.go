@@ -1,4 +1,4 @@
-package shedding
+package admission
 
 import (
 	"iter"
@@ -10,41 +10,41 @@ import (
 // scarce, so the request's rows for other shards can still be written.
 const maxBackoff = 500 * time.Millisecond
 
-// Refusal is a log leader's refusal of a write to a shard.
-type Refusal struct {
+// shardRefusal is a log leader's refusal of a write to a shard.
+type shardRefusal struct {
 	Shard   uint32
 	Message string
 	Expiry  time.Time
 }
 
-// ShardBackoff remembers the refusals of one collection's shards until their retry delays end.
+// shardBackoff remembers the refusals of one collection's shards until their retry delays end.
 // The zero value is ready. Its methods may be called concurrently.
-type ShardBackoff struct {
+type shardBackoff struct {
 	mutex    sync.RWMutex
-	refusals map[uint32]Refusal
+	refusals map[uint32]shardRefusal
 	// lastExpiry is the latest Expiry in refusals.
 	lastExpiry time.Time
 }
 
-// RecordRefusal notes that the leader of shard asked for retryDelay.
-func (b *ShardBackoff) RecordRefusal(now time.Time, shard uint32, message string, retryDelay time.Duration) {
+// recordRefusal notes that the leader of shard asked for retryDelay.
+func (b *shardBackoff) recordRefusal(now time.Time, shard uint32, message string, retryDelay time.Duration) {
 	if retryDelay > maxBackoff {
 		return
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if !now.Before(b.lastExpiry) {
-		b.refusals = map[uint32]Refusal{}
+		b.refusals = map[uint32]shardRefusal{}
 	}
 	expiry := now.Add(retryDelay)
-	b.refusals[shard] = Refusal{shard, message, expiry}
+	b.refusals[shard] = shardRefusal{shard, message, expiry}
 	if expiry.After(b.lastExpiry) {
 		b.lastExpiry = expiry
 	}
 }
 
-// FindRefusal returns an unexpired refusal of one of shards. It iterates only if some shard has one.
-func (b *ShardBackoff) FindRefusal(now time.Time, shards iter.Seq[uint32]) (Refusal, bool) {
+// findRefusal returns an unexpired refusal of one of shards. It iterates only if some shard has one.
+func (b *shardBackoff) findRefusal(now time.Time, shards iter.Seq[uint32]) (shardRefusal, bool) {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
 	if now.Before(b.lastExpiry) {
@@ -54,5 +54,5 @@ func (b *ShardBackoff) FindRefusal(now time.Time, shards iter.Seq[uint32]) (Refu
 			}
 		}
 	}
-	return Refusal{}, false
+	return shardRefusal{}, false
 }
