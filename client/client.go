@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/clock"
@@ -53,15 +51,16 @@ type Config struct {
 
 // Client is safe for concurrent use. Create one per process and share it.
 type Client struct {
-	timeout      time.Duration
-	balancer     *balancer
-	producer     *producer.Producer
-	session      session
-	resendWindow *semaphore.Weighted
-	readClocks   func() clock.Instant
+	timeout    time.Duration
+	balancer   *balancer
+	producer   *producer.Producer
+	session    session
+	readClocks func() clock.Instant
 	// collectionIDs maps the name of each collection that the Client writes to its last known ID.
 	collectionIDs sync.Map
 	vectorTypes   vectorTypeCache
+	// insertWindows maps the name of each collection that the Client inserts into to its *insertWindow.
+	insertWindows sync.Map
 	// producerTargets maps the ID of each collection that producer has written to its name.
 	producerTargets sync.Map
 }
@@ -83,7 +82,7 @@ func New(config Config) (*Client, error) {
 	}
 	return &Client{
 		timeout: cmp.Or(config.Timeout, DefaultTimeout), balancer: balancer, producer: producer.New(),
-		resendWindow: semaphore.NewWeighted(resendWindowSize), readClocks: clock.Now,
+		readClocks: clock.Now,
 	}, nil
 }
 

@@ -19,16 +19,14 @@ const (
 	// minAttemptDuration is the least time before the deadline in which a retry starts. An attempt that
 	// is cut off would replace a definite refusal with an unknown outcome.
 	minAttemptDuration = 50 * time.Millisecond
-	// resendWindowSize limits the bytes of the refused inserts that are being retried; others wait in the client.
-	// Without it, resending a backlog takes the bandwidth that would drain it (journal/separate-machine-faults.md).
-	resendWindowSize = 16 << 20
 )
 
 // call describes one API call to the retry loop.
 type call struct {
 	retriesDisabled bool
-	// getResendSize, if set, returns the bytes that the call takes of the resend window.
-	getResendSize func() int
+	// slot and rowCount are set for an insert.
+	slot     *windowSlot
+	rowCount int
 	// send makes one attempt.
 	send func(context.Context, veclogv1.VeclogClient) error
 	// handleFailure, if set, receives the error of each attempt and reports whether the call has nevertheless succeeded.
@@ -41,19 +39,21 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	failedAddress := ""
-	var windowBytes int64
-	defer func() {
-		if windowBytes > 0 {
-			c.resendWindow.Release(windowBytes)
-		}
-	}()
+	defer call.slot.release()
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		if call.slot.release(); !call.slot.acquire(ctx, !call.retriesDisabled) {
+			failure := newWindowError(ctx, call.rowCount)
+			call.handleFailure(failure)
+			return failure
+		}
 		e := c.balancer.pickEndpoint(failedAddress)
 		err := e.runAttempt(ctx, func(ctx context.Context) error { return call.send(ctx, e.stub) })
 		if err == nil {
+			call.slot.recordOutcome(nil)
 			return nil
 		}
 		failure := convertError(err)
+		call.slot.recordOutcome(failure)
 		if call.handleFailure != nil && call.handleFailure(failure) {
 			return nil
 		}
@@ -61,11 +61,7 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 		if !failure.Retryable || call.retriesDisabled || time.Until(deadline) < delay+minAttemptDuration {
 			return failure
 		}
-		err = wait.Sleep(ctx, delay)
-		if err == nil && windowBytes == 0 && call.getResendSize != nil && isThroughputRefusal(failure) {
-			windowBytes, err = c.acquireResendWindow(ctx, call.getResendSize(), deadline.Add(-minAttemptDuration))
-		}
-		if err != nil {
+		if wait.Sleep(ctx, delay) != nil {
 			if contextFailure := convertError(status.FromContextError(ctx.Err()).Err()); contextFailure.Code == codes.Canceled {
 				return contextFailure
 			}
@@ -73,22 +69,6 @@ func (c *Client) runCall(ctx context.Context, call call) *Error {
 		}
 		failedAddress = e.address
 	}
-}
-
-// isThroughputRefusal excludes the long delays of a full backlog or disk, which may concern only one shard.
-func isThroughputRefusal(failure *Error) bool {
-	return failure.Code == codes.ResourceExhausted && failure.RetryDelay <= maxBackoff
-}
-
-// acquireResendWindow returns the number of bytes that the caller must release.
-func (c *Client) acquireResendWindow(ctx context.Context, size int, deadline time.Time) (int64, error) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	windowBytes := int64(min(size, resendWindowSize))
-	if err := c.resendWindow.Acquire(ctx, windowBytes); err != nil {
-		return 0, err
-	}
-	return windowBytes, nil
 }
 
 // getRetryDelay adds up to 50% of jitter, so that clients that were refused together do not retry together.

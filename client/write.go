@@ -28,7 +28,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 	if failure != nil {
 		return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(failure)
 	}
-	return c.runWrite(ctx, collection, len(rows), request.SizeVT, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+	return c.runWrite(ctx, collection, len(rows), c.newWindowSlot(collection, request.SizeVT()), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		encoder.packVectors(request, rows, c.vectorTypes.getType(collection, attempt.collectionID))
 		request.ExpectedId, request.RequestId, request.Producer = attempt.collectionID, attempt.requestID, attempt.producer
 		return attempt.stub.Insert(ctx, request, attempt.callOption)
@@ -62,7 +62,7 @@ type writeAttempt struct {
 	callOption   grpc.CallOption
 }
 
-func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, getResendSize func() int, optionList []WriteOption,
+func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, slot *windowSlot, optionList []WriteOption,
 	send func(context.Context, writeAttempt) (*veclogv1.WriteResponse, error),
 ) (WriteResult, error) {
 	var options writeOptions
@@ -89,13 +89,13 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 	var collectionID string
 	attempts := call{
 		retriesDisabled: options.retriesDisabled,
-		getResendSize:   getResendSize,
+		slot:            slot,
+		rowCount:        rowCount,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
 			if producer != nil {
 				producer.LowestPendingSequence = c.producer.GetLowestPendingSequence()
 				producer.RetryAgeMs = uint32(min(c.readClocks().Sub(startTime), limits.MaxRetryAge).Milliseconds())
 			}
-			gateway = peer.Peer{}
 			response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, grpc.Peer(&gateway)})
 			return err
 		},
@@ -104,6 +104,7 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 			if gateway.Addr != nil {
 				outcome.addFailure(failure)
 			}
+			gateway = peer.Peer{}
 			c.session.addPosition(collection, failure.Position)
 			return outcome.isComplete()
 		},

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -126,40 +125,4 @@ func TestAttributeEncoding(t *testing.T) {
 		_, failure := new(insertEncoder).encodeRequest("photos", []Row{{}, {Attributes: map[string]any{"id": value}}})
 		require.ErrorContains(t, failure, `rows[1].attributes["id"]: integer`)
 	}
-}
-
-func TestRefusedInsertsAreResentWithinTheWindow(t *testing.T) {
-	const insertCount, windowInsertCount = 12, 3
-	rows := []Row{{Key: "a", Vector: make([]float32, resendWindowSize/4/(windowInsertCount+1))}}
-	var mutex sync.Mutex
-	attemptCounts := map[uint64]int{}
-	var retryingCount, maxRetryingCount int
-	c := connectToFakeGateway(t, func(_ context.Context, request any) (any, error) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		sequence := request.(*veclogv1.InsertRequest).Producer.Sequence
-		switch attemptCounts[sequence]++; attemptCounts[sequence] {
-		case 2:
-			retryingCount++
-			maxRetryingCount = max(maxRetryingCount, retryingCount)
-		case 3:
-			retryingCount--
-			return &veclogv1.WriteResponse{}, nil
-		}
-		return nil, newRetryableError(codes.ResourceExhausted, 100*time.Millisecond, &veclogv1.ErrorDetail{RefusedRows: []uint32{0}})
-	})
-	results := make(chan error)
-	for range insertCount {
-		go func() {
-			_, err := c.Insert(t.Context(), "photos", rows)
-			results <- err
-		}()
-	}
-	for range insertCount {
-		require.NoError(t, <-results)
-	}
-	mutex.Lock()
-	defer mutex.Unlock()
-	require.LessOrEqual(t, maxRetryingCount, windowInsertCount)
-	require.True(t, c.resendWindow.TryAcquire(resendWindowSize), "the window is not empty")
 }

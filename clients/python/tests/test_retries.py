@@ -1,7 +1,7 @@
 """Retries against a gateway that fails on demand."""
 
-import collections
 import contextlib
+import itertools
 import socket
 import time
 import types
@@ -105,22 +105,27 @@ def test_write_moves_to_successor_only_if_nothing_was_written(
         assert client.delete("photos", KEYS) == POSITION
 
 
-def test_refused_inserts_are_resent_within_the_window() -> None:
-    insert_count, window_insert_count = 12, 5
-    vectors = np.zeros((1, 3 << 18), np.float32)
-    attempt_counts: collections.Counter[int] = collections.Counter()
-    retrying_counts = []
+def test_refused_inserts_all_succeed() -> None:
+    insert_count = 12
+    vectors = np.zeros((1, 1 << 18), np.float32)
+    attempt_numbers = itertools.count()
 
-    def handle_insert(request: bytes, context: grpc.ServicerContext) -> bytes:
-        sequence = api.InsertRequest.FromString(request).producer.sequence
-        attempt_counts[sequence] += 1
-        retrying_counts.append(list(attempt_counts.values()).count(2))
-        refusal = Failure(ALL_REFUSED.code, api.ErrorDetail(retryable=True), timedelta(milliseconds=200))
-        return SUCCESS if attempt_counts[sequence] == 3 else set_failure(context, refusal)
+    def handle_insert(_: bytes, context: grpc.ServicerContext) -> bytes:
+        refusal = Failure(ALL_REFUSED.code, api.ErrorDetail(retryable=True), timedelta(milliseconds=1))
+        return set_failure(context, refusal) if next(attempt_numbers) < insert_count // 2 else SUCCESS
 
     with connect_to_gateway(Insert=handle_insert) as client, ThreadPoolExecutor(insert_count) as executor:
-        list(executor.map(lambda _: client.insert("photos", ["a"], vectors), range(insert_count)))
-    assert max(retrying_counts) <= window_insert_count
+        positions = list(executor.map(lambda _: client.insert("photos", ["a"], vectors), range(insert_count)))
+    assert positions == [POSITION] * insert_count
+
+
+def test_insert_is_refused_unsent_while_the_window_is_full(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("veclog._insert_window._MAX_LIMIT_BYTES", 0)
+    clock_readings = itertools.count(time.monotonic(), 3600)
+    monkeypatch.setattr("veclog._insert_window.time", types.SimpleNamespace(monotonic=lambda: next(clock_readings)))
+    with connect_to_gateway() as client, pytest.raises(veclog.OverloadedError, match="window is full") as raised:
+        client.insert("photos", ["a"], np.zeros((1, 2), np.float32))
+    assert (raised.value.refused_rows, raised.value.unknown_rows) == ([0], [])
 
 
 def test_retry_age_includes_suspension(monkeypatch: pytest.MonkeyPatch) -> None:

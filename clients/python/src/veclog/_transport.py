@@ -11,8 +11,9 @@ from typing import TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import OverloadedError, UnavailableError, VeclogError, convert_error
+from ._errors import UnavailableError, VeclogError, convert_error
 from ._fork import grpc_runtime
+from ._insert_window import WindowFullError
 from ._scheduler import Result, Scheduler
 from ._vectors import ACCEPT_16_BIT_VECTORS
 
@@ -49,11 +50,6 @@ _DEADLINE_GRACE_SECONDS = 0.5
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
-
-
-def is_throughput_refusal(error: VeclogError) -> bool:
-    """Exclude the long delays of a full backlog or disk, which may concern only one shard."""
-    return isinstance(error, OverloadedError) and error.retry_delay <= _MAX_BACKOFF_SECONDS
 
 
 class _Gateway:
@@ -154,29 +150,21 @@ class Transport:
                 gateway.channel.close()
             self._release_runtime()
 
-    async def run_with_retries(
-        self,
-        run_attempt: Callable[[], Awaitable[Result]],
-        deadline: float,
-        wait_for_retry: Callable[[VeclogError, float], Awaitable[bool]] | None = None,
-    ) -> Result:
-        """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is near.
-
-        wait_for_retry receives the error and a timeout in seconds before each retry, and returns whether to make it.
-        """
+    async def run_with_retries(self, run_attempt: Callable[[], Awaitable[Result]], deadline: float) -> Result:
+        """Call run_attempt until it succeeds, its error is not retryable, or the monotonic deadline is near."""
         backoff = _INITIAL_BACKOFF_SECONDS
         while True:
             try:
                 return await run_attempt()
             except VeclogError as error:
                 delay = max(backoff, error.retry_delay) * _jitter.uniform(1, 1.5)
-                if not error.retryable or time.monotonic() + delay + _MIN_ATTEMPT_SECONDS > deadline:
-                    raise
-                await self.scheduler.sleep(delay)
-                if wait_for_retry and not await wait_for_retry(
-                    error, deadline - _MIN_ATTEMPT_SECONDS - time.monotonic()
+                if (
+                    not error.retryable
+                    or isinstance(error, WindowFullError)
+                    or time.monotonic() + delay + _MIN_ATTEMPT_SECONDS > deadline
                 ):
                     raise
+                await self.scheduler.sleep(delay)
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
 
     async def call_method(

@@ -15,10 +15,10 @@ import numpy as np
 from . import veclog_pb2 as api
 from ._conversion import decode_collection
 from ._errors import AccessDeniedError, InvalidArgumentError, NotFoundError, OverloadedError, VeclogError
-from ._resend_window import ResendWindow
+from ._insert_window import InsertWindow
 from ._session import Session
 from ._token import Token, decode_token, encode_token
-from ._transport import EncodedFields, Transport, is_throughput_refusal
+from ._transport import EncodedFields, Transport
 from ._types import Collection, VectorType
 
 WriteRequest = api.InsertRequest | api.DeleteRequest
@@ -117,7 +117,7 @@ class Writer:
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
         self._producer = _Producer()
-        self._resend_window = ResendWindow(transport.scheduler)
+        self._insert_windows: dict[str, InsertWindow] = {}
         self._ids_by_name: dict[str, str] = {}
         self._schemas_by_name: dict[str, Collection] = {}
         # The collections whose retry tables may hold the producer.
@@ -256,15 +256,25 @@ class Writer:
             else:
                 outcome.add_success(rows, response.position)
 
-        async def wait_for_window(error: VeclogError, timeout: float) -> bool:
-            if method != "Insert" or not is_throughput_refusal(error):
-                return True
-            return await acquire_window(
-                request.ByteSize() + sum(memoryview(part).nbytes for part in encoded_fields), timeout
-            )
+        with self._producer.reserve_sequence() as sequence:
+            if method != "Insert":
+                return await self._transport.run_with_retries(run_attempt, deadline)
+            window = self._insert_windows.setdefault(request.collection, InsertWindow(self._transport.scheduler))
+            byte_count = request.ByteSize() + sum(memoryview(part).nbytes for part in encoded_fields)
+            with contextlib.ExitStack() as held_slot:
 
-        with self._producer.reserve_sequence() as sequence, self._resend_window.open_reservation() as acquire_window:
-            await self._transport.run_with_retries(run_attempt, deadline, wait_for_window)
+                async def run_windowed_attempt() -> None:
+                    held_slot.close()
+                    slot = await window.acquire_slot(byte_count, deadline)
+                    held_slot.callback(window.release_slot, slot)
+                    try:
+                        await run_attempt()
+                    except VeclogError as error:
+                        window.record_outcome(slot, error)
+                        raise
+                    window.record_outcome(slot, None)
+
+                await self._transport.run_with_retries(run_windowed_attempt, deadline)
 
 
 def _shift_row_index(message: str, offset: int) -> str:
