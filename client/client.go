@@ -56,7 +56,7 @@ type Client struct {
 	producer   *producer.Producer
 	session    session
 	readClocks func() clock.Instant
-	// collectionIDs maps the name of each collection that the Client writes to its last known ID.
+	// collectionIDs maps the name of each collection that the Client writes to its last resolvedName.
 	collectionIDs sync.Map
 	vectorTypes   vectorTypeCache
 	// insertWindows maps the name of each collection that the Client inserts into to its *insertWindow.

@@ -129,7 +129,7 @@ func (c *Client) DropCollectionWithID(ctx context.Context, name, expectedID stri
 		return failure
 	}
 	c.session.removeCollection(name, expectedID)
-	c.collectionIDs.CompareAndDelete(name, expectedID)
+	c.collectionIDs.CompareAndDelete(name, resolvedName{collectionID: expectedID})
 	return nil
 }
 

@@ -2,11 +2,19 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 )
+
+type resolvedName struct {
+	collectionID string
+	// expiry is zero unless the name is an alias, whose earlier target would keep accepting writes.
+	expiry time.Time
+}
 
 // runWithCollectionID calls write with the ID of the named collection. Every attempt carries that ID, so one that is
 // delayed or retried cannot reach a successor of the collection. If the ID is outdated, the write moves to the
@@ -21,7 +29,7 @@ func (c *Client) runWithCollectionID(ctx context.Context, name string, options *
 		if writeFailure == nil || writeFailure.Code != codes.NotFound {
 			return writeFailure
 		}
-		c.collectionIDs.CompareAndDelete(name, collectionID)
+		c.collectionIDs.Delete(name)
 		c.producerTargets.Delete(collectionID)
 		if outcome.mayHaveWritten() {
 			return writeFailure
@@ -36,18 +44,24 @@ func (c *Client) runWithCollectionID(ctx context.Context, name string, options *
 
 // getCollectionID does not wait for the meta nodes, because writes must continue without them.
 func (c *Client) getCollectionID(ctx context.Context, name string, options *writeOptions) (string, *Error) {
-	if collectionID, isCached := c.collectionIDs.Load(name); isCached {
-		return collectionID.(string), nil
+	if cached, isCached := c.collectionIDs.Load(name); isCached {
+		if resolved := cached.(resolvedName); resolved.expiry.IsZero() || time.Now().Before(resolved.expiry) {
+			return resolved.collectionID, nil
+		}
 	}
 	return c.fetchCollectionID(ctx, name, true, options)
 }
 
 func (c *Client) fetchCollectionID(ctx context.Context, name string, allowStale bool, options *writeOptions) (collectionID string, failure *Error) {
+	var resolved resolvedName
 	failure = c.runCall(ctx, call{
 		retriesDisabled: options.retriesDisabled,
 		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
+			sendTime := time.Now()
 			response, err := stub.DescribeCollection(ctx, &veclogv1.DescribeCollectionRequest{Name: name, AllowStale: allowStale})
-			collectionID = response.GetId()
+			if resolved = (resolvedName{collectionID: response.GetId()}); response.GetName() != name {
+				resolved.expiry = sendTime.Add(limits.AliasCacheDuration)
+			}
 			c.vectorTypes.recordCollection(response)
 			return err
 		},
@@ -57,7 +71,7 @@ func (c *Client) fetchCollectionID(ctx context.Context, name string, allowStale 
 		},
 	})
 	if failure == nil {
-		c.collectionIDs.Store(name, collectionID)
+		c.collectionIDs.Store(name, resolved)
 	}
-	return collectionID, failure
+	return resolved.collectionID, failure
 }

@@ -30,6 +30,7 @@ type readOptions struct {
 	sessionDisabled bool
 	positions       []string
 	consistency     string
+	expectedID      string
 }
 
 type writeOptionFunc func(*writeOptions)
@@ -54,11 +55,15 @@ func WithRequestID(requestID string) WriteOption {
 	return writeOptionFunc(func(options *writeOptions) { options.requestID = requestID })
 }
 
-// WithExpectedID makes the write fail with ErrNotFound unless the collection has collectionID. A single call never
+type expectedID string
+
+func (id expectedID) applyToWrite(options *writeOptions) { options.expectedID = string(id) }
+func (id expectedID) applyToRead(options *readOptions)   { options.expectedID = string(id) }
+
+// WithExpectedID makes the call fail with ErrNotFound unless the collection has collectionID. A single call never
 // writes to two collections; this option extends that to several calls, such as the resends of a request ID.
-func WithExpectedID(collectionID string) WriteOption {
-	return writeOptionFunc(func(options *writeOptions) { options.expectedID = collectionID })
-}
+// Through an alias it selects that target, also after a switch.
+func WithExpectedID(collectionID string) CallOption { return expectedID(collectionID) }
 
 // WithFailureObserver calls observe with the error of each failed attempt, including those that a
 // retry hides. observe must not change or keep the error.

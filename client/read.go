@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
@@ -95,7 +97,7 @@ func (c *Client) Count(ctx context.Context, collection string, options ...ReadOp
 }
 
 // runRead calls method with the session's positions and adds the response's position to the session.
-func runRead[Request any, Response interface{ GetPosition() string }](ctx context.Context, c *Client, collection string, optionList []ReadOption,
+func runRead[Request proto.Message, Response interface{ GetPosition() string }](ctx context.Context, c *Client, collection string, optionList []ReadOption,
 	method unaryMethod[Request, Response], buildRequest func(positions []string, consistency string) Request,
 ) (Response, error) {
 	var options readOptions
@@ -110,6 +112,10 @@ func runRead[Request any, Response interface{ GetPosition() string }](ctx contex
 			collectionIDs, positions = c.session.getPositions(collection)
 		}
 		request := buildRequest(append(positions, options.positions...), options.consistency)
+		if options.expectedID != "" {
+			message := request.ProtoReflect()
+			message.Set(message.Descriptor().Fields().ByName("expected_id"), protoreflect.ValueOfString(options.expectedID))
+		}
 		var response Response
 		failure := c.runCall(ctx, call{retriesDisabled: options.retriesDisabled, send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
 			response, err = method(stub, ctx, request)
@@ -117,7 +123,13 @@ func runRead[Request any, Response interface{ GetPosition() string }](ctx contex
 		}})
 		if failure == nil {
 			c.session.addPosition(collection, response.GetPosition())
-			return response, nil
+			if options.sessionDisabled || !c.session.hasUnsentPositions(collection, collectionIDs) {
+				return response, nil
+			}
+			if stream, isStream := any(response).(*exportStream); isStream {
+				stream.cancel()
+			}
+			continue
 		}
 		if failure.Code != codes.InvalidArgument || len(collectionIDs) == 0 {
 			return response, failure

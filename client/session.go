@@ -16,6 +16,7 @@ const maxIDsPerName = 4
 //
 // A name maps to several collection IDs after it is dropped and created again. Responses can arrive
 // out of order, so the session cannot tell which is current: it keeps all until a read finds out.
+// A collection and its aliases share one collectionPositions.
 type session struct {
 	// Positions of known shards advance under the read lock, so concurrent writes do not wait for one another.
 	mutex           sync.RWMutex
@@ -23,8 +24,9 @@ type session struct {
 }
 
 type collectionPositions struct {
-	id          uint64
-	formattedID string
+	id              uint64
+	formattedID     string
+	hasSeveralNames bool
 	// positions is indexed by shard. Under the read lock, its elements are accessed atomically.
 	positions []uint64
 	// encoded is the token of positions, unless isChanged is set.
@@ -88,6 +90,11 @@ func (s *session) findOrAddCollection(name string, id uint64) *collectionPositio
 		s.positionsByName = map[string][]*collectionPositions{}
 	}
 	collection := &collectionPositions{id: id, formattedID: shard.FormatCollectionID(id)}
+	for _, others := range s.positionsByName {
+		if index := slices.IndexFunc(others, func(other *collectionPositions) bool { return other.id == id }); index >= 0 {
+			collection, others[index].hasSeveralNames = others[index], true
+		}
+	}
 	s.positionsByName[name] = append(collections, collection)
 	return collection
 }
@@ -103,6 +110,16 @@ func (s *session) getPositions(name string) (collectionIDs, positions []string) 
 		collectionIDs, positions = append(collectionIDs, collection.formattedID), append(positions, collection.encoded)
 	}
 	return collectionIDs, positions
+}
+
+// hasUnsentPositions reports whether a read through name that sent the tokens of sentIDs has lacked positions that
+// the session holds under another name. That shows only once its response has revealed the target of an alias.
+func (s *session) hasUnsentPositions(name string, sentIDs []string) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.ContainsFunc(s.positionsByName[name], func(collection *collectionPositions) bool {
+		return collection.hasSeveralNames && !slices.Contains(sentIDs, collection.formattedID)
+	})
 }
 
 func (s *session) removeCollection(name, collectionID string) {

@@ -84,6 +84,7 @@ func TestSecureClusterEnforcesPermissions(t *testing.T) {
 	t.Run("admin addresses", c.testAdminPermissions)
 	t.Run("internal addresses", c.testInternalAddresses)
 	t.Run("relay", c.testRelay)
+	t.Run("scoped keys", c.testScopedKeys)
 	t.Run("revocation", c.testRevocation)
 }
 

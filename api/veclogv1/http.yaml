@@ -9,6 +9,9 @@ http:
     - selector: veclog.v1.Veclog.DropCollection
       delete: "/v1/collections/{name}"
       additional_bindings: [{post: "/v1/collections/{name}/drop", body: "*"}]
+    - {selector: veclog.v1.Veclog.SetAlias, put: "/v1/aliases/{alias}", body: "*"}
+    - {selector: veclog.v1.Veclog.ListAliases, get: /v1/aliases}
+    - {selector: veclog.v1.Veclog.DeleteAlias, delete: "/v1/aliases/{alias}"}
     - {selector: veclog.v1.Veclog.Insert, post: "/v1/collections/{collection}/insert", body: "*"}
     - {selector: veclog.v1.Veclog.Delete, post: "/v1/collections/{collection}/delete", body: "*"}
     - {selector: veclog.v1.Veclog.CloseProducer, post: "/v1/collections/{collection}/close-producer", body: "*"}

@@ -927,6 +927,279 @@ func (x *DescribeIndexRequest) GetCollection() string {
 	return ""
 }
 
+// A second name of a collection, which every call but a drop accepts.
+type Alias struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         string                 `protobuf:"bytes,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	Collection    string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	CollectionId  string                 `protobuf:"bytes,3,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Alias) Reset() {
+	*x = Alias{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alias) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alias) ProtoMessage() {}
+
+func (x *Alias) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alias.ProtoReflect.Descriptor instead.
+func (*Alias) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Alias) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
+}
+
+func (x *Alias) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *Alias) GetCollectionId() string {
+	if x != nil {
+		return x.CollectionId
+	}
+	return ""
+}
+
+type SetAliasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         string                 `protobuf:"bytes,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	Collection    string                 `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAliasRequest) Reset() {
+	*x = SetAliasRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAliasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAliasRequest) ProtoMessage() {}
+
+func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
+func (*SetAliasRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SetAliasRequest) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
+}
+
+func (x *SetAliasRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+type ListAliasesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAliasesRequest) Reset() {
+	*x = ListAliasesRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAliasesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAliasesRequest) ProtoMessage() {}
+
+func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAliasesRequest.ProtoReflect.Descriptor instead.
+func (*ListAliasesRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+}
+
+type ListAliasesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []*Alias               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAliasesResponse) Reset() {
+	*x = ListAliasesResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAliasesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAliasesResponse) ProtoMessage() {}
+
+func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAliasesResponse.ProtoReflect.Descriptor instead.
+func (*ListAliasesResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListAliasesResponse) GetAliases() []*Alias {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+type DeleteAliasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alias         string                 `protobuf:"bytes,1,opt,name=alias,proto3" json:"alias,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteAliasRequest) Reset() {
+	*x = DeleteAliasRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteAliasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteAliasRequest) ProtoMessage() {}
+
+func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteAliasRequest.ProtoReflect.Descriptor instead.
+func (*DeleteAliasRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DeleteAliasRequest) GetAlias() string {
+	if x != nil {
+		return x.Alias
+	}
+	return ""
+}
+
+type DeleteAliasResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteAliasResponse) Reset() {
+	*x = DeleteAliasResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteAliasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteAliasResponse) ProtoMessage() {}
+
+func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteAliasResponse.ProtoReflect.Descriptor instead.
+func (*DeleteAliasResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
+}
+
 type DropIndexRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -938,7 +1211,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1223,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[16]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1236,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{16}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DropIndexRequest) GetCollection() string {
@@ -988,7 +1261,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1273,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[17]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1286,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{17}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
 }
 
 type Row struct {
@@ -1037,7 +1310,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1322,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[18]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1335,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{18}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Row) GetKey() string {
@@ -1124,7 +1397,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1409,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[19]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1422,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{19}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Producer) GetId() []byte {
@@ -1193,7 +1466,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1478,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[20]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1491,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{20}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -1250,7 +1523,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1535,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[21]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1548,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{21}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
 }
 
 type InsertRequest struct {
@@ -1298,7 +1571,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1583,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[22]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1596,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{22}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -1391,7 +1664,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1676,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[23]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1689,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{23}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -1464,7 +1737,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1749,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[24]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1762,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{24}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -1518,7 +1791,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1803,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[25]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1816,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{25}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -1570,7 +1843,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1855,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[26]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1868,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{26}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -1620,7 +1893,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1905,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[27]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1918,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{27}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -1688,7 +1961,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1973,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[28]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1986,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{28}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -1745,7 +2018,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +2030,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +2043,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -1827,14 +2100,16 @@ type SearchRequest struct {
 	// Bypasses the collection's index.
 	Exact bool `protobuf:"varint,9,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Above 0 and at most 1; default: the index's. It has no effect on an exact search.
-	TargetRecall  *float64 `protobuf:"fixed64,10,opt,name=target_recall,json=targetRecall,proto3,oneof" json:"target_recall,omitempty"`
+	TargetRecall *float64 `protobuf:"fixed64,10,opt,name=target_recall,json=targetRecall,proto3,oneof" json:"target_recall,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
+	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2121,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2134,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -1932,6 +2207,13 @@ func (x *SearchRequest) GetTargetRecall() float64 {
 	return 0
 }
 
+func (x *SearchRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
 type Hit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1945,7 +2227,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2239,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2252,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Hit) GetKey() string {
@@ -2014,7 +2296,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2308,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2321,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -2064,18 +2346,20 @@ func (x *SearchResponse) GetExact() bool {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	Keys          []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Positions     []string               `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
-	Consistency   string                 `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Collection  string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Keys        []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Positions   []string               `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	Consistency string                 `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
+	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2371,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2384,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -2131,6 +2415,13 @@ func (x *GetRequest) GetConsistency() string {
 	return ""
 }
 
+func (x *GetRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rows that exist, in request order, each once.
@@ -2142,7 +2433,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2445,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2458,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -2185,17 +2476,19 @@ func (x *GetResponse) GetPosition() string {
 }
 
 type CountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	Positions     []string               `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
-	Consistency   string                 `protobuf:"bytes,3,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Collection  string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Positions   []string               `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
+	Consistency string                 `protobuf:"bytes,3,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
+	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2500,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2513,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -2244,6 +2537,13 @@ func (x *CountRequest) GetConsistency() string {
 	return ""
 }
 
+func (x *CountRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
 type CountResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RowCount      uint64                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
@@ -2254,7 +2554,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2566,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2579,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -2297,18 +2597,20 @@ func (x *CountResponse) GetPosition() string {
 }
 
 type ExportShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collection    string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Positions     []string               `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
-	Consistency   string                 `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Collection  string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Shard       uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Positions   []string               `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	Consistency string                 `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// As in SearchRequest.
+	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2622,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2635,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -2364,6 +2666,13 @@ func (x *ExportShardRequest) GetConsistency() string {
 	return ""
 }
 
+func (x *ExportShardRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
 type ExportShardResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set only in the first message, which has no rows: the position token of the view.
@@ -2375,7 +2684,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2696,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2709,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -2426,7 +2735,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2747,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2760,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -2470,7 +2779,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2791,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2804,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -2514,7 +2823,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2835,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2848,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -2566,7 +2875,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2887,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2900,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -2652,7 +2961,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2973,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2986,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -2697,7 +3006,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +3018,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +3031,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -2749,7 +3058,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +3070,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +3083,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -2812,7 +3121,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3133,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3146,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -2897,7 +3206,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3218,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3231,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 type GetStatusResponse struct {
@@ -2942,7 +3251,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3263,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3276,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -3027,7 +3336,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3348,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3361,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -3109,7 +3418,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3430,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3443,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3234,7 +3543,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3555,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3568,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -3301,7 +3610,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3622,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3635,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -3353,7 +3662,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3674,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3687,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -3419,7 +3728,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3740,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3753,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3541,7 +3850,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3862,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3875,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -3679,7 +3988,24 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x14DescribeIndexRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
-	"collection\"S\n" +
+	"collection\"b\n" +
+	"\x05Alias\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x02 \x01(\tR\n" +
+	"collection\x12#\n" +
+	"\rcollection_id\x18\x03 \x01(\tR\fcollectionId\"G\n" +
+	"\x0fSetAliasRequest\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x02 \x01(\tR\n" +
+	"collection\"\x14\n" +
+	"\x12ListAliasesRequest\"A\n" +
+	"\x13ListAliasesResponse\x12*\n" +
+	"\aaliases\x18\x01 \x03(\v2\x10.veclog.v1.AliasR\aaliases\"*\n" +
+	"\x12DeleteAliasRequest\x12\x14\n" +
+	"\x05alias\x18\x01 \x01(\tR\x05alias\"\x15\n" +
+	"\x13DeleteAliasResponse\"S\n" +
 	"\x10DropIndexRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -3756,7 +4082,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bresponse\x18\x02 \x01(\v2\x18.veclog.v1.WriteResponseR\bresponse\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12,\n" +
 	"\x05error\x18\x04 \x01(\v2\x16.veclog.v1.ErrorDetailR\x05error\x12$\n" +
-	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\xe0\x02\n" +
+	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\x81\x03\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -3770,7 +4096,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vconsistency\x18\b \x01(\tR\vconsistency\x12\x14\n" +
 	"\x05exact\x18\t \x01(\bR\x05exact\x12(\n" +
 	"\rtarget_recall\x18\n" +
-	" \x01(\x01H\x02R\ftargetRecall\x88\x01\x01B\b\n" +
+	" \x01(\x01H\x02R\ftargetRecall\x88\x01\x01\x12\x1f\n" +
+	"\vexpected_id\x18\x0f \x01(\tR\n" +
+	"expectedIdB\b\n" +
 	"\x06_top_kB\x0f\n" +
 	"\r_max_distanceB\x10\n" +
 	"\x0e_target_recall\"\xac\x01\n" +
@@ -3784,7 +4112,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\x04hits\x18\x01 \x03(\v2\x0e.veclog.v1.HitR\x04hits\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x14\n" +
-	"\x05exact\x18\x03 \x01(\bR\x05exact\"\x80\x01\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\"\xa1\x01\n" +
 	"\n" +
 	"GetRequest\x12\x1e\n" +
 	"\n" +
@@ -3792,26 +4120,32 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"collection\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1c\n" +
 	"\tpositions\x18\x03 \x03(\tR\tpositions\x12 \n" +
-	"\vconsistency\x18\x04 \x01(\tR\vconsistency\"M\n" +
+	"\vconsistency\x18\x04 \x01(\tR\vconsistency\x12\x1f\n" +
+	"\vexpected_id\x18\x0f \x01(\tR\n" +
+	"expectedId\"M\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.veclog.v1.RowR\x04rows\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\tR\bposition\"n\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\"\x8f\x01\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\tR\tpositions\x12 \n" +
-	"\vconsistency\x18\x03 \x01(\tR\vconsistency\"H\n" +
+	"\vconsistency\x18\x03 \x01(\tR\vconsistency\x12\x1f\n" +
+	"\vexpected_id\x18\x0f \x01(\tR\n" +
+	"expectedId\"H\n" +
 	"\rCountResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCount\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\tR\bposition\"\x8a\x01\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\"\xab\x01\n" +
 	"\x12ExportShardRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tpositions\x18\x03 \x03(\tR\tpositions\x12 \n" +
-	"\vconsistency\x18\x04 \x01(\tR\vconsistency\"U\n" +
+	"\vconsistency\x18\x04 \x01(\tR\vconsistency\x12\x1f\n" +
+	"\vexpected_id\x18\x0f \x01(\tR\n" +
+	"expectedId\"U\n" +
 	"\x13ExportShardResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12\"\n" +
 	"\x04rows\x18\x02 \x03(\v2\x0e.veclog.v1.RowR\x04rows\".\n" +
@@ -3922,12 +4256,15 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\xcc\f\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\xa2\x0e\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
 	"\x12DescribeCollection\x12$.veclog.v1.DescribeCollectionRequest\x1a\x15.veclog.v1.Collection\x12U\n" +
-	"\x0eDropCollection\x12 .veclog.v1.DropCollectionRequest\x1a!.veclog.v1.DropCollectionResponse\x12<\n" +
+	"\x0eDropCollection\x12 .veclog.v1.DropCollectionRequest\x1a!.veclog.v1.DropCollectionResponse\x128\n" +
+	"\bSetAlias\x12\x1a.veclog.v1.SetAliasRequest\x1a\x10.veclog.v1.Alias\x12L\n" +
+	"\vListAliases\x12\x1d.veclog.v1.ListAliasesRequest\x1a\x1e.veclog.v1.ListAliasesResponse\x12L\n" +
+	"\vDeleteAlias\x12\x1d.veclog.v1.DeleteAliasRequest\x1a\x1e.veclog.v1.DeleteAliasResponse\x12<\n" +
 	"\x06Insert\x12\x18.veclog.v1.InsertRequest\x1a\x18.veclog.v1.WriteResponse\x12<\n" +
 	"\x06Delete\x12\x18.veclog.v1.DeleteRequest\x1a\x18.veclog.v1.WriteResponse\x12P\n" +
 	"\vWriteStream\x12\x1d.veclog.v1.WriteStreamRequest\x1a\x1e.veclog.v1.WriteStreamResponse(\x010\x01\x12R\n" +
@@ -3960,7 +4297,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*RestoreState)(nil),              // 0: veclog.v1.RestoreState
 	(*GetRestoreStateRequest)(nil),    // 1: veclog.v1.GetRestoreStateRequest
@@ -3978,129 +4315,142 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Index)(nil),                     // 13: veclog.v1.Index
 	(*CreateIndexRequest)(nil),        // 14: veclog.v1.CreateIndexRequest
 	(*DescribeIndexRequest)(nil),      // 15: veclog.v1.DescribeIndexRequest
-	(*DropIndexRequest)(nil),          // 16: veclog.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),         // 17: veclog.v1.DropIndexResponse
-	(*Row)(nil),                       // 18: veclog.v1.Row
-	(*Producer)(nil),                  // 19: veclog.v1.Producer
-	(*CloseProducerRequest)(nil),      // 20: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),     // 21: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),             // 22: veclog.v1.InsertRequest
-	(*DeleteRequest)(nil),             // 23: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),             // 24: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),             // 25: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),        // 26: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),             // 27: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),       // 28: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),            // 29: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),             // 30: veclog.v1.SearchRequest
-	(*Hit)(nil),                       // 31: veclog.v1.Hit
-	(*SearchResponse)(nil),            // 32: veclog.v1.SearchResponse
-	(*GetRequest)(nil),                // 33: veclog.v1.GetRequest
-	(*GetResponse)(nil),               // 34: veclog.v1.GetResponse
-	(*CountRequest)(nil),              // 35: veclog.v1.CountRequest
-	(*CountResponse)(nil),             // 36: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),        // 37: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),       // 38: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),              // 39: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),             // 40: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),         // 41: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                     // 42: veclog.v1.Shard
-	(*ListShardsResponse)(nil),        // 43: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),            // 44: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 45: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                // 46: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),          // 47: veclog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 48: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                   // 49: veclog.v1.Problem
-	(*NodeStatus)(nil),                // 50: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),           // 51: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),             // 52: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),          // 53: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),               // 54: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),               // 55: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 56: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 57: google.protobuf.Struct
+	(*Alias)(nil),                     // 16: veclog.v1.Alias
+	(*SetAliasRequest)(nil),           // 17: veclog.v1.SetAliasRequest
+	(*ListAliasesRequest)(nil),        // 18: veclog.v1.ListAliasesRequest
+	(*ListAliasesResponse)(nil),       // 19: veclog.v1.ListAliasesResponse
+	(*DeleteAliasRequest)(nil),        // 20: veclog.v1.DeleteAliasRequest
+	(*DeleteAliasResponse)(nil),       // 21: veclog.v1.DeleteAliasResponse
+	(*DropIndexRequest)(nil),          // 22: veclog.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),         // 23: veclog.v1.DropIndexResponse
+	(*Row)(nil),                       // 24: veclog.v1.Row
+	(*Producer)(nil),                  // 25: veclog.v1.Producer
+	(*CloseProducerRequest)(nil),      // 26: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),     // 27: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),             // 28: veclog.v1.InsertRequest
+	(*DeleteRequest)(nil),             // 29: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),             // 30: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),             // 31: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),        // 32: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),             // 33: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),       // 34: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),            // 35: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),             // 36: veclog.v1.SearchRequest
+	(*Hit)(nil),                       // 37: veclog.v1.Hit
+	(*SearchResponse)(nil),            // 38: veclog.v1.SearchResponse
+	(*GetRequest)(nil),                // 39: veclog.v1.GetRequest
+	(*GetResponse)(nil),               // 40: veclog.v1.GetResponse
+	(*CountRequest)(nil),              // 41: veclog.v1.CountRequest
+	(*CountResponse)(nil),             // 42: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),        // 43: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),       // 44: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),              // 45: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),             // 46: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),         // 47: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                     // 48: veclog.v1.Shard
+	(*ListShardsResponse)(nil),        // 49: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),            // 50: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 51: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                // 52: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),          // 53: veclog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 54: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                   // 55: veclog.v1.Problem
+	(*NodeStatus)(nil),                // 56: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 57: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 58: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 59: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 60: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 61: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 62: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 63: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	0,  // 0: veclog.v1.SetRestoreStateRequest.state:type_name -> veclog.v1.RestoreState
-	56, // 1: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	56, // 2: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	62, // 1: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	62, // 2: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	6,  // 3: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	57, // 4: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	57, // 5: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	18, // 6: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	19, // 7: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	19, // 8: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	24, // 9: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	27, // 10: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	29, // 11: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	25, // 12: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	55, // 13: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	57, // 14: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	57, // 15: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	31, // 16: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	18, // 17: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	18, // 18: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	42, // 19: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	54, // 20: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	46, // 21: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	50, // 22: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	53, // 23: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	49, // 24: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	51, // 25: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	52, // 26: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	52, // 27: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	6,  // 28: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	54, // 29: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	7,  // 30: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	8,  // 31: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	10, // 32: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	11, // 33: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	22, // 34: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	23, // 35: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	26, // 36: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	20, // 37: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	30, // 38: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	33, // 39: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	35, // 40: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	37, // 41: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	39, // 42: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	14, // 43: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	15, // 44: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	16, // 45: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	41, // 46: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	44, // 47: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	47, // 48: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	4,  // 49: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,  // 50: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	2,  // 51: veclog.v1.Veclog.SetRestoreState:input_type -> veclog.v1.SetRestoreStateRequest
-	6,  // 52: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	9,  // 53: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	6,  // 54: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	12, // 55: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	25, // 56: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	25, // 57: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	28, // 58: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	21, // 59: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	32, // 60: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	34, // 61: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	36, // 62: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	38, // 63: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	40, // 64: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	13, // 65: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	13, // 66: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	17, // 67: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	43, // 68: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	45, // 69: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	48, // 70: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	5,  // 71: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,  // 72: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	3,  // 73: veclog.v1.Veclog.SetRestoreState:output_type -> veclog.v1.SetRestoreStateResponse
-	52, // [52:74] is the sub-list for method output_type
-	30, // [30:52] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	16, // 4: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
+	63, // 5: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	63, // 6: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	24, // 7: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	25, // 8: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	25, // 9: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	30, // 10: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	33, // 11: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	35, // 12: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	31, // 13: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	61, // 14: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	63, // 15: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	63, // 16: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	37, // 17: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	24, // 18: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	24, // 19: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	48, // 20: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	60, // 21: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	52, // 22: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	56, // 23: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	59, // 24: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	55, // 25: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	57, // 26: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	58, // 27: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	58, // 28: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	6,  // 29: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	60, // 30: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	7,  // 31: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	8,  // 32: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	10, // 33: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	11, // 34: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	17, // 35: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	18, // 36: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	20, // 37: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	28, // 38: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	29, // 39: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	32, // 40: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	26, // 41: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	36, // 42: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	39, // 43: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	41, // 44: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	43, // 45: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	45, // 46: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	14, // 47: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	15, // 48: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	22, // 49: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	47, // 50: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	50, // 51: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	53, // 52: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	4,  // 53: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,  // 54: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	2,  // 55: veclog.v1.Veclog.SetRestoreState:input_type -> veclog.v1.SetRestoreStateRequest
+	6,  // 56: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	9,  // 57: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	6,  // 58: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	12, // 59: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	16, // 60: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	19, // 61: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	21, // 62: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	31, // 63: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	31, // 64: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	34, // 65: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	27, // 66: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	38, // 67: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	40, // 68: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	42, // 69: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	44, // 70: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	46, // 71: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	13, // 72: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	13, // 73: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	23, // 74: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	49, // 75: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	51, // 76: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	54, // 77: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	5,  // 78: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,  // 79: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	3,  // 80: veclog.v1.Veclog.SetRestoreState:output_type -> veclog.v1.SetRestoreStateResponse
+	56, // [56:81] is the sub-list for method output_type
+	31, // [31:56] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -4110,14 +4460,14 @@ func file_api_veclogv1_veclog_proto_init() {
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[7].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,9 @@ const (
 	Veclog_ListCollections_FullMethodName    = "/veclog.v1.Veclog/ListCollections"
 	Veclog_DescribeCollection_FullMethodName = "/veclog.v1.Veclog/DescribeCollection"
 	Veclog_DropCollection_FullMethodName     = "/veclog.v1.Veclog/DropCollection"
+	Veclog_SetAlias_FullMethodName           = "/veclog.v1.Veclog/SetAlias"
+	Veclog_ListAliases_FullMethodName        = "/veclog.v1.Veclog/ListAliases"
+	Veclog_DeleteAlias_FullMethodName        = "/veclog.v1.Veclog/DeleteAlias"
 	Veclog_Insert_FullMethodName             = "/veclog.v1.Veclog/Insert"
 	Veclog_Delete_FullMethodName             = "/veclog.v1.Veclog/Delete"
 	Veclog_WriteStream_FullMethodName        = "/veclog.v1.Veclog/WriteStream"
@@ -57,6 +60,12 @@ type VeclogClient interface {
 	DescribeCollection(ctx context.Context, in *DescribeCollectionRequest, opts ...grpc.CallOption) (*Collection, error)
 	// Deletes a collection and all of its rows.
 	DropCollection(ctx context.Context, in *DropCollectionRequest, opts ...grpc.CallOption) (*DropCollectionResponse, error)
+	// Creates an alias, or switches it to another collection.
+	SetAlias(ctx context.Context, in *SetAliasRequest, opts ...grpc.CallOption) (*Alias, error)
+	// Lists the aliases in name order.
+	ListAliases(ctx context.Context, in *ListAliasesRequest, opts ...grpc.CallOption) (*ListAliasesResponse, error)
+	// Deletes an alias, if it exists.
+	DeleteAlias(ctx context.Context, in *DeleteAliasRequest, opts ...grpc.CallOption) (*DeleteAliasResponse, error)
 	// Inserts or replaces rows. It succeeds only if every row is durable.
 	Insert(ctx context.Context, in *InsertRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Deletes rows by key. Deleting a missing key succeeds.
@@ -138,6 +147,36 @@ func (c *veclogClient) DropCollection(ctx context.Context, in *DropCollectionReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DropCollectionResponse)
 	err := c.cc.Invoke(ctx, Veclog_DropCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) SetAlias(ctx context.Context, in *SetAliasRequest, opts ...grpc.CallOption) (*Alias, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Alias)
+	err := c.cc.Invoke(ctx, Veclog_SetAlias_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) ListAliases(ctx context.Context, in *ListAliasesRequest, opts ...grpc.CallOption) (*ListAliasesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListAliasesResponse)
+	err := c.cc.Invoke(ctx, Veclog_ListAliases_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) DeleteAlias(ctx context.Context, in *DeleteAliasRequest, opts ...grpc.CallOption) (*DeleteAliasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteAliasResponse)
+	err := c.cc.Invoke(ctx, Veclog_DeleteAlias_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -350,6 +389,12 @@ type VeclogServer interface {
 	DescribeCollection(context.Context, *DescribeCollectionRequest) (*Collection, error)
 	// Deletes a collection and all of its rows.
 	DropCollection(context.Context, *DropCollectionRequest) (*DropCollectionResponse, error)
+	// Creates an alias, or switches it to another collection.
+	SetAlias(context.Context, *SetAliasRequest) (*Alias, error)
+	// Lists the aliases in name order.
+	ListAliases(context.Context, *ListAliasesRequest) (*ListAliasesResponse, error)
+	// Deletes an alias, if it exists.
+	DeleteAlias(context.Context, *DeleteAliasRequest) (*DeleteAliasResponse, error)
 	// Inserts or replaces rows. It succeeds only if every row is durable.
 	Insert(context.Context, *InsertRequest) (*WriteResponse, error)
 	// Deletes rows by key. Deleting a missing key succeeds.
@@ -408,6 +453,15 @@ func (UnimplementedVeclogServer) DescribeCollection(context.Context, *DescribeCo
 }
 func (UnimplementedVeclogServer) DropCollection(context.Context, *DropCollectionRequest) (*DropCollectionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DropCollection not implemented")
+}
+func (UnimplementedVeclogServer) SetAlias(context.Context, *SetAliasRequest) (*Alias, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetAlias not implemented")
+}
+func (UnimplementedVeclogServer) ListAliases(context.Context, *ListAliasesRequest) (*ListAliasesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAliases not implemented")
+}
+func (UnimplementedVeclogServer) DeleteAlias(context.Context, *DeleteAliasRequest) (*DeleteAliasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteAlias not implemented")
 }
 func (UnimplementedVeclogServer) Insert(context.Context, *InsertRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Insert not implemented")
@@ -552,6 +606,60 @@ func _Veclog_DropCollection_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VeclogServer).DropCollection(ctx, req.(*DropCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_SetAlias_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetAliasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).SetAlias(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_SetAlias_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).SetAlias(ctx, req.(*SetAliasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_ListAliases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAliasesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).ListAliases(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_ListAliases_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).ListAliases(ctx, req.(*ListAliasesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_DeleteAlias_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteAliasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).DeleteAlias(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_DeleteAlias_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).DeleteAlias(ctx, req.(*DeleteAliasRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -884,6 +992,18 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DropCollection",
 			Handler:    _Veclog_DropCollection_Handler,
+		},
+		{
+			MethodName: "SetAlias",
+			Handler:    _Veclog_SetAlias_Handler,
+		},
+		{
+			MethodName: "ListAliases",
+			Handler:    _Veclog_ListAliases_Handler,
+		},
+		{
+			MethodName: "DeleteAlias",
+			Handler:    _Veclog_DeleteAlias_Handler,
 		},
 		{
 			MethodName: "Insert",

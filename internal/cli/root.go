@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		newRecoverCommand(),
 		newRestoreCommand(),
 		newCollectionCommand(),
+		newAliasCommand(),
 		newIndexCommand(),
 		newInsertCommand(),
 		newSearchCommand(),

@@ -261,3 +261,20 @@ def test_index_calls(client: veclog.Client, collection: str) -> None:
     client.drop_index(collection)
     with pytest.raises(veclog.NotFoundError):
         client.describe_index(collection)
+
+
+def test_alias_switch_moves_writes_and_reads(client: veclog.Client, collection: str) -> None:
+    alias, successor = f"a{collection}", f"b{collection}"
+    client.create_collection(successor, dimension=3, metric="l2", shard_count=2)
+    first = client.set_alias(alias, collection)
+    old_position = client.insert(alias, ["old"], [[1, 2]])
+    second = client.set_alias(alias, successor)
+    assert second in client.list_aliases()
+    client.insert(alias, ["new"], [[1, 2, 3]])
+    assert client.search(alias, [0, 0, 0], positions=[old_position]).keys == ["new"]
+    client.insert(alias, ["late"], [[5, 5]], expected_id=first.collection_id)
+    assert client.search(alias, [0, 0], expected_id=first.collection_id).keys == ["old", "late"]
+    client.delete_alias(alias)
+    client.drop_collection(successor)
+    with pytest.raises(veclog.NotFoundError):
+        client.count(alias)

@@ -51,7 +51,7 @@ def set_failure(context: grpc.ServicerContext, failure: Failure) -> bytes:
 @contextlib.contextmanager
 def run_gateway(**functions: Callable[[bytes, grpc.ServicerContext], bytes]) -> Iterator[str]:
     """Serve one function for each method name, and yield the address."""
-    functions.setdefault("DescribeCollection", lambda *_: api.Collection(id="1").SerializeToString())
+    functions.setdefault("DescribeCollection", lambda *_: api.Collection(name="photos", id="1").SerializeToString())
     handlers: dict[str, Any] = {name: grpc.unary_unary_rpc_method_handler(value) for name, value in functions.items()}
     server = grpc.server(ThreadPoolExecutor(1), [grpc.method_handlers_generic_handler("veclog.v1.Veclog", handlers)])
     port = server.add_insecure_port("127.0.0.1:0")
@@ -96,7 +96,7 @@ def test_write_moves_to_successor_only_if_nothing_was_written(
         return set_failure(context, NOT_FOUND) if sent_ids[-1] == "1" else SUCCESS
 
     def handle_describe(*_: object) -> bytes:
-        return api.Collection(id="2" if sent_ids else "1").SerializeToString()
+        return api.Collection(name="photos", id="2" if sent_ids else "1").SerializeToString()
 
     with connect_to_gateway(Delete=handle_delete, DescribeCollection=handle_describe) as client:
         with contextlib.nullcontext() if "2" in expected_sent_ids else pytest.raises(veclog.NotFoundError):
@@ -213,3 +213,17 @@ def test_approximate_result_is_marked() -> None:
 
     with connect_to_gateway(Search=handle_search) as client:
         assert [client.search("photos", [1], exact=exact).exact for exact in (False, True)] == [False, True]
+
+
+def test_read_through_alias_sends_the_positions_of_its_target() -> None:
+    sent_positions: list[list[str]] = []
+
+    def handle_count(request: bytes, _: grpc.ServicerContext) -> bytes:
+        sent_positions.append(list(api.CountRequest.FromString(request).positions))
+        return api.CountResponse(position=encode_token(Token(1, {0: 3}))).SerializeToString()
+
+    with connect_to_gateway(Delete=lambda *_: SUCCESS, Count=handle_count) as client:
+        client.delete("photos", KEYS)
+        client.count("alias")
+        client.count("alias")
+    assert sent_positions == [[], [POSITION], [POSITION]]

@@ -17,6 +17,7 @@ const (
 	livenessPrefix   = catalogPrefix + "live/"
 	drainPrefix      = catalogPrefix + "draining/"
 	collectionPrefix = catalogPrefix + "collections/"
+	aliasPrefix      = catalogPrefix + "aliases/"
 	placementPrefix  = catalogPrefix + "placements/"
 	indexPrefix      = catalogPrefix + "indexes/"
 	freezePrefix     = catalogPrefix + "frozen/"

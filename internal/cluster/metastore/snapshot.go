@@ -24,6 +24,8 @@ type Snapshot struct {
 	// Collections, CollectionsByName and Placements exclude dropped collections.
 	Collections       map[uint64]*metapb.Collection
 	CollectionsByName map[string]*metapb.Collection
+	// Aliases is keyed by their names.
+	Aliases map[string]*metapb.Alias
 	// CollectionsRevision is the revision of the last creation or drop. Snapshots that agree on it have the same collections.
 	CollectionsRevision int64
 	// Placements lacks a new collection until the coordinator has placed it.
@@ -79,6 +81,7 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 		Draining:          map[string]bool{},
 		Collections:       map[uint64]*metapb.Collection{},
 		CollectionsByName: map[string]*metapb.Collection{},
+		Aliases:           map[string]*metapb.Alias{},
 		Placements:        map[uint64]*metapb.Placement{},
 		Indexes:           map[uint64]*metapb.Index{},
 		Frozen:            map[uint64]bool{},
@@ -125,6 +128,9 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 		return func(s *Snapshot) {
 			s.Collections[collection.Id], s.CollectionsRevision = collection, max(s.CollectionsRevision, revision)
 		}, collection.UnmarshalVT(value)
+	case aliasPrefix:
+		alias := &metapb.Alias{}
+		return func(s *Snapshot) { s.Aliases[name] = alias }, alias.UnmarshalVT(value)
 	case placementPrefix:
 		id, err := parseCollectionID(name)
 		if err != nil {

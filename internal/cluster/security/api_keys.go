@@ -3,9 +3,11 @@ package security
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -32,54 +34,82 @@ func (p Permission) String() string { return permissionNames[p] }
 // lookup by hash reveals nothing about a key.
 type keyHash [sha256.Size]byte
 
-// readAPIKeys parses lines of the form "PERMISSION SHA256 # comment".
-func readAPIKeys(path string) (map[keyHash]Permission, error) {
+// keyIDSize bytes of a key's hash identify it in logs and errors.
+const keyIDSize = 6
+
+var scopePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,63}\*?$`)
+
+func parseGrant(level string, hash keyHash, collections []string) (Grant, error) {
+	grant := Grant{hex.EncodeToString(hash[:keyIDSize]), Permission(slices.Index(permissionNames, level)), collections}
+	if grant.Permission < Read {
+		return Grant{}, errors.New("the level is invalid, expected read, write or admin")
+	}
+	for index, pattern := range collections {
+		if !scopePattern.MatchString(pattern) {
+			return Grant{}, fmt.Errorf("collection %d is invalid, expected a name, optionally followed by *", index+1)
+		}
+	}
+	return grant, nil
+}
+
+// readAPIKeys parses lines of the form "PERMISSION SHA256 [NAME,NAME] # comment". Its errors quote no line, which may hold a key.
+func readAPIKeys(path string) (map[keyHash]Grant, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	permissions := map[keyHash]Permission{}
-	for index, line := range strings.Split(string(content), "\n") {
+	grants := map[keyHash]Grant{}
+	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\uFEFF"), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
 			continue
 		}
-		permission := Permission(slices.Index(permissionNames, fields[0]))
-		hash, err := hex.DecodeString(fields[len(fields)-1])
-		if len(fields) != 2 || permission < Read || err != nil || len(hash) != sha256.Size {
-			// The line is not quoted, because it may hold a key instead of its hash.
-			return nil, fmt.Errorf("%s:%d: expected read, write or admin, followed by the key's SHA-256 in hexadecimal", path, index+1)
+		hash, err := hex.DecodeString(fields[min(1, len(fields)-1)])
+		if len(fields) > 3 || err != nil || len(hash) != sha256.Size {
+			return nil, fmt.Errorf("%s:%d: expected read, write or admin, the key's SHA-256 in hexadecimal, and optionally its collections, separated by commas", path, index+1)
 		}
-		permissions[keyHash(hash)] = permission
+		var collections []string
+		if len(fields) == 3 {
+			collections = strings.Split(fields[2], ",")
+		}
+		if grants[keyHash(hash)], err = parseGrant(fields[0], keyHash(hash), collections); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, index+1, err)
+		}
 	}
-	return permissions, nil
+	return grants, nil
 }
 
-// Authorize checks the value of a request's authorization header. Its error is a gRPC status.
-func (p Policy) Authorize(authorization string, required Permission) error {
+// Authorize checks the value of a request's authorization header. The caller must check the collections of the grant.
+// Its error is a gRPC status.
+func (p Policy) Authorize(authorization string, required Permission) (Grant, error) {
 	if !p.IsEnabled() || required == Public {
-		return nil
+		return Grant{}, nil
 	}
 	scheme, key, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") || key == "" {
-		return status.Error(codes.Unauthenticated, `the request has no API key, expected the header "authorization: Bearer KEY"`)
+		return Grant{}, status.Error(codes.Unauthenticated, `the request has no API key, expected the header "authorization: Bearer KEY"`)
 	}
-	switch granted, ok := p.credentials.Load().permissions[sha256.Sum256([]byte(key))]; {
-	case !ok:
-		return status.Error(codes.Unauthenticated, "the API key is not valid")
+	switch grant, exists := p.credentials.Load().grants[sha256.Sum256([]byte(key))]; {
+	case !exists:
+		return Grant{}, status.Error(codes.Unauthenticated, "the API key is not valid")
 	case required < Public:
-		return status.Error(codes.PermissionDenied, "no API key permits this call")
-	case granted < required:
-		return status.Errorf(codes.PermissionDenied, "the API key has %s permission, and this call requires %s", granted, required)
+		return Grant{}, status.Error(codes.PermissionDenied, "no API key permits this call")
+	case grant.Permission < required:
+		return Grant{}, status.Errorf(codes.PermissionDenied, "the API key has %s permission, and this call requires %s", grant.Permission, required)
+	default:
+		return grant, nil
 	}
-	return nil
 }
 
-// RequirePermission returns a handler that calls next only for authorized requests.
+// RequirePermission returns a handler that calls next only for authorized requests, which exclude those of a scoped key.
 func (p Policy) RequirePermission(required Permission, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch result := status.Convert(p.Authorize(request.Header.Get("Authorization"), required)); result.Code() {
+		grant, err := p.Authorize(request.Header.Get("Authorization"), required)
+		if grant.IsScoped() {
+			err = status.Errorf(codes.PermissionDenied, "API key %s is limited to %q, and this address concerns the whole node", grant.KeyID, grant.Collections)
+		}
+		switch result := status.Convert(err); result.Code() {
 		case codes.OK:
 			next.ServeHTTP(writer, request)
 		case codes.Unauthenticated:

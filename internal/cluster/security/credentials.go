@@ -28,7 +28,7 @@ type credentials struct {
 	// gateway is nil if its file does not exist.
 	node, gateway []tls.Certificate
 	expiry        time.Time
-	permissions   map[keyHash]Permission
+	grants        map[keyHash]Grant
 }
 
 func readCredentials(directory string) (*credentials, error) {
@@ -47,7 +47,7 @@ func readCredentials(directory string) (*credentials, error) {
 		return nil, err
 	}
 	c.expiry = slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
-	c.permissions, err = readAPIKeys(filepath.Join(directory, apiKeysFile))
+	c.grants, err = readAPIKeys(filepath.Join(directory, apiKeysFile))
 	return c, err
 }
 

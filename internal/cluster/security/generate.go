@@ -149,19 +149,33 @@ func (b Bundle) createMissingAPIKey(permission Permission) error {
 	if _, err := os.Stat(b.GetAPIKeyPath(permission)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	path := filepath.Join(b.GetNodeDirectory(), apiKeysFile)
-	hashes, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		hashes = []byte("# PERMISSION SHA256-OF-KEY")
-	} else if err != nil {
-		return err
-	}
-	key := "veclog_" + rand.Text()
-	hashes = fmt.Appendf(bytes.TrimSpace(hashes), "\n%s %x # created %s\n", permission, sha256.Sum256([]byte(key)), time.Now().UTC().Format(time.RFC3339))
-	if err := disk.ReplaceFile(path, hashes); err != nil {
+	key, _, err := b.AddAPIKey(permission.String(), nil)
+	if err != nil {
 		return err
 	}
 	return disk.ReplaceFile(b.GetAPIKeyPath(permission), []byte(key+"\n"))
+}
+
+// AddAPIKey stores the hash of a new key, which is limited to collections unless that is empty. It needs only the node directory.
+func (b Bundle) AddAPIKey(level string, collections []string) (key string, grant Grant, err error) {
+	key = "veclog_" + rand.Text()
+	hash := sha256.Sum256([]byte(key))
+	if grant, err = parseGrant(level, hash, collections); err != nil {
+		return "", Grant{}, err
+	}
+	if _, err := os.Stat(b.GetNodeDirectory()); err != nil {
+		return "", Grant{}, err
+	}
+	path := filepath.Join(b.GetNodeDirectory(), apiKeysFile)
+	hashes, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		hashes = []byte("# PERMISSION SHA256-OF-KEY [COLLECTION,...]")
+	} else if err != nil {
+		return "", Grant{}, err
+	}
+	line := strings.TrimSpace(fmt.Sprintf("%s %x %s", level, hash, strings.Join(collections, ",")))
+	hashes = fmt.Appendf(bytes.TrimSpace(hashes), "\n%s # created %s\n", line, time.Now().UTC().Format(time.RFC3339))
+	return key, grant, disk.ReplaceFile(path, hashes)
 }
 
 func encodeCertificate(certificate []byte) []byte {

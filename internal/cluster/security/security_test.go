@@ -53,13 +53,13 @@ func TestAuthorizeComparesPermissions(t *testing.T) {
 			if required != 0 && required <= granted {
 				expected = codes.OK
 			}
-			require.Equal(t, expected, status.Code(policy.Authorize(readAuthorization(t, bundle, granted), required)), "%s key, %s call", granted, required)
+			require.Equal(t, expected, status.Code(checkAuthorization(policy, readAuthorization(t, bundle, granted), required)), "%s key, %s call", granted, required)
 		}
 	}
 	valid := readAuthorization(t, bundle, Admin)
 	for _, authorization := range []string{"", "Bearer ", "Bearer wrong", valid + "x", valid[len("Bearer "):]} {
-		require.Equal(t, codes.Unauthenticated, status.Code(policy.Authorize(authorization, Read)))
-		require.NoError(t, policy.Authorize(authorization, Public))
+		require.Equal(t, codes.Unauthenticated, status.Code(checkAuthorization(policy, authorization, Read)))
+		require.NoError(t, checkAuthorization(policy, authorization, Public))
 	}
 }
 
@@ -110,15 +110,15 @@ func TestReloadAppliesRenewalAndRevocation(t *testing.T) {
 		waitForReload()
 		require.True(t, policy.GetExpiry().After(oldExpiry))
 		require.NotEqual(t, oldKey, readAuthorization(t, bundle, Write))
-		require.NoError(t, policy.Authorize(readAuthorization(t, bundle, Write), Write))
+		require.NoError(t, checkAuthorization(policy, readAuthorization(t, bundle, Write), Write))
 
 		path := filepath.Join(bundle.GetNodeDirectory(), apiKeysFile)
 		require.NoError(t, disk.ReplaceFile(path, []byte("malformed")))
 		waitForReload()
-		require.NoError(t, policy.Authorize(oldKey, Write))
+		require.NoError(t, checkAuthorization(policy, oldKey, Write))
 		require.NoError(t, disk.ReplaceFile(path, nil))
 		waitForReload()
-		require.Equal(t, codes.Unauthenticated, status.Code(policy.Authorize(oldKey, Write)))
+		require.Equal(t, codes.Unauthenticated, status.Code(checkAuthorization(policy, oldKey, Write)))
 	})
 }
 
@@ -129,7 +129,7 @@ func TestGenerateKeepsAuthorityAndRestrictsFiles(t *testing.T) {
 	after, err := readCredentials(bundle.GetNodeDirectory())
 	require.NoError(t, err)
 	require.True(t, after.authorities.Equal(before.credentials.Load().authorities))
-	require.Equal(t, before.credentials.Load().permissions, after.permissions)
+	require.Equal(t, before.credentials.Load().grants, after.grants)
 	require.NoError(t, after.gateway[0].Leaf.VerifyHostname("a.veclog.example"))
 	paths, err := filepath.Glob(filepath.Join(string(bundle), "*", "*"))
 	require.NoError(t, err)
@@ -158,4 +158,9 @@ func TestOpenRejectsInvalidCredentials(t *testing.T) {
 		_, err = Open(config)
 		require.ErrorContains(t, err, "expired")
 	})
+}
+
+func checkAuthorization(policy Policy, authorization string, required Permission) error {
+	_, err := policy.Authorize(authorization, required)
+	return err
 }

@@ -22,6 +22,8 @@ type Catalog interface {
 	CancelDrain(ctx context.Context, name string) error
 	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error
 	DropIndex(ctx context.Context, collectionID uint64) error
+	SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error)
+	DeleteAlias(ctx context.Context, name string) error
 	RequireFeatureVersion(ctx context.Context, version feature.Version, subject string) error
 }
 

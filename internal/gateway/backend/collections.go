@@ -67,7 +67,7 @@ func (c *Collection) AdvanceServedPosition(shardIndex uint32, position uint64) {
 	}
 }
 
-// CollectionCache resolves collection names. It contacts the meta nodes only for a name that it does not know.
+// CollectionCache resolves the names of collections and aliases. It contacts the meta nodes only for a name that it does not know.
 type CollectionCache struct {
 	catalog Catalog
 	byID    sync.Map // uint64 to *Collection
@@ -78,7 +78,7 @@ func NewCollectionCache(catalog Catalog) *CollectionCache { return &CollectionCa
 
 // FindCached returns nil if the local catalog does not have name.
 func (c *CollectionCache) FindCached(name string) *Collection {
-	if schema := c.catalog.Snapshot().CollectionsByName[name]; schema != nil {
+	if schema := c.catalog.Snapshot().ResolveName(name); schema != nil {
 		return c.getState(schema)
 	}
 	return nil
@@ -96,13 +96,14 @@ func (c *CollectionCache) ResolveName(ctx context.Context, name string) (*Collec
 	if err != nil {
 		return nil, err
 	}
-	if schema := snapshot.CollectionsByName[name]; schema != nil {
+	if schema := snapshot.ResolveName(name); schema != nil {
 		return c.getState(schema), nil
 	}
 	return nil, apierror.NewCollectionNotFound(name)
 }
 
 // ResolveExpectedID is ResolveName, but fails unless the collection has expectedID or that is empty.
+// Through an alias, expectedID can also select an earlier target.
 func (c *CollectionCache) ResolveExpectedID(ctx context.Context, name, expectedID string) (*Collection, error) {
 	id, err := ParseExpectedID(expectedID)
 	if err != nil {
@@ -111,17 +112,27 @@ func (c *CollectionCache) ResolveExpectedID(ctx context.Context, name, expectedI
 	if id == metastore.AnyCollectionID {
 		return c.ResolveName(ctx, name)
 	}
+	findSchema := func(snapshot *metastore.Snapshot) *metapb.Collection {
+		if snapshot.ResolveName(name).GetId() == id || snapshot.IsAliasTarget(name, id) {
+			return snapshot.Collections[id]
+		}
+		return nil
+	}
 	snapshot := c.catalog.Snapshot()
-	// An unknown ID may be newer than the cached catalog.
-	if snapshot.Collections[id] == nil && !snapshot.Dropped[id] {
+	if findSchema(snapshot) == nil && MayHaveNewerName(snapshot, name, id) {
 		if snapshot, err = c.SyncCatalog(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if schema := snapshot.CollectionsByName[name]; schema.GetId() == id {
+	if schema := findSchema(snapshot); schema != nil {
 		return c.getState(schema), nil
 	}
 	return nil, apierror.NewCollectionIDNotFound(name, id)
+}
+
+// MayHaveNewerName reports whether name can refer to collectionID in a catalog that is newer than snapshot.
+func MayHaveNewerName(snapshot *metastore.Snapshot, name string, collectionID uint64) bool {
+	return !snapshot.Dropped[collectionID] && (snapshot.Collections[collectionID] == nil || snapshot.CollectionsByName[name] == nil)
 }
 
 // SyncCatalog returns a linearizable snapshot.

@@ -18,9 +18,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
-// pathFieldName is the field that the URL path supplies. It is not part of a body.
-const pathFieldName = "collection"
-
 var byteOrderMark = []byte("\xef\xbb\xbf")
 
 // UnmarshalJSON parses an HTTP body into request. An empty body is an empty object, and null is an absent field.
@@ -137,7 +134,7 @@ func (d *jsonDecoder) readMessage(message protoreflect.Message) error {
 	fields := message.Descriptor().Fields()
 	err := d.readObject(func(name string) error {
 		field := fields.ByName(protoreflect.Name(name))
-		if field == nil || isAbsentFromBody(field.Name()) {
+		if field == nil || isAbsentFromBody(fields, field.Name()) {
 			return fmt.Errorf("unknown field %.64q, expected one of %q", name, listFieldNames(fields))
 		}
 		if err := d.readField(message, field); err != nil {
@@ -156,11 +153,12 @@ func listFieldNames(fields protoreflect.FieldDescriptors) []protoreflect.Name {
 	for index := range names {
 		names[index] = fields.Get(index).Name()
 	}
-	return slices.DeleteFunc(names, isAbsentFromBody)
+	return slices.DeleteFunc(names, func(name protoreflect.Name) bool { return isAbsentFromBody(fields, name) })
 }
 
-func isAbsentFromBody(name protoreflect.Name) bool {
-	return name == pathFieldName || IsGRPCOnly(name)
+// isAbsentFromBody covers the field that the URL path supplies: the alias if the request has one, and otherwise the collection.
+func isAbsentFromBody(fields protoreflect.FieldDescriptors, name protoreflect.Name) bool {
+	return name == "alias" || name == "collection" && fields.ByName("alias") == nil || IsGRPCOnly(name)
 }
 
 // IsGRPCOnly reports whether a field is absent from JSON.

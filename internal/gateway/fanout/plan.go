@@ -7,6 +7,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/goroutinepool"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -55,7 +56,11 @@ type Plan struct {
 
 // PlanRead resolves the collection of request, and validates its consistency and positions.
 func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
-	target, err := r.Collections.ResolveName(ctx, request.GetCollection())
+	name, expectedID := request.GetCollection(), ""
+	if pinned, hasExpectedID := request.(interface{ GetExpectedId() string }); hasExpectedID {
+		expectedID = pinned.GetExpectedId()
+	}
+	target, err := r.Collections.ResolveExpectedID(ctx, name, expectedID)
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +79,11 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 			return nil, apierror.NewInvalid("positions[%d]: value %.64q: %v", index, text, err)
 		}
 		if decoded.CollectionID != schema.Id {
-			if r.isReplaced(ctx, target, decoded.CollectionID) {
+			snapshot := r.getSnapshotForToken(ctx, name, decoded.CollectionID)
+			if expectedID == "" && snapshot.ResolveName(name).GetId() != schema.Id {
 				return r.PlanRead(ctx, request)
+			} else if snapshot.IsAliasTarget(name, decoded.CollectionID) {
+				continue
 			}
 			return nil, apierror.NewInvalid("positions[%d]: token %.64q belongs to another collection: its ID is %s, and the ID of %q is %s",
 				index, text, shard.FormatCollectionID(decoded.CollectionID), schema.Name, shard.FormatCollectionID(schema.Id))
@@ -90,14 +98,13 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 	return plan, nil
 }
 
-// isReplaced reports whether target has lost its name. A token with a collection ID that the catalog does not know
-// may be newer than the catalog, so it forces a sync.
-func (r *Reader) isReplaced(ctx context.Context, target *backend.Collection, tokenCollectionID uint64) bool {
+// getSnapshotForToken syncs the catalog if a token of another collection may be newer than it.
+func (r *Reader) getSnapshotForToken(ctx context.Context, name string, tokenCollectionID uint64) *metastore.Snapshot {
 	snapshot := r.Catalog.Snapshot()
-	if snapshot.Collections[tokenCollectionID] == nil && !snapshot.Dropped[tokenCollectionID] {
-		snapshot = r.Collections.GetLatestSnapshot(ctx)
+	if !snapshot.IsAliasTarget(name, tokenCollectionID) && backend.MayHaveNewerName(snapshot, name, tokenCollectionID) {
+		return r.Collections.GetLatestSnapshot(ctx)
 	}
-	return snapshot.CollectionsByName[target.Schema.Name].GetId() != target.Schema.Id
+	return snapshot
 }
 
 // requiresOnlyServedPositions reports whether some query node is known to have applied each required position.

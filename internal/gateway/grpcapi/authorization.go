@@ -2,9 +2,11 @@ package grpcapi
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -35,10 +37,11 @@ func authorizeCalls(policy security.Policy, permissions map[string]security.Perm
 		return grpc.EmptyServerOption{}
 	}
 	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		if err := policy.Authorize(strings.Join(call.Header["authorization"], ","), permissions[call.FullMethodName]); err != nil {
+		grant, err := policy.Authorize(strings.Join(call.Header["authorization"], ","), permissions[call.FullMethodName])
+		if err != nil {
 			return ctx, apierror.New(status.Code(err), "%s", status.Convert(err).Message())
 		}
-		return ctx, nil
+		return security.AttachGrant(ctx, grant), nil
 	})
 }
 
@@ -49,7 +52,13 @@ func authorizeStreamMessages(policy security.Policy, permissions map[string]secu
 	}
 	return grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		header := strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")
-		return handler(server, authorizedStream{stream, func() error { return policy.Authorize(header, permissions[call.FullMethod]) }})
+		return handler(server, authorizedStream{stream, func() error {
+			grant, err := policy.Authorize(header, permissions[call.FullMethod])
+			if err == nil && !slices.Equal(grant.Collections, security.GetGrant(stream.Context()).Collections) {
+				return apierror.New(codes.Unavailable, "the collections of API key %s have changed; open a new stream", grant.KeyID)
+			}
+			return err
+		}})
 	})
 }
 

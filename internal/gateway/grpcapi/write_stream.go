@@ -118,6 +118,9 @@ func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
 	if err := api.UnmarshalRequest(slices.Concat(message.InsertRequest, message.DeleteRequest), request, w.startTime); err != nil {
 		return err
 	}
+	if err := service.CheckScope(w.owner.stream.Context(), request); err != nil {
+		return err
+	}
 	w.reservation = w.method.Pool.NewReservation()
 	if err := service.ReserveRequest(&w.reservation, request); err != nil {
 		return err

@@ -63,11 +63,12 @@ type callHandler struct {
 }
 
 func (h *callHandler) serveCall(writer http.ResponseWriter, httpRequest *http.Request, pathParameters map[string]string) {
-	if err := h.policy.Authorize(httpRequest.Header.Get("Authorization"), h.method.Permission); err != nil {
+	grant, err := h.policy.Authorize(httpRequest.Header.Get("Authorization"), h.method.Permission)
+	if err != nil {
 		refuseBody(writer, httpRequest, err)
 		return
 	}
-	ctx, reservation := h.method.Pool.AttachReservation(httpRequest.Context())
+	ctx, reservation := h.method.Pool.AttachReservation(security.AttachGrant(httpRequest.Context(), grant))
 	defer reservation.Release()
 	body, err := admission.ReadBody(httpRequest.Body, httpRequest.ContentLength, admission.SmallBodySize, reservation, admission.AllocateBody)
 	if err == nil {
@@ -100,7 +101,7 @@ func (h *callHandler) runMethod(ctx context.Context, httpRequest *http.Request, 
 		return nil, err
 	}
 	request := h.method.NewRequest()
-	if httpRequest.Method == http.MethodPost {
+	if httpRequest.Method == http.MethodPost || httpRequest.Method == http.MethodPut {
 		if err := decode.UnmarshalJSON(body, request); err != nil {
 			return nil, apierror.NewInvalid("%v", err)
 		}

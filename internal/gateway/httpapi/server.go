@@ -51,7 +51,7 @@ func NewServer(api *service.Service, policy security.Policy, timeouts transfer.T
 // requireAPIKey refuses a request without a valid key before its body can occupy the gateway's memory.
 func requireAPIKey(policy security.Policy, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := policy.Authorize(request.Header.Get("Authorization"), security.Read); err != nil {
+		if _, err := policy.Authorize(request.Header.Get("Authorization"), security.Read); err != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			refuseBody(writer, request, err)
 			return

@@ -20,6 +20,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -54,6 +55,9 @@ type administrator struct {
 
 // buildSchema validates request and applies its defaults.
 func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection, error) {
+	if err := validateName("name", request.Name); err != nil {
+		return nil, err
+	}
 	shardCount, sealInterval := uint32(defaultShardCount), defaultSealInterval
 	if request.ShardCount != nil {
 		shardCount = *request.ShardCount
@@ -68,8 +72,6 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	metric, isMetric := metricsByName[request.Metric]
 	vectorType, vectorTypeErr := vectortype.Parse(request.VectorType)
 	switch {
-	case !backend.CollectionNamePattern.MatchString(request.Name):
-		return nil, apierror.NewInvalid("name: value is %.80q, expected a match of %s", request.Name, backend.CollectionNamePattern)
 	case request.Dimension < 1 || request.Dimension > limits.MaxDimension:
 		return nil, apierror.NewInvalid("dimension: value is %d, expected 1 to %d", request.Dimension, limits.MaxDimension)
 	case !isMetric:
@@ -149,6 +151,9 @@ func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collecti
 	if err != nil {
 		return nil, err
 	}
+	if err := checkNotAlias(snapshot, schema.Name); err != nil {
+		return nil, err
+	}
 	if choosesLogGroupCount {
 		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
 	}
@@ -172,7 +177,9 @@ func (a *administrator) listCollections(ctx context.Context, _ *veclogv1.ListCol
 	schemas := a.Collections.GetLatestSnapshot(ctx).CollectionsByName
 	response := &veclogv1.ListCollectionsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(schemas)) {
-		response.Collections = append(response.Collections, backend.DescribeSchema(schemas[name]))
+		if security.GetGrant(ctx).CoversName(name) {
+			response.Collections = append(response.Collections, backend.DescribeSchema(schemas[name]))
+		}
 	}
 	return response, nil
 }
@@ -185,7 +192,7 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 		}
 		return backend.DescribeSchema(target.Schema), nil
 	}
-	schema := a.Collections.GetLatestSnapshot(ctx).CollectionsByName[request.Name]
+	schema := a.Collections.GetLatestSnapshot(ctx).ResolveName(request.Name)
 	if schema == nil {
 		return nil, apierror.NewCollectionNotFound(request.Name)
 	}
@@ -198,6 +205,9 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	}
 	expectedID, err := backend.ParseExpectedID(request.ExpectedId)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkNoAliasUses(a.Collections.GetLatestSnapshot(ctx), request.Name, expectedID); err != nil {
 		return nil, err
 	}
 	switch err := a.Store.DropCollection(ctx, request.Name, expectedID); {

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,7 @@ type Method struct {
 	handle     func(context.Context, decode.Request) (Response, error)
 
 	name     string
+	logger   *slog.Logger
 	metrics  *backend.Metrics
 	duration prometheus.Observer
 	outcomes sensor.Window
@@ -65,7 +67,13 @@ func newMethod[Message any, Request interface {
 }
 
 // Serve runs one call. ctx must come from Pool.AttachReservation. Its errors have the type *apierror.Error.
-func (m *Method) Serve(ctx context.Context, request decode.Request) (Response, error) {
+func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response, err error) {
+	if m.Permission == security.Admin {
+		defer func(ctx context.Context) { m.logAdministrativeCall(ctx, request, err) }(ctx)
+	}
+	if err := CheckScope(ctx, request); err != nil {
+		return nil, m.RecordFailure(err)
+	}
 	if err := ReserveRequest(admission.GetReservation(ctx), request); err != nil {
 		return nil, m.RecordFailure(err)
 	}

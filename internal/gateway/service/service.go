@@ -50,6 +50,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"ExportShard": newMethod(security.Read, exports, reader.findExportSource),
 
 		"ListCollections":    newMethod(security.Read, control, admin.listCollections),
+		"ListAliases":        newMethod(security.Read, control, admin.listAliases),
 		"DescribeCollection": newMethod(security.Read, control, admin.describeCollection),
 		"DescribeIndex":      newMethod(security.Read, control, admin.describeIndex),
 		"ListShards":         newMethod(security.Read, control, admin.listShards),
@@ -58,6 +59,8 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 
 		"CreateCollection": newMethod(security.Admin, longControl, admin.createCollection),
 		"DropCollection":   newMethod(security.Admin, control, admin.dropCollection),
+		"SetAlias":         newMethod(security.Admin, control, admin.setAlias),
+		"DeleteAlias":      newMethod(security.Admin, control, admin.deleteAlias),
 		"CreateIndex":      newMethod(security.Admin, control, admin.createIndex),
 		"DropIndex":        newMethod(security.Admin, control, admin.dropIndex),
 		"DrainNode":        newMethod(security.Admin, control, admin.drainNode),
@@ -65,6 +68,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"SetRestoreState":  newMethod(security.Admin, control, admin.setRestoreState),
 	}
 	for name, method := range methods {
+		method.logger = cluster.Logger
 		method.name, method.metrics, method.duration = name, &cluster.Metrics, cluster.Metrics.RequestDuration.WithLabelValues(name)
 	}
 	return &Service{methods, writer}

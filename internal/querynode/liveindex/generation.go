@@ -47,7 +47,9 @@ func newGeneration(ctx context.Context, c *Collection, id uint64, codebook *ivf.
 	g := &generation{collection: c, id: id, codebook: codebook, summaryKeys: keys, summariesRequested: wait.NewSignal()}
 	g.summaryProgress.Store(&summaryProgress{version, make(chan struct{})})
 	g.lists = postings.New(codebook, g.summaryKeys)
-	g.encoders.New = func() any { return &rowEncoder{encoder: codebook.NewEncoder(), entry: make([]byte, codebook.EntrySize())} }
+	g.encoders.New = func() any {
+		return &rowEncoder{encoder: codebook.NewEncoder(), entry: make([]byte, codebook.EntrySize())}
+	}
 	g.searchers.New = func() any { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	return g

@@ -12,6 +12,7 @@ from ._errors import (
     VeclogError,
 )
 from ._types import (
+    Alias,
     Attributes,
     AttributeValue,
     Collection,
@@ -29,6 +30,7 @@ from ._types import (
 
 __all__ = [
     "AccessDeniedError",
+    "Alias",
     "AsyncClient",
     "AttributeValue",
     "Attributes",

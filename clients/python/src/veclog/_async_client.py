@@ -20,7 +20,18 @@ from ._errors import InvalidArgumentError, NotFoundError
 from ._scheduler import AsyncioScheduler, Scheduler
 from ._session import Session
 from ._transport import Response, Transport
-from ._types import Collection, Consistency, CountResult, GetResult, Index, Metric, SearchResult, Shard, VectorType
+from ._types import (
+    Alias,
+    Collection,
+    Consistency,
+    CountResult,
+    GetResult,
+    Index,
+    Metric,
+    SearchResult,
+    Shard,
+    VectorType,
+)
 from ._vectors import encode_packed_vectors, extract_vectors
 from ._writer import Writer
 
@@ -128,6 +139,22 @@ class AsyncClient:
         self._session.remove_collections(name, {int(request.expected_id, 16)})
         self._writer.discard_collection_id(name)
 
+    async def set_alias(self, alias: str, collection: str) -> Alias:
+        """Create an alias or switch it to another collection. Calls that start after it returns use that collection."""
+        response = await self._call_method(
+            "SetAlias", api.SetAliasRequest(alias=alias, collection=collection), api.Alias
+        )
+        return Alias(response.alias, response.collection, response.collection_id)
+
+    async def list_aliases(self) -> list[Alias]:
+        """Return all aliases in name order."""
+        response = await self._call_method("ListAliases", api.ListAliasesRequest(), api.ListAliasesResponse)
+        return [Alias(alias.alias, alias.collection, alias.collection_id) for alias in response.aliases]
+
+    async def delete_alias(self, alias: str) -> None:
+        """Delete an alias and leave its collection. Deleting a missing alias succeeds."""
+        await self._call_method("DeleteAlias", api.DeleteAliasRequest(alias=alias), api.DeleteAliasResponse)
+
     async def create_index(self, collection: str, *, target_recall: float | None = None) -> Index:
         """Add an approximate index, which trains by itself, and return at once. A repeat changes only target_recall.
 
@@ -222,6 +249,7 @@ class AsyncClient:
         target_recall: float | None = None,
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
+        expected_id: str = "",
     ) -> SearchResult:
         """Return the top_k nearest neighbors of vector, or of the stored row with key.
 
@@ -237,6 +265,7 @@ class AsyncClient:
             exact=exact,
             target_recall=target_recall,
             consistency=consistency,
+            expected_id=expected_id,
         )
         if vector is not None:
             request.MergeFromString(conversion.encode_query_vector(vector))
@@ -256,20 +285,26 @@ class AsyncClient:
         *,
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
+        expected_id: str = "",
     ) -> GetResult:
         """Return the rows that exist among at most 10,000 keys, with their stored vectors as float32."""
         key_list = conversion.convert_strings("keys", keys)
-        request = api.GetRequest(collection=collection, keys=key_list, consistency=consistency)
+        request = api.GetRequest(collection=collection, keys=key_list, consistency=consistency, expected_id=expected_id)
         response = await self._run_read("Get", request, api.GetResponse, positions) if key_list else api.GetResponse()
         found_keys = [row.key for row in response.rows]
         attributes = [decode_attributes(row) for row in response.rows]
         return GetResult(found_keys, extract_vectors(response.rows), attributes, response.position)
 
     async def count(
-        self, collection: str, *, positions: Iterable[str] = (), consistency: Consistency = "bounded"
+        self,
+        collection: str,
+        *,
+        positions: Iterable[str] = (),
+        consistency: Consistency = "bounded",
+        expected_id: str = "",
     ) -> CountResult:
         """Return the number of live keys."""
-        request = api.CountRequest(collection=collection, consistency=consistency)
+        request = api.CountRequest(collection=collection, consistency=consistency, expected_id=expected_id)
         response = await self._run_read("Count", request, api.CountResponse, positions)
         return CountResult(response.row_count, response.position)
 
@@ -327,4 +362,5 @@ class AsyncClient:
                 self._session.remove_collections(name, dropped_ids)
             else:
                 self._session.add_position(name, response.position)
-                return response
+                if not self._session.has_unsent_positions(name, session_positions.keys()):
+                    return response

@@ -1,6 +1,7 @@
 """The positions that a Client has written or read."""
 
 import threading
+from collections.abc import Set
 
 from ._token import Token, decode_token, encode_token
 
@@ -11,7 +12,8 @@ class Session:
     """Holds the highest position seen in each shard.
 
     A name maps to several collection IDs after it is dropped and created again. Responses can arrive out of
-    order, so the session keeps all of them until a read finds out which is current.
+    order, so the session keeps all of them until a read finds out which is current. A collection and its aliases
+    share one token.
     """
 
     def __init__(self) -> None:
@@ -25,7 +27,10 @@ class Session:
         token = decode_token(position)
         with self._lock:
             tokens = self._tokens_by_name.setdefault(name, {})
-            tokens.setdefault(token.collection_id, token).merge_positions(token)
+            if token.collection_id not in tokens:
+                known = (others.get(token.collection_id) for others in self._tokens_by_name.values())
+                tokens[token.collection_id] = next(filter(None, known), token)
+            tokens[token.collection_id].merge_positions(token)
             if len(tokens) > _MAX_IDS_PER_NAME:
                 del tokens[next(iter(tokens))]
 
@@ -33,6 +38,17 @@ class Session:
         """Return the token of each collection ID seen under name."""
         with self._lock:
             return {token.collection_id: encode_token(token) for token in self._tokens_by_name.get(name, {}).values()}
+
+    def has_unsent_positions(self, name: str, sent_ids: Set[int]) -> bool:
+        """Return whether a read through name that sent the tokens of sent_ids lacked one held under another name.
+
+        That shows only once its response has revealed the target of an alias.
+        """
+        with self._lock:
+            return any(
+                sum(collection_id in tokens for tokens in self._tokens_by_name.values()) > 1
+                for collection_id in self._tokens_by_name.get(name, {}).keys() - sent_ids
+            )
 
     def remove_collections(self, name: str, collection_ids: set[int]) -> None:
         """Discard the positions of dropped collections."""

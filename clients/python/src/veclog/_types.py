@@ -98,3 +98,12 @@ class CountResult:
 
     row_count: int
     position: str
+
+
+@dataclass(frozen=True)
+class Alias:
+    """A second name of a collection, which every call but a drop accepts."""
+
+    alias: str
+    collection: str
+    collection_id: str

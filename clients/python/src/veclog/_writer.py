@@ -4,6 +4,7 @@ import collections
 import contextlib
 import enum
 import functools
+import math
 import os
 import re
 import threading
@@ -26,6 +27,8 @@ WriteRequest = api.InsertRequest | api.DeleteRequest
 # Keeps every attempt inside the log's deduplication window of 5 minutes.
 _MAX_WRITE_SECONDS = 240
 _CONCURRENT_REQUEST_COUNT = 4
+# A switch of an alias waits this long. Its earlier target would keep accepting writes.
+_ALIAS_CACHE_SECONDS = 0.1
 # One of these errors that lists no rows implies that none was written.
 _REJECTIONS = (InvalidArgumentError, NotFoundError, OverloadedError, AccessDeniedError)
 
@@ -118,7 +121,8 @@ class Writer:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
         self._producer = _Producer()
         self._insert_windows: dict[str, InsertWindow] = {}
-        self._ids_by_name: dict[str, str] = {}
+        # The ID of each name, and the monotonic time until which it is valid.
+        self._ids_by_name: dict[str, tuple[str, float]] = {}
         self._schemas_by_name: dict[str, Collection] = {}
         # The collections whose retry tables may hold the producer.
         self._written_names_by_id: dict[str, str] = {}
@@ -193,9 +197,9 @@ class Writer:
         """Make the next write to the collection look up its ID."""
         self._ids_by_name.pop(name, None)
 
-    def record_schema(self, message: api.Collection) -> Collection:
-        """Decode a schema, and let later inserts into that collection use its vector type."""
-        schema = self._schemas_by_name[message.name] = decode_collection(message)
+    def record_schema(self, message: api.Collection, name: str = "") -> Collection:
+        """Decode a schema, and let later inserts through name, by default its own, use its vector type."""
+        schema = self._schemas_by_name[name or message.name] = decode_collection(message)
         return schema
 
     def _get_vector_type(self, name: str, collection_id: str) -> VectorType:
@@ -211,7 +215,9 @@ class Writer:
         If the ID is outdated, the write moves to the successor only if no attempt can have written a row.
         """
         # Writes must continue without the meta nodes, so the first lookup accepts the gateway's cache.
-        collection_id = self._ids_by_name.get(name) or await self._fetch_collection_id(name, deadline, allow_stale=True)
+        collection_id, expiry_time = self._ids_by_name.get(name, ("", -math.inf))
+        if time.monotonic() >= expiry_time:
+            collection_id = await self._fetch_collection_id(name, deadline, allow_stale=True)
         while True:
             try:
                 return await write(collection_id)
@@ -228,9 +234,11 @@ class Writer:
 
     async def _fetch_collection_id(self, name: str, deadline: float, *, allow_stale: bool) -> str:
         request = api.DescribeCollectionRequest(name=name, allow_stale=allow_stale)
+        start_time = time.monotonic()
         message = await self._transport.call_method("DescribeCollection", request, api.Collection, deadline)
-        collection_id = self._ids_by_name[name] = self.record_schema(message).id
-        return collection_id
+        expiry_time = math.inf if message.name == name else start_time + _ALIAS_CACHE_SECONDS
+        self._ids_by_name[name] = self.record_schema(message, name).id, expiry_time
+        return message.id
 
     async def _send_with_retries(
         self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome, timeout: float

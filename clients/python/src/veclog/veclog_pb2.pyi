@@ -147,6 +147,44 @@ class DescribeIndexRequest(_message.Message):
     collection: str
     def __init__(self, collection: _Optional[str] = ...) -> None: ...
 
+class Alias(_message.Message):
+    __slots__ = ("alias", "collection", "collection_id")
+    ALIAS_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    alias: str
+    collection: str
+    collection_id: str
+    def __init__(self, alias: _Optional[str] = ..., collection: _Optional[str] = ..., collection_id: _Optional[str] = ...) -> None: ...
+
+class SetAliasRequest(_message.Message):
+    __slots__ = ("alias", "collection")
+    ALIAS_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    alias: str
+    collection: str
+    def __init__(self, alias: _Optional[str] = ..., collection: _Optional[str] = ...) -> None: ...
+
+class ListAliasesRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListAliasesResponse(_message.Message):
+    __slots__ = ("aliases",)
+    ALIASES_FIELD_NUMBER: _ClassVar[int]
+    aliases: _containers.RepeatedCompositeFieldContainer[Alias]
+    def __init__(self, aliases: _Optional[_Iterable[_Union[Alias, _Mapping]]] = ...) -> None: ...
+
+class DeleteAliasRequest(_message.Message):
+    __slots__ = ("alias",)
+    ALIAS_FIELD_NUMBER: _ClassVar[int]
+    alias: str
+    def __init__(self, alias: _Optional[str] = ...) -> None: ...
+
+class DeleteAliasResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class DropIndexRequest(_message.Message):
     __slots__ = ("collection", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
@@ -290,7 +328,7 @@ class StreamedResult(_message.Message):
     def __init__(self, id: _Optional[int] = ..., response: _Optional[_Union[WriteResponse, _Mapping]] = ..., code: _Optional[int] = ..., error: _Optional[_Union[ErrorDetail, _Mapping]] = ..., retry_delay_ms: _Optional[int] = ...) -> None: ...
 
 class SearchRequest(_message.Message):
-    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall")
+    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -301,6 +339,7 @@ class SearchRequest(_message.Message):
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     EXACT_FIELD_NUMBER: _ClassVar[int]
     TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     vector: _containers.RepeatedScalarFieldContainer[float]
     key: str
@@ -311,7 +350,8 @@ class SearchRequest(_message.Message):
     consistency: str
     exact: bool
     target_recall: float
-    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ...) -> None: ...
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class Hit(_message.Message):
     __slots__ = ("key", "distance", "attributes", "exact_integers")
@@ -336,16 +376,18 @@ class SearchResponse(_message.Message):
     def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ..., exact: bool = ...) -> None: ...
 
 class GetRequest(_message.Message):
-    __slots__ = ("collection", "keys", "positions", "consistency")
+    __slots__ = ("collection", "keys", "positions", "consistency", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     keys: _containers.RepeatedScalarFieldContainer[str]
     positions: _containers.RepeatedScalarFieldContainer[str]
     consistency: str
-    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class GetResponse(_message.Message):
     __slots__ = ("rows", "position")
@@ -356,14 +398,16 @@ class GetResponse(_message.Message):
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., position: _Optional[str] = ...) -> None: ...
 
 class CountRequest(_message.Message):
-    __slots__ = ("collection", "positions", "consistency")
+    __slots__ = ("collection", "positions", "consistency", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     positions: _containers.RepeatedScalarFieldContainer[str]
     consistency: str
-    def __init__(self, collection: _Optional[str] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class CountResponse(_message.Message):
     __slots__ = ("row_count", "position")
@@ -374,16 +418,18 @@ class CountResponse(_message.Message):
     def __init__(self, row_count: _Optional[int] = ..., position: _Optional[str] = ...) -> None: ...
 
 class ExportShardRequest(_message.Message):
-    __slots__ = ("collection", "shard", "positions", "consistency")
+    __slots__ = ("collection", "shard", "positions", "consistency", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     SHARD_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     shard: int
     positions: _containers.RepeatedScalarFieldContainer[str]
     consistency: str
-    def __init__(self, collection: _Optional[str] = ..., shard: _Optional[int] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ...) -> None: ...
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., shard: _Optional[int] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class ExportShardResponse(_message.Message):
     __slots__ = ("position", "rows")

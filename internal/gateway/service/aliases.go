@@ -1,0 +1,98 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+func validateName(field, name string) error {
+	if backend.CollectionNamePattern.MatchString(name) {
+		return nil
+	}
+	return apierror.NewInvalid("%s: value is %.80q, expected a match of %s", field, name, backend.CollectionNamePattern)
+}
+
+func (a *administrator) setAlias(ctx context.Context, request *veclogv1.SetAliasRequest) (*veclogv1.Alias, error) {
+	for _, err := range []error{validateName("alias", request.Alias), validateName("collection", request.Collection)} {
+		if err != nil {
+			return nil, err
+		}
+	}
+	// This fails fast without meta nodes.
+	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
+		return nil, err
+	}
+	target, err := a.Catalog.SetAlias(ctx, request.Alias, request.Collection)
+	switch {
+	case errors.Is(err, metastore.ErrNotFound):
+		return nil, apierror.NewCollectionNotFound(request.Collection)
+	case errors.Is(err, metastore.ErrConflict):
+		return nil, apierror.New(codes.AlreadyExists, "%v", err)
+	case err != nil:
+		return nil, fmt.Errorf("set alias %q: %w", request.Alias, err)
+	}
+	return &veclogv1.Alias{Alias: request.Alias, Collection: target.Name, CollectionId: shard.FormatCollectionID(target.Id)}, a.publishAliases(ctx)
+}
+
+func (a *administrator) deleteAlias(ctx context.Context, request *veclogv1.DeleteAliasRequest) (*veclogv1.DeleteAliasResponse, error) {
+	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
+		return nil, err
+	}
+	if err := a.Catalog.DeleteAlias(ctx, request.Alias); err != nil {
+		return nil, fmt.Errorf("delete alias %.80q: %w", request.Alias, err)
+	}
+	return &veclogv1.DeleteAliasResponse{}, a.publishAliases(ctx)
+}
+
+// publishAliases returns once no reachable gateway, and no client of one, starts a call with an earlier target.
+func (a *administrator) publishAliases(ctx context.Context) error {
+	a.syncGateways(ctx, a.Collections.GetLatestSnapshot(ctx))
+	return wait.Sleep(ctx, limits.AliasCacheDuration)
+}
+
+func (a *administrator) listAliases(ctx context.Context, _ *veclogv1.ListAliasesRequest) (*veclogv1.ListAliasesResponse, error) {
+	snapshot, response := a.Collections.GetLatestSnapshot(ctx), &veclogv1.ListAliasesResponse{}
+	for _, name := range slices.Sorted(maps.Keys(snapshot.Aliases)) {
+		alias := &veclogv1.Alias{Alias: name, Collection: snapshot.Aliases[name].Collection}
+		if target := snapshot.CollectionsByName[alias.Collection]; target != nil {
+			alias.CollectionId = shard.FormatCollectionID(target.Id)
+		}
+		if security.GetGrant(ctx).CoversName(name) {
+			response.Aliases = append(response.Aliases, alias)
+		}
+	}
+	return response, nil
+}
+
+// checkNotAlias returns a conflict if a new collection cannot have name.
+func checkNotAlias(snapshot *metastore.Snapshot, name string) error {
+	if alias := snapshot.Aliases[name]; alias != nil && snapshot.CollectionsByName[name] == nil {
+		return apierror.New(codes.AlreadyExists, "%q is an alias of collection %q, expected the name of a collection", name, alias.Collection)
+	}
+	return nil
+}
+
+// checkNoAliasUses refuses the drop of an alias, and of a collection whose callers through an alias would then fail.
+func checkNoAliasUses(snapshot *metastore.Snapshot, name string, expectedID uint64) error {
+	collection := snapshot.CollectionsByName[name]
+	for _, aliasName := range slices.Sorted(maps.Keys(snapshot.Aliases)) {
+		if collection != nil && snapshot.Aliases[aliasName].Collection == name && (expectedID == metastore.AnyCollectionID || expectedID == collection.Id) {
+			return apierror.New(codes.FailedPrecondition, "collection %q is the target of alias %q; switch or delete the alias first", name, aliasName)
+		}
+	}
+	return checkNotAlias(snapshot, name)
+}

@@ -1,0 +1,70 @@
+package service
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+)
+
+// listAccessedNames returns the collections and aliases that request names. isScoped is false for a request that concerns
+// the whole cluster, and so for any new one that is not listed here and has no collection field.
+func listAccessedNames(request decode.Request) (names []string, isScoped bool) {
+	switch request := request.(type) {
+	case *veclogv1.ListCollectionsRequest, *veclogv1.ListAliasesRequest:
+		// Their handlers filter the result.
+		return nil, true
+	case *veclogv1.CreateCollectionRequest:
+		return []string{request.Name}, true
+	case *veclogv1.DescribeCollectionRequest:
+		return []string{request.Name}, true
+	case *veclogv1.DropCollectionRequest:
+		return []string{request.Name}, true
+	case *veclogv1.SetAliasRequest:
+		return []string{request.Alias, request.Collection}, true
+	case *veclogv1.DeleteAliasRequest:
+		return []string{request.Alias}, true
+	case interface{ GetCollection() string }:
+		return []string{request.GetCollection()}, true
+	}
+	return nil, false
+}
+
+// CheckScope denies a request that reaches beyond the collections of the caller's API key.
+func CheckScope(ctx context.Context, request decode.Request) error {
+	grant := security.GetGrant(ctx)
+	if !grant.IsScoped() {
+		return nil
+	}
+	names, isScoped := listAccessedNames(request)
+	if !isScoped {
+		return apierror.New(codes.PermissionDenied, "API key %s is limited to %q, and this call concerns the whole cluster", grant.KeyID, grant.Collections)
+	}
+	for _, name := range names {
+		if !grant.CoversName(name) {
+			return apierror.New(codes.PermissionDenied, "API key %s is limited to %q, and this call names %.80q", grant.KeyID, grant.Collections, name)
+		}
+	}
+	return nil
+}
+
+// logAdministrativeCall records who made a call, with its scalar fields, and how it ended.
+func (m *Method) logAdministrativeCall(ctx context.Context, request decode.Request, err error) {
+	fields := []any{"method", m.name, "key_id", security.GetGrant(ctx).KeyID, "code", codes.OK.String()}
+	if err != nil {
+		fields[len(fields)-1] = apierror.Convert(err).Code.String()
+	}
+	request.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if !field.IsList() && field.Message() == nil && field.Kind() != protoreflect.BytesKind {
+			fields = append(fields, "request."+string(field.Name()), fmt.Sprintf("%.128s", value.String()))
+		}
+		return true
+	})
+	m.logger.Info("administrative call", fields...)
+}

@@ -1,0 +1,21 @@
+# Aliases and scoped keys
+
+## Following a switch
+
+The clients cache a collection's ID and send it with every write, so that a retry cannot reach a successor. Through an alias that ID selects the earlier target, so a client would never follow a switch.
+
+| Option | Assessment |
+|---|---|
+| Resolve the alias before each write | Exact, but doubles the calls of single-row writers |
+| A flag "only if still the target" on first attempts | No further call, but a field in every write, and a Python call of several requests could fail halfway |
+| Cache for 100 ms, and let the switch wait that long | Kept. Exact like a lease, for ten lookups a second |
+
+A session held its positions by name, so a read through an alias missed the client's own write through the collection's name. Both names now share one token.
+The client learns the target only from the first response, and repeats that one read.
+
+An alias stores its target's name, because `veclog recover` changes the ID. It also stores the last 64 IDs, so that a token of an unrelated collection stays an error.
+
+## Scoped keys
+
+A scope is checked against the name in the request, before any lookup. Checking the resolved collection would let a switch silently widen or break a key, and would tell a
+caller which other names exist. A request type without a collection is denied, so a new call is safe by default. The scope is a third field of the key's line, which a00c133 refuses rather than ignores.
