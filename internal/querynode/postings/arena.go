@@ -6,35 +6,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"unsafe"
-
-	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 const (
-	// pageRowCount is the unit of allocation. A list wastes half a page on average.
-	pageRowCount  = 64
-	referenceSize = 8
-	// referencesSize is the size of the references at the start of a page. The blocks of entries follow them.
-	referencesSize = pageRowCount * referenceSize
 	// Slabs double in size between these bounds, so that a small index stays small and a large one has huge pages.
 	minSlabSize = 1 << 20
 	maxSlabSize = 64 << 20
 )
-
-// page points to memory of an arena.
-type page struct {
-	references *[pageRowCount]reference
-}
-
-// getBlocks returns size bytes at offset in the page's blocks.
-func (p page) getBlocks(offset, size int) []byte {
-	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(p.references), referencesSize+offset)), size)
-}
-
-// getBlockReferences only computes an address. Slicing the array would load from the page, to check for nil.
-func (p page) getBlockReferences(block int) *[ivf.BlockRowCount]reference {
-	return (*[ivf.BlockRowCount]reference)(unsafe.Add(unsafe.Pointer(p.references), block*ivf.BlockRowCount*referenceSize))
-}
 
 // arena allocates pages of one size outside the Go heap, where the garbage collector would let garbage
 // accumulate in proportion to them. It returns memory to the system only when it is closed.
@@ -61,7 +39,7 @@ func (a *arena) allocatePage() page {
 	if len(a.unused) < a.pageSize {
 		a.mapSlabLocked()
 	}
-	allocated := page{(*[pageRowCount]reference)(unsafe.Pointer(&a.unused[0]))}
+	allocated := page{unsafe.Pointer(&a.unused[0])}
 	a.unused = a.unused[a.pageSize:]
 	a.touchedBytes.Add(int64(a.pageSize))
 	return allocated

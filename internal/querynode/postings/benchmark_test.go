@@ -2,7 +2,6 @@ package postings_test
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"runtime"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -22,17 +20,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
-
-var (
-	benchmarkRowCount  = flag.Int("rows", 1_000_000, "rows of BenchmarkSearch")
-	benchmarkDimension = flag.Int("dimension", 768, "dimension of BenchmarkSearch")
-)
-
-// vectorSet is a source of rows and held-out queries.
-type vectorSet interface {
-	FillRow(output []float32, index uint64)
-	FillQuery(output []float32, index uint64)
-}
 
 type heapAllocator struct{}
 
@@ -51,10 +38,11 @@ type corpus struct {
 	searcher *postings.Searcher
 }
 
-func newCorpus(t testing.TB, set vectorSet, space vector.Space, rowCount int) *corpus {
-	listCount, values := ivf.ChooseListCount(int64(rowCount)), make([]float32, space.Dimension)
+// newCorpus trains on a sample of the first trainedRowCount rows.
+func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount, rowCount int) *corpus {
+	listCount, values := ivf.ChooseListCount(int64(trainedRowCount)), make([]float32, space.Dimension)
 	trainer := ivf.NewTrainer(space, listCount, 1)
-	for index := range ivf.ChooseSampleCount(int64(rowCount), listCount) {
+	for index := range ivf.ChooseSampleCount(int64(trainedRowCount), listCount) {
 		set.FillRow(values, uint64(index))
 		trainer.AddRow(values)
 	}
@@ -169,7 +157,7 @@ func (c *corpus) newWorkload(t testing.TB, queryCount, topK int, expression stri
 
 // searchTotals sums over searches.
 type searchTotals struct {
-	searchCount, foundCount, expectedCount, probeCount, scannedCount, rescoredCount int
+	searchCount, foundCount, expectedCount, probeCount, scannedCount, refinedCount, rescoredCount int
 }
 
 func (s searchTotals) getRecall() float64 { return float64(s.foundCount) / float64(s.expectedCount) }
@@ -189,6 +177,7 @@ func (c *corpus) runSearch(t testing.TB, w workload, probeFactor float64, totals
 	}
 	totals.searchCount, totals.expectedCount = totals.searchCount+1, totals.expectedCount+len(expected)
 	totals.probeCount, totals.scannedCount = totals.probeCount+result.ProbeCount, totals.scannedCount+result.ScannedRowCount
+	totals.refinedCount += result.RefinedRowCount
 	totals.rescoredCount += result.RescoredRowCount
 }
 
@@ -215,6 +204,7 @@ func (c *corpus) runBenchmarks(b *testing.B, probeFactors ...float64) {
 					b.ReportMetric(totals.getRecall(), "recall")
 					b.ReportMetric(float64(totals.probeCount)/float64(b.N), "lists/op")
 					b.ReportMetric(float64(totals.scannedCount)/float64(b.N), "scanned/op")
+					b.ReportMetric(float64(totals.refinedCount)/float64(b.N), "refined/op")
 					b.ReportMetric(float64(totals.rescoredCount)/float64(b.N), "rescored/op")
 				})
 			}
@@ -224,6 +214,14 @@ func (c *corpus) runBenchmarks(b *testing.B, probeFactors ...float64) {
 
 // BenchmarkSearch times one search at a time on one core.
 func BenchmarkSearch(b *testing.B) {
-	space := vector.Space{Dimension: *benchmarkDimension, Metric: vector.Cosine}
-	newCorpus(b, synthetic.New(1, space.Dimension), space, *benchmarkRowCount).runBenchmarks(b, 3, 4, 5, 6, 8, 12)
+	newBenchmarkCorpus(b).runBenchmarks(b, 3, 4, 5, 6, 8, 12)
+}
+
+// BenchmarkDriftedSearch has queries and rows of a topic that the codebook lacks.
+func BenchmarkDriftedSearch(b *testing.B) {
+	for _, percentage := range []int{1, 10} {
+		b.Run(fmt.Sprint("percent=", percentage), func(b *testing.B) {
+			newDriftedCorpus(b, *benchmarkDimension, *benchmarkRowCount, *benchmarkRowCount*percentage/100).runBenchmarks(b, 3, 4, 5, 6, 8, 12)
+		})
+	}
 }

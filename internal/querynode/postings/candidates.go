@@ -2,7 +2,6 @@ package postings
 
 import (
 	"math"
-	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
@@ -15,7 +14,7 @@ var (
 	noEstimate = float32(math.NaN())
 )
 
-// candidate is an estimate and its index in a listScanner, packed so that candidates sort as integers.
+// candidate is an estimate and its index, packed so that candidates sort as integers.
 type candidate uint64
 
 func newCandidate(estimate float32, index uint32) candidate {
@@ -25,7 +24,7 @@ func newCandidate(estimate float32, index uint32) candidate {
 func (c candidate) getEstimate() float32 { return ivf.GetSortKeyValue(uint32(c >> 32)) }
 func (c candidate) getIndex() int        { return int(uint32(c)) }
 
-// candidateSelector takes the rows with the lowest estimates from a listScanner.
+// candidateSelector takes the rows with the lowest estimates.
 type candidateSelector struct {
 	candidates []candidate
 	// values[i] is the estimate at indexes[i].
@@ -33,7 +32,7 @@ type candidateSelector struct {
 	values  []float32
 }
 
-// takeCandidates returns, in ascending order, all estimates of at most threshold, and replaces them with noEstimate.
+// takeCandidates returns all estimates of at most threshold, and replaces them with noEstimate.
 // threshold is limit, or lower if at least count rows remain. The result is valid until the next call.
 func (c *candidateSelector) takeCandidates(estimates []float32, count int, limit float32) (taken []candidate, threshold float32) {
 	threshold, c.indexes, c.values = limit, c.indexes[:0], c.values[:0]
@@ -56,18 +55,19 @@ func (c *candidateSelector) takeCandidates(estimates []float32, count int, limit
 			taken, estimates[index] = append(taken, newCandidate(c.values[position], index)), noEstimate
 		}
 	}
-	slices.Sort(taken)
 	c.candidates = taken
 	return taken, threshold
 }
 
 // lowerThreshold returns a threshold that about count of the collected values do not exceed.
 func (c *candidateSelector) lowerThreshold(count int, limit float32) float32 {
-	valueCount := len(c.values)
-	for len(c.values)%ivf.BlockRowCount != 0 {
-		c.values = append(c.values, noEstimate)
+	return ivf.FindThreshold(padEstimates(c.values), count, limit)
+}
+
+// padEstimates appends noEstimate up to a multiple of ivf.BlockRowCount.
+func padEstimates(estimates []float32) []float32 {
+	for len(estimates)%ivf.BlockRowCount != 0 {
+		estimates = append(estimates, noEstimate)
 	}
-	threshold := ivf.FindThreshold(c.values, count, limit)
-	c.values = c.values[:valueCount]
-	return threshold
+	return estimates
 }

@@ -55,15 +55,11 @@ type listState struct {
 	summaries   [][]uint64
 }
 
-func (s *listState) getReference(row int) reference {
-	return s.pages[row/pageRowCount].references[row%pageRowCount]
-}
-
 // estimateLiveRowCount resolves one row in stride. A row that no view decides about counts as live.
-func (s *listState) estimateLiveRowCount(views Views, stride int) float64 {
+func (s *listState) estimateLiveRowCount(layout pageLayout, views Views, stride int) float64 {
 	rowCount, sampleCount, deadCount := int(s.rowCount.Load()), 0, 0
 	for index := stride / 2; index < rowCount && len(views) > 0; index, sampleCount = index+stride, sampleCount+1 {
-		row := s.getReference(index)
+		row := layout.getReference(s, index)
 		if _, isLive := views.findLiveRow(row); !isLive && views.includes(row) {
 			deadCount++
 		}
@@ -82,6 +78,7 @@ func (s *listState) findSummaries(key attributeindex.SummaryKey) []uint64 {
 // Lists is safe for concurrent use, except that the steps of sweeps, changes of the summaries and Close must be serial.
 type Lists struct {
 	codebook   *ivf.Codebook
+	layout     pageLayout
 	lists      []list
 	arena      arena
 	readers    readerEpochs
@@ -97,21 +94,17 @@ type Lists struct {
 
 // New returns empty lists with columns for summaryKeys, which must not change afterwards. The caller must close them.
 func New(codebook *ivf.Codebook, summaryKeys []attributeindex.SummaryKey) *Lists {
-	l := &Lists{codebook: codebook, lists: make([]list, codebook.ListCount())}
-	l.arena.pageSize = getPageSize(codebook)
+	l := &Lists{codebook: codebook, layout: newPageLayout(codebook), lists: make([]list, codebook.ListCount())}
+	l.arena.pageSize = l.layout.getPageSize()
 	for index := range l.lists {
 		l.lists[index].state.Store(&listState{summaryKeys: summaryKeys, summaries: make([][]uint64, len(summaryKeys))})
 	}
 	return l
 }
 
-func getPageSize(codebook *ivf.Codebook) int {
-	return referencesSize + pageRowCount/ivf.BlockRowCount*codebook.BlockSize()
-}
-
 // EstimateByteCount returns the memory of lists with rowCount entries and no summaries.
 func EstimateByteCount(codebook *ivf.Codebook, rowCount int64) int64 {
-	return (rowCount/pageRowCount + int64(codebook.ListCount()/2)) * int64(getPageSize(codebook))
+	return (rowCount/pageRowCount + int64(codebook.ListCount()/2)) * int64(newPageLayout(codebook).getPageSize())
 }
 
 // Close waits for running searches and frees the memory. No call of Add may be running or follow.
@@ -147,7 +140,7 @@ func (l *Lists) ComputeImbalance(views Views) float64 {
 	stride := max(1, int(l.GetEntryCount())/(samplesPerList*len(l.lists)))
 	var sum, pairSum float64
 	for index := range l.lists {
-		size := l.lists[index].state.Load().estimateLiveRowCount(views, stride)
+		size := l.lists[index].state.Load().estimateLiveRowCount(l.layout, views, stride)
 		sum, pairSum = sum+size, pairSum+size*(size-1)
 	}
 	return max(1, float64(len(l.lists))*pairSum/max(1, sum*sum))
@@ -201,8 +194,10 @@ func (l *Lists) writeEntry(state *listState, row reference, entry []byte) (_ *li
 	if index = int(state.rowCount.Load()); index == len(state.pages)*pageRowCount {
 		state = l.addPage(state)
 	}
-	state.pages[index/pageRowCount].references[index%pageRowCount] = row
-	l.codebook.PutEntry(l.getBlock(state, index), index%ivf.BlockRowCount, entry)
+	record := l.layout.getListRecord(state, index)
+	*record.reference = row
+	copy(l.layout.getSketch(record), l.codebook.GetSketch(entry))
+	l.codebook.PutEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry)
 	return state, index
 }
 
@@ -216,10 +211,4 @@ func (l *Lists) addPage(previous *listState) *listState {
 		next.summaries = append(next.summaries, grown)
 	}
 	return next
-}
-
-// getBlock returns the block that holds row.
-func (l *Lists) getBlock(state *listState, row int) []byte {
-	size := l.codebook.BlockSize()
-	return state.pages[row/pageRowCount].getBlocks(row%pageRowCount/ivf.BlockRowCount*size, size)
 }

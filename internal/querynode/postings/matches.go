@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // ErrFilterTooSelective means that a search has evaluated its filter on Query.MaxFilteredRowCount rows.
@@ -19,10 +18,9 @@ const filterGroupSize = 32
 
 // match is a live row that passes the filter.
 type match struct {
-	row       replica.StoredRow
-	reference reference
-	estimate  float32
-	rank      uint32
+	row replica.StoredRow
+	refinedRow
+	estimate float32
 	// distance is valid if isRescored.
 	distance   float32
 	isRescored bool
@@ -31,10 +29,9 @@ type match struct {
 // matchFinder lists the matches of the scanned lists in the order of their estimates. What it returns depends only
 // on the live rows: dead entries, the order of entries and missing summaries change only the work.
 type matchFinder struct {
-	scanner  listScanner
-	selector candidateSelector
-	views    Views
-	query    *Query
+	refiner refiner
+	views   Views
+	query   *Query
 	// matches ascend, and hold every match of the scanned lists whose estimate is at most completeThrough.
 	matches          []match
 	completeThrough  float32
@@ -45,7 +42,7 @@ type matchFinder struct {
 }
 
 func (f *matchFinder) startQuery(views Views, query *Query) {
-	f.scanner.startQuery(query.Vector, query.Summaries)
+	f.refiner.startQuery(query)
 	f.views, f.query, f.filteredRowCount, f.verifier = views, query, 0, replica.RowVerifier{}
 }
 
@@ -57,7 +54,7 @@ func (f *matchFinder) finishQuery() {
 }
 
 func (f *matchFinder) scanLists(probeCount int) {
-	f.scanner.scanLists(probeCount)
+	f.refiner.scanLists(probeCount)
 	f.completeThrough = -infinity
 }
 
@@ -72,13 +69,13 @@ func (f *matchFinder) findMatches(ctx context.Context, count int) ([]match, erro
 			return f.matches[:min(count, len(f.matches))], nil
 		}
 		var taken []candidate
-		taken, f.completeThrough = f.selector.takeCandidates(f.scanner.estimates, batchSize, limit)
+		taken, f.completeThrough = f.refiner.takeCandidates(batchSize, limit)
+		slices.Sort(taken)
 		f.newMatches = f.newMatches[:0]
 		for group := range slices.Chunk(taken, filterGroupSize) {
 			var rows [filterGroupSize]match
 			for index, row := range group {
-				block := &f.scanner.blocks[row.getIndex()/ivf.BlockRowCount]
-				rows[index] = match{reference: block.references[row.getIndex()%ivf.BlockRowCount], estimate: row.getEstimate(), rank: block.rank}
+				rows[index] = match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()}
 			}
 			var err error
 			if f.newMatches, err = f.appendMatches(ctx, f.newMatches, rows[:len(group)]); err != nil {
@@ -128,7 +125,7 @@ func (f *matchFinder) compareMatches(left, right *match) int {
 
 // appendOwnMatches appends the matches that have the entry of the query itself. findMatches returns none of them.
 func (f *matchFinder) appendOwnMatches(ctx context.Context, output []match) (_ []match, err error) {
-	for group := range slices.Chunk(f.scanner.ownRows, filterGroupSize) {
+	for group := range slices.Chunk(f.refiner.scanner.ownRows, filterGroupSize) {
 		var rows [filterGroupSize]match
 		for index, row := range group {
 			rows[index].reference = row

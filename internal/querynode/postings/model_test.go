@@ -364,7 +364,7 @@ func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
 
 func TestRecallHoldsForFiltersAndLargeTopK(t *testing.T) {
 	space := vector.Space{Dimension: 64, Metric: vector.Cosine}
-	c := newCorpus(t, synthetic.New(1, space.Dimension), space, 60_000)
+	c := newCorpus(t, synthetic.New(1, space.Dimension), space, 60_000, 60_000)
 	measure := func(topK int, expression string) (totals searchTotals) {
 		for w := c.newWorkload(t, 150, topK, expression); totals.searchCount < len(w.queries); {
 			c.runSearch(t, w, 8, &totals)

@@ -26,11 +26,13 @@ type loadedList struct {
 
 // scannedBlock describes ivf.BlockRowCount consecutive estimates.
 type scannedBlock struct {
-	references *[ivf.BlockRowCount]reference
+	page page
 	// rank is the index of the block's list in the query's probe order.
 	rank uint32
 	// selectableRows has a bit for each row that may match and is not one of ownRows.
 	selectableRows uint16
+	// firstRow is the index of the block's first row in page.
+	firstRow uint8
 }
 
 // blockRun is adjacent blocks of one page.
@@ -93,7 +95,7 @@ func (s *listScanner) loadLists(probes []ivf.Probe) {
 		lists[index].rowCount, lists[index].pages = int(states[index].rowCount.Load()), states[index].pages
 	}
 	for index := range lists {
-		if lists[index].rowCount > 0 && lists[index].pages[0].references != nil {
+		if lists[index].rowCount > 0 && lists[index].pages[0].start != nil {
 			s.touchedSum++
 		}
 	}
@@ -129,7 +131,7 @@ func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
 
 // addRuns appends the blocks of a list in which a row may match.
 func (s *listScanner) addRuns(loaded *loadedList, rank int) {
-	blockSize := s.lists.codebook.BlockSize()
+	layout := s.lists.layout
 	for pageIndex, pageMask := range s.computeMasks(loaded) {
 		current, runLength := loaded.pages[pageIndex], 0
 		for block := 0; pageMask != 0; block, pageMask = block+1, pageMask>>ivf.BlockRowCount {
@@ -137,15 +139,15 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int) {
 				runLength = 0
 				continue
 			}
-			scanned := scannedBlock{current.getBlockReferences(block), uint32(rank), uint16(pageMask)}
+			scanned := scannedBlock{current, uint32(rank), uint16(pageMask), uint8(block * ivf.BlockRowCount)}
 			if rank == 0 {
-				s.takeOwnRows(&scanned, current.getBlocks(block*blockSize, blockSize))
+				s.takeOwnRows(&scanned, layout.getBlocks(current, block, 1))
 			}
 			s.blocks = append(s.blocks, scanned)
 			if runLength++; runLength == 1 {
 				s.runs = append(s.runs, blockRun{rank: rank})
 			}
-			s.runs[len(s.runs)-1].data = current.getBlocks((block+1-runLength)*blockSize, runLength*blockSize)
+			s.runs[len(s.runs)-1].data = layout.getBlocks(current, block+1-runLength, runLength)
 		}
 	}
 }
@@ -153,7 +155,7 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int) {
 func (s *listScanner) takeOwnRows(scanned *scannedBlock, data []byte) {
 	own := s.query.MatchOwnEntry(data) & scanned.selectableRows
 	for scanned.selectableRows &^= own; own != 0; own &= own - 1 {
-		s.ownRows = append(s.ownRows, scanned.references[bits.TrailingZeros16(own)])
+		s.ownRows = append(s.ownRows, *s.lists.layout.getRecord(scanned.page, int(scanned.firstRow)+bits.TrailingZeros16(own)).reference)
 	}
 }
 

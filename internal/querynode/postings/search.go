@@ -47,8 +47,8 @@ type Result struct {
 	// Hits ascend by distance, then by key.
 	Hits []replica.Hit
 	// IsExact means that every live row that passes the filter was rescored.
-	IsExact                                       bool
-	ProbeCount, ScannedRowCount, RescoredRowCount int
+	IsExact                                                        bool
+	ProbeCount, ScannedRowCount, RefinedRowCount, RescoredRowCount int
 }
 
 // DistanceFunc writes the exact distance from query to each of vectors.
@@ -69,7 +69,8 @@ type Searcher struct {
 
 // NewSearcher returns a searcher of l.
 func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
-	return &Searcher{computeDistances: computeDistances, finder: matchFinder{scanner: listScanner{lists: l, query: l.codebook.NewQuery()}}}
+	scanner := listScanner{lists: l, query: l.codebook.NewQuery()}
+	return &Searcher{computeDistances: computeDistances, finder: matchFinder{refiner: refiner{scanner: scanner}}}
 }
 
 // Search returns the nearest of the rows that it finds in views. The caller must have acquired the views after
@@ -104,8 +105,8 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 		if err != nil {
 			return Result{}, err
 		}
-		if isExact := isExhausted && finder.scanner.hasScannedAllLists(); isExact || hitCount == query.TopK || len(s.hits) < hitCount {
-			return Result{s.hits, isExact, finder.scanner.probeCount, len(finder.scanner.estimates), s.rescoredRowCount}, nil
+		if isExact := isExhausted && finder.refiner.scanner.hasScannedAllLists(); isExact || hitCount == query.TopK || len(s.hits) < hitCount {
+			return Result{s.hits, isExact, finder.refiner.scanner.probeCount, len(finder.refiner.scanner.estimates), len(finder.refiner.rows), s.rescoredRowCount}, nil
 		}
 	}
 }
@@ -122,12 +123,12 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 	if finder.query.Accept != nil {
 		requiredCount = max(sampleCount, minMatchCount)
 	}
-	for !finder.scanner.hasScannedAllLists() {
+	for !finder.refiner.scanner.hasScannedAllLists() {
 		matches, err := finder.findMatches(ctx, requiredCount)
 		if err != nil {
 			return err
 		}
-		probeCount := float64(finder.scanner.probeCount)
+		probeCount := float64(finder.refiner.scanner.probeCount)
 		// The rows so far tell how many lists hold requiredCount matches.
 		neededCount := probeCount * float64(requiredCount+1) / float64(len(matches)+1)
 		if len(matches) == requiredCount {
@@ -161,7 +162,7 @@ func getErrorMargin(probeFactor float64) float64 { return 1.2 + 0.35*math.Log2(p
 func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExhausted bool, err error) {
 	query := s.finder.query
 	count := 2 * max(hitCount, minRescoringStep)
-	if s.finder.scanner.hasScannedAllLists() {
+	if s.finder.refiner.scanner.hasScannedAllLists() {
 		count = max(count, minMatchCount)
 	}
 	for {

@@ -68,7 +68,7 @@ func (l *Lists) FillSummaries(key attributeindex.SummaryKey, views Views, worker
 		rowCount := int(previous.rowCount.Load())
 		filled := make([]uint64, rowCount, len(previous.pages)*pageRowCount)
 		copy(filled, previous.findSummaries(key)[:rowCount])
-		lookUpSummaries(filled, previous, views, tables)
+		l.lookUpSummaries(filled, previous, views, tables)
 		l.replaceSummaries(&l.lists[index], previous.summaryKeys, func(current *listState, columnKey attributeindex.SummaryKey) []uint64 {
 			if columnKey != key {
 				return current.findSummaries(columnKey)
@@ -78,9 +78,12 @@ func (l *Lists) FillSummaries(key attributeindex.SummaryKey, views Views, worker
 	})
 }
 
-func lookUpSummaries(column []uint64, state *listState, views Views, tables []summaryTable) {
+func (l *Lists) lookUpSummaries(column []uint64, state *listState, views Views, tables []summaryTable) {
 	for pageIndex, summaries := range slices.Collect(slices.Chunk(column, pageRowCount)) {
-		references := state.pages[pageIndex].references[:len(summaries)]
+		references := make([]reference, 0, pageRowCount)
+		for index := range summaries {
+			references = append(references, *l.layout.getRecord(state.pages[pageIndex], index).reference)
+		}
 		// The first loop has no dependent branch, so the CPU overlaps its cache misses.
 		var homeCells [pageRowCount]summaryCell
 		for index, row := range references {

@@ -124,7 +124,7 @@ func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
 func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []retainedRow {
 	retained := make([]retainedRow, 0, rowCount)
 	for index := range rowCount {
-		row := state.getReference(index)
+		row := s.lists.layout.getReference(state, index)
 		if int(row.getSlot()) < len(s.isRetired) && s.isRetired[row.getSlot()] {
 			continue
 		}
@@ -145,9 +145,11 @@ type listRewrite struct {
 
 // copyRow leaves a summary unknown if source lacks it and the row's attributes are not available.
 func (r *listRewrite) copyRow(source *listState, row retainedRow) {
-	r.lists.codebook.GetEntry(r.lists.getBlock(source, row.index), row.index%ivf.BlockRowCount, r.entry)
+	layout, record := r.lists.layout, r.lists.layout.getListRecord(source, row.index)
+	copy(r.lists.codebook.GetSketch(r.entry), layout.getSketch(record))
+	r.lists.codebook.GetEntry(layout.getListBlock(source, row.index), row.index%ivf.BlockRowCount, r.entry)
 	var index int
-	r.next, index = r.lists.writeEntry(r.next, source.getReference(row.index), r.entry)
+	r.next, index = r.lists.writeEntry(r.next, *record.reference, r.entry)
 	for column, key := range r.next.summaryKeys {
 		summary := source.summaries[column][row.index]
 		if summary == unknownSummary && row.isResolved && r.verifier.VerifyFields(row.stored) == nil {

@@ -23,7 +23,7 @@ func BenchmarkCodebook(b *testing.B) {
 func runCodebookBenchmarks(b *testing.B, book *Codebook) {
 	const scannedRowCount = 64
 	rows, encoder, query := generateRows(book.Space().Dimension, 1<<30, 1024), book.NewEncoder(), book.NewQuery()
-	entry, blocks, estimates := make([]byte, book.EntrySize()), make([]byte, scannedRowCount*book.EntrySize()), make([]float32, scannedRowCount)
+	entry, blocks, estimates := make([]byte, book.EntrySize()), make([]byte, scannedRowCount*book.getScannedSize()), make([]float32, scannedRowCount)
 	b.Run("encode", func(b *testing.B) {
 		for index := 0; b.Loop(); index++ {
 			encoder.EncodeRow(rows[index%len(rows)], entry)

@@ -24,7 +24,7 @@ const (
 	objectiveCount
 )
 
-// node is a centroid in a tree of three levels: the root, which is the origin of the working space, the groups, and the lists.
+// node is a centroid in a tree of three levels: the root, which is the origin of the heads, the groups, and the lists.
 type node struct {
 	// The centroid is that of the parent plus scale times the node's offset.
 	scale float32
@@ -41,10 +41,17 @@ type node struct {
 // childRange locates the children of the root or of a group, and the blocks that hold their entries.
 type childRange struct{ firstNode, nodeCount, firstBlock int }
 
-// Codebook is immutable, and safe for concurrent use.
-type Codebook struct {
+// quantizer is the part of a codebook that does not depend on the lists.
+type quantizer struct {
 	layout
 	transform
+	projection
+}
+
+// Codebook is immutable, and safe for concurrent use.
+type Codebook struct {
+	quantizer
+	headAxis centerAxis
 	// nodes holds the root, the groups, and then the lists in the order of their groups.
 	nodes []node
 	// offsets holds componentCount values for each node.
@@ -61,8 +68,8 @@ func (c *Codebook) ListCount() int { return len(c.nodes) - len(c.children) }
 
 // GetByteCount returns the memory that the codebook occupies.
 func (c *Codebook) GetByteCount() int64 {
-	return int64(len(c.offsets) + len(c.nodes)*int(unsafe.Sizeof(node{})) + len(c.children)*int(unsafe.Sizeof(childRange{})) +
-		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.axis)+len(c.rankTerms)+len(c.signs)))
+	return int64(len(c.basis) + len(c.offsets) + len(c.nodes)*int(unsafe.Sizeof(node{})) + len(c.children)*int(unsafe.Sizeof(childRange{})) +
+		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.axis.direction)+len(c.rankTerms)+len(c.rotation.signs)))
 }
 
 func (c *Codebook) getListNode(list uint32) uint32 { return list + uint32(len(c.children)) }
@@ -99,8 +106,12 @@ func (c *Codebook) computeCentroid(centroid []float32, index uint32) {
 
 // newCodebook derives the routing data from the scale, radius and offset of each node. childCounts has an element
 // for the root and for each group.
-func newCodebook(transform transform, nodes []node, offsets []int8, childCounts []uint32) *Codebook {
-	c := &Codebook{layout: newLayout(transform.space.Dimension), transform: transform, nodes: nodes, offsets: offsets}
+func newCodebook(quantizer quantizer, nodes []node, offsets []int8, childCounts []uint32) *Codebook {
+	c := &Codebook{quantizer: quantizer, headAxis: quantizer.axis, nodes: nodes, offsets: offsets}
+	axis := c.newSplitVector()
+	copy(axis.working, c.axis.direction)
+	c.separateTail(axis)
+	c.headAxis.direction = axis.head
 	nodeCount, blockCount := 1, 0
 	for _, count := range childCounts {
 		c.children = append(c.children, childRange{nodeCount, int(count), blockCount})
@@ -127,11 +138,11 @@ func (c *Codebook) deriveChildren(parent uint32) {
 		c.kernel.addOffset(coder.residual, c.getOffset(index), node.scale)
 		node.parent = parent
 		node.biases[distanceObjective] = c.kernel.computeDistanceBias(coder.residual, coder.centroid)
-		node.biases[dotObjective] = -c.computeCenterDot(coder.residual)
+		node.biases[dotObjective] = -c.headAxis.computeCenterDot(coder.residual)
 		node.isLocal = parentSquaredNorm+node.biases[distanceObjective] > c.getMaxSharedRatio()*float64(node.radius)*float64(node.radius)
 		c.rankTerms[children.firstBlock*BlockRowCount+child] = c.getRankTerm(index)
 		for objective := range c.getQueryObjective() + 1 {
-			coder.encodeEntry(entry, objective, c.nodes[parent].isLocal)
+			coder.encodeEntry(entry, objective, c.nodes[parent].isLocal, 0)
 			c.PutEntry(c.childBlocks[objective][(children.firstBlock+child/BlockRowCount)*c.BlockSize():], child%BlockRowCount, entry)
 		}
 	}

@@ -22,7 +22,10 @@ func (e *Encoder) EncodeRow(v []float32, entry []byte) (list uint32) {
 func (e *Encoder) encodeEntry(entry []byte) (list uint32) {
 	book, index := e.router.book, e.router.getLists(1)[0].index
 	book.computeCentroid(e.coder.centroid, index)
-	book.kernel.combine(e.coder.residual, e.router.values, e.coder.centroid, 1, -1)
-	e.coder.encodeEntry(entry, book.getQueryObjective(), book.nodes[index].isLocal)
+	book.kernel.combine(e.coder.residual, e.router.head, e.coder.centroid, 1, -1)
+	e.coder.encodeEntry(entry, book.getQueryObjective(), book.nodes[index].isLocal, e.router.tailSquaredNorm)
+	if book.sketchSize > 0 {
+		book.encodeSketch(book.GetSketch(entry), e.router.splitVector)
+	}
 	return index - book.getListNode(0)
 }

@@ -25,28 +25,36 @@ func (c *Codebook) newResidualCoder() residualCoder {
 func (l layout) newVector() []float32 { return make([]float32, l.componentCount) }
 
 // encodeEntry writes the code and the factors with which scale*(l·table) + bias*weight estimates the vector's score
-// less that of the centroid.
-func (r *residualCoder) encodeEntry(entry []byte, objective objective, isLocal bool) {
+// less that of the centroid, if its tail is orthogonal to the query's.
+func (r *residualCoder) encodeEntry(entry []byte, objective objective, isLocal bool, tailSquaredNorm float64) {
 	book := r.book
 	squaredNorm := book.computeDot(r.residual, r.residual)
-	step := levelSteps[book.bitCount] * book.getDeviation(squaredNorm)
-	book.kernel.encodeLevels(entry[entryHeaderSize:book.EntrySize()], r.levels, r.residual, float32(1/step))
-	factor := squaredNorm / max(book.computeDot(r.levels, r.residual), minWorkingNorm)
-	scale, bias, centroid := -2*factor, squaredNorm, r.centroid
+	step := levelSteps[book.bitCount] * getDeviation(squaredNorm, book.componentCount)
+	book.kernel.encodeLevels(entry[entryHeaderSize:book.getScannedSize()], r.levels, r.residual, float32(1/step))
+	factor := float64(expandBfloat16(roundToBfloat16(squaredNorm / max(book.computeDot(r.levels, r.residual), minWorkingNorm))))
+	scale, bias, centroid := -2*factor, squaredNorm+tailSquaredNorm, r.centroid
 	if objective == dotObjective {
 		centroid = r.scratch
 		copy(centroid, r.centroid)
-		book.convertCentroid(centroid)
-		scale, bias = -factor, -book.computeCenterDot(r.residual)-book.computeDot(centroid, r.residual)
+		book.headAxis.convertCentroid(centroid)
+		scale, bias = -factor, -book.headAxis.computeCenterDot(r.residual)-book.computeDot(centroid, r.residual)
 	}
 	if !isLocal {
 		bias -= float64(scale * book.computeDot(r.levels, centroid))
 	}
-	binary.LittleEndian.PutUint32(entry, math.Float32bits(float32(scale)))
+	binary.LittleEndian.PutUint16(entry, roundToBfloat16(math.Sqrt(tailSquaredNorm)))
+	binary.LittleEndian.PutUint16(entry[2:], roundToBfloat16(scale))
 	binary.LittleEndian.PutUint32(entry[factorSize:], math.Float32bits(float32(bias)))
 }
 
-// getDeviation returns the root mean square of the components of a working vector. It is positive.
-func (l layout) getDeviation(squaredNorm float64) float64 {
-	return max(math.Sqrt(squaredNorm/float64(l.componentCount)), minWorkingNorm)
+// getDeviation returns the root mean square of the components of a vector. It is positive.
+func getDeviation(squaredNorm float64, componentCount int) float64 {
+	return max(math.Sqrt(squaredNorm/float64(componentCount)), minWorkingNorm)
 }
+
+// roundToBfloat16 returns the upper half of the nearest float32 whose lower half is 0.
+func roundToBfloat16(value float64) uint16 {
+	return uint16((math.Float32bits(float32(value)) + 1<<15) >> 16)
+}
+
+func expandBfloat16(value uint16) float32 { return math.Float32frombits(uint32(value) << 16) }

@@ -29,6 +29,9 @@ type fileHeader struct {
 	Version, Dimension, Metric, GroupCount, ListCount uint32
 	Seed                                              uint64
 	Unit                                              float32
+	// HeadCount and HeadBitCount are 0 without a projection.
+	HeadCount, HeadBitCount uint16
+	Tails                   tailStatistics
 }
 
 // storedNode is the part of a node that is not derived.
@@ -38,10 +41,14 @@ type storedNode struct{ scale, radius float32 }
 func (c *Codebook) Encode() []byte {
 	header := fileHeader{
 		[4]byte([]byte(formatMagic)), formatVersion, uint32(c.space.Dimension), uint32(c.space.Metric),
-		uint32(len(c.children) - 1), uint32(c.ListCount()), c.seed, c.unit,
+		uint32(len(c.children) - 1), uint32(c.ListCount()), c.seed, c.unit, uint16(len(c.scales)), 0, c.tailStatistics,
+	}
+	if len(c.basis) > 0 {
+		header.HeadBitCount = uint16(c.bitCount)
 	}
 	data, _ := binary.Append(make([]byte, 0, header.getFileSize()), binary.LittleEndian, header)
 	data = append(data, vector.AsBytes(c.center[:c.space.Dimension])...)
+	data = append(data, cast.Slice[byte](c.basis)...)
 	for _, children := range c.children[1:] {
 		data = binary.LittleEndian.AppendUint32(data, uint32(children.nodeCount))
 	}
@@ -52,9 +59,20 @@ func (c *Codebook) Encode() []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
 }
 
+func (h *fileHeader) getLayout() (_ layout, isValid bool) {
+	full := newLayout(int(h.Dimension))
+	if h.HeadCount == 0 {
+		return full, h.HeadBitCount == 0
+	}
+	return full.newHeadLayout(int(h.HeadCount), int(h.HeadBitCount))
+}
+
+func (h *fileHeader) getWorkingCount() int { return newLayout(int(h.Dimension)).componentCount }
+
 func (h *fileHeader) getFileSize() int64 {
-	nodeSize := int64(8 + newLayout(int(h.Dimension)).componentCount)
-	return int64(binary.Size(h)) + 4*int64(h.Dimension) + 4*int64(h.GroupCount) + (int64(h.GroupCount)+int64(h.ListCount))*nodeSize + checksumSize
+	layout, _ := h.getLayout()
+	nodeSize, basisSize := int64(8+layout.componentCount), int64(h.HeadCount)*int64(h.getWorkingCount())
+	return int64(binary.Size(h)) + 4*int64(h.Dimension) + basisSize + 4*int64(h.GroupCount) + (int64(h.GroupCount)+int64(h.ListCount))*nodeSize + checksumSize
 }
 
 // Space returns the dimension and metric for which the codebook was trained.
@@ -74,11 +92,17 @@ func decodeCodebook(data []byte) (*Codebook, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout, nodeCount := newLayout(int(header.Dimension)), int(header.GroupCount)+int(header.ListCount)
-	center, childCounts, stored := layout.newVector(), make([]uint32, 1+header.GroupCount), make([]storedNode, nodeCount)
+	layout, isValid := header.getLayout()
+	if !isValid {
+		return nil, fmt.Errorf("a head of %d components of %d bits is not valid in dimension %d", header.HeadCount, header.HeadBitCount, header.Dimension)
+	}
+	nodeCount := int(header.GroupCount) + int(header.ListCount)
+	center, basis := make([]float32, header.getWorkingCount()), make([]int8, int(header.HeadCount)*header.getWorkingCount())
+	childCounts, stored := make([]uint32, 1+header.GroupCount), make([]storedNode, nodeCount)
 	offsets := make([]int8, (1+nodeCount)*layout.componentCount)
 	for _, section := range [][]byte{
-		vector.AsBytes(center[:header.Dimension]), cast.Slice[byte](childCounts[1:]), cast.Slice[byte](stored), cast.Slice[byte](offsets[layout.componentCount:]),
+		vector.AsBytes(center[:header.Dimension]), cast.Slice[byte](basis), cast.Slice[byte](childCounts[1:]), cast.Slice[byte](stored),
+		cast.Slice[byte](offsets[layout.componentCount:]),
 	} {
 		body = body[copy(section, body):]
 	}
@@ -101,7 +125,8 @@ func decodeCodebook(data []byte) (*Codebook, error) {
 		nodes = append(nodes, node{scale: item.scale, radius: item.radius})
 	}
 	space := vector.Space{Dimension: int(header.Dimension), Metric: vector.Metric(header.Metric)}
-	return newCodebook(newTransform(space, header.Seed, center, header.Unit), nodes, offsets, childCounts), nil
+	quantizer := quantizer{layout, newTransform(space, header.Seed, center, header.Unit), newProjection(basis, len(center), header.Tails)}
+	return newCodebook(quantizer, nodes, offsets, childCounts), nil
 }
 
 // decodeHeader verifies the size and checksum of data, and returns the bytes after the header.
@@ -118,6 +143,8 @@ func decodeHeader(data []byte) (header fileHeader, body []byte, err error) {
 		return header, nil, fmt.Errorf("dimension is %d, expected 1 to %d", header.Dimension, maxDimension)
 	case header.Metric < uint32(vector.L2) || header.Metric > uint32(vector.Dot):
 		return header, nil, fmt.Errorf("metric is %d, expected %d to %d", header.Metric, vector.L2, vector.Dot)
+	case !(min(header.Tails.MaxCosine, header.Tails.MaxShare) >= 0 && max(header.Tails.MaxCosine, header.Tails.MaxShare) <= 1):
+		return header, nil, fmt.Errorf("the tails have cosine %g and share %g, expected 0 to 1", header.Tails.MaxCosine, header.Tails.MaxShare)
 	case header.ListCount == 0:
 		return header, nil, errors.New("list count is 0, expected at least 1")
 	case header.getFileSize() != int64(len(data)):

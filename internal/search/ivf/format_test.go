@@ -67,7 +67,9 @@ func hashResults(book *Codebook) uint32 {
 
 // Stored entries are valid only while EncodeRow gives the same bits, so a change of these hashes needs a new format version.
 func TestStoredCodebooksGiveTheSameResults(t *testing.T) {
-	for name, expected := range map[string]uint32{"l2-5": 0xf21ded7a, "cosine-40": 0x11a4a485, "dot-40": 0x48f5bbed, "dot-260": 0x1c009145} {
+	for name, expected := range map[string]uint32{
+		"l2-5": 0x168e9a44, "cosine-40": 0xf78e6231, "dot-40": 0x651ad783, "dot-260": 0x610a00f1, "cosine-384": 0x10488bd5, "dot-384": 0xe7722891,
+	} {
 		data, err := os.ReadFile("testdata/" + name + ".codebook")
 		require.NoError(t, err)
 		book, err := DecodeCodebook(data)

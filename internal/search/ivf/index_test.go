@@ -60,10 +60,12 @@ type testIndex struct {
 	book   *Codebook
 	blocks [][]byte
 	rows   [][]int
+	// sketches is indexed by row.
+	sketches [][]byte
 }
 
 func buildIndex(book *Codebook, rows [][]float32) *testIndex {
-	index := &testIndex{book, make([][]byte, book.ListCount()), make([][]int, book.ListCount())}
+	index := &testIndex{book, make([][]byte, book.ListCount()), make([][]int, book.ListCount()), nil}
 	encoder, entry := book.NewEncoder(), make([]byte, book.EntrySize())
 	for row, values := range rows {
 		index.addEntry(encoder.EncodeRow(values, entry), row, entry)
@@ -77,7 +79,7 @@ func (i *testIndex) addEntry(list uint32, row int, entry []byte) {
 		i.blocks[list] = append(i.blocks[list], make([]byte, i.book.BlockSize())...)
 	}
 	i.book.PutEntry(i.blocks[list][size/BlockRowCount*i.book.BlockSize():], size%BlockRowCount, entry)
-	i.rows[list] = append(i.rows[list], row)
+	i.rows[list], i.sketches = append(i.rows[list], row), append(i.sketches, slices.Clone(i.book.GetSketch(entry)))
 }
 
 type candidate struct {
@@ -93,10 +95,10 @@ func sortCandidates(candidates []candidate) []candidate {
 // scanLists returns the rows of the probes with their estimates.
 func (i *testIndex) scanLists(query *Query, probes []Probe) (candidates []candidate) {
 	for _, probe := range probes {
-		estimates := make([]float32, len(i.blocks[probe.List])/i.book.EntrySize())
+		estimates := make([]float32, len(i.blocks[probe.List])/i.book.getScannedSize())
 		query.EstimateBlocks(probe, i.blocks[probe.List], estimates)
 		for position, row := range i.rows[probe.List] {
-			candidates = append(candidates, candidate{row, float64(estimates[position])})
+			candidates = append(candidates, candidate{row, float64(query.RefineEstimate(estimates[position], i.sketches[row]))})
 		}
 	}
 	return candidates

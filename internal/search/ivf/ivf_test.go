@@ -56,7 +56,7 @@ func generateDistortedRows(dimension, start, count int, distort distortion) [][]
 func TestRecall(t *testing.T) {
 	for name, distort := range distortions {
 		for metricName, metric := range metrics {
-			for _, dimension := range []int{8, 320} {
+			for _, dimension := range []int{8, 384} {
 				t.Run(fmt.Sprint(name, "/", metricName, "/", dimension), func(t *testing.T) {
 					t.Parallel()
 					rows := generateDistortedRows(dimension, 0, 3000, distort)
@@ -139,6 +139,7 @@ func requireInvariants(t *testing.T, book *Codebook, rows [][]float32) {
 		for position, member := range index.rows[results.list] {
 			block := index.blocks[results.list][position/BlockRowCount*book.BlockSize():][:book.BlockSize()]
 			book.GetEntry(block, position%BlockRowCount, entry)
+			copy(book.GetSketch(entry), book.GetSketch(results.entry))
 			isMatch := query.MatchOwnEntry(block)>>(position%BlockRowCount)&1 == 1
 			require.Equal(t, slices.Equal(entry, results.entry), isMatch)
 			require.True(t, isMatch || member != row)

@@ -9,8 +9,8 @@ const (
 )
 
 // scanTerms turns the sum of a code's table entries into an estimate:
-// ((sum - zeroSum)*step*scale + bias*weight)*unit + base, limited to finite values.
-type scanTerms struct{ zeroSum, step, weight, unit, base float32 }
+// ((sum - zeroSum)*step*scale + bias*weight - tailNorm*tailWeight)*unit + base, limited to finite values.
+type scanTerms struct{ zeroSum, step, weight, tailWeight, unit, base float32 }
 
 // kernel is the implementation of the inner loops for one instruction set. The portable kernel defines the results,
 // and the others give the same bits. Vectors have one length, which is a multiple of laneCount, or for combine of BlockRowCount.
@@ -28,6 +28,8 @@ type kernel struct {
 	// addFixedPoint is addOffset for int16 values.
 	addFixedPoint    func(sums []float32, values []int16, scale float32)
 	computeOffsetDot func(values []int16, offset []int8) int32
+	// addWeightedRows adds scale times the sum of weights[i] times row i of matrix to values. len(weights) is even.
+	addWeightedRows func(values []float32, matrix []int8, weights []int16, scale float32)
 	// encodeLevels quantizes values*multiplier with a step of 1. It writes the bit planes that code has room for, and
 	// the odd integers for which they stand.
 	encodeLevels func(code []byte, levels, values []float32, multiplier float32)

@@ -24,7 +24,7 @@ func detectSIMDKernels() []*kernel {
 		name: "avx2", combine: combineAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
 		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanBlocks: scanBlocksAVX2,
-		countAtMost: countAtMostAVX2, appendIndexesInRange: appendIndexesInRangeAVX2,
+		addWeightedRows: addWeightedRowsAVX2, countAtMost: countAtMostAVX2, appendIndexesInRange: appendIndexesInRangeAVX2,
 	}
 	if !archsimd.X86.AVX512() {
 		return []*kernel{&avx2}
@@ -140,6 +140,32 @@ func computeOffsetDotAVX2(values []int16, offset []int8) int32 {
 	return sum
 }
 
+func addWeightedRowsAVX2(values []float32, matrix []int8, weights []int16, scale float32) {
+	outputs, columns := cast.Slice[[2][2]octet](values), cast.Slice[[2][16]int8](matrix)
+	weightPairs, scales := cast.Slice[int32](weights), archsimd.BroadcastFloat32x8(scale)
+	for index := range outputs {
+		var sum0, sum1, sum2, sum3 archsimd.Int32x8
+		for pair, weightPair := range weightPairs {
+			even, odd := &columns[2*pair*len(outputs)+index], &columns[(2*pair+1)*len(outputs)+index]
+			factors := archsimd.BroadcastInt32x8(weightPair).AsInt16x16()
+			a, b := archsimd.LoadInt8x16(&even[0]).ExtendToInt16(), archsimd.LoadInt8x16(&odd[0]).ExtendToInt16()
+			c, d := archsimd.LoadInt8x16(&even[1]).ExtendToInt16(), archsimd.LoadInt8x16(&odd[1]).ExtendToInt16()
+			sum0, sum1 = sum0.Add(a.InterleaveLoGrouped(b).DotProductPairs(factors)), sum1.Add(a.InterleaveHiGrouped(b).DotProductPairs(factors))
+			sum2, sum3 = sum2.Add(c.InterleaveLoGrouped(d).DotProductPairs(factors)), sum3.Add(c.InterleaveHiGrouped(d).DotProductPairs(factors))
+		}
+		output := &outputs[index]
+		addScaledSums(&output[0][0], sum0.Select128FromPair(0, 2, sum1), scales)
+		addScaledSums(&output[0][1], sum0.Select128FromPair(1, 3, sum1), scales)
+		addScaledSums(&output[1][0], sum2.Select128FromPair(0, 2, sum3), scales)
+		addScaledSums(&output[1][1], sum2.Select128FromPair(1, 3, sum3), scales)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func addScaledSums(values *octet, sums archsimd.Int32x8, scales archsimd.Float32x8) {
+	sums.ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x8(values)).Store(values)
+}
+
 func encodeLevelsAVX2(code []byte, levels, values []float32, multiplier float32) {
 	inputs := cast.Slice[octet](values)
 	outputs, bitCount := cast.Slice[octet](levels)[:len(inputs)], len(code)/len(inputs)
@@ -209,6 +235,7 @@ func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms)
 	lines, nibbleMask := cast.Slice[[2][32]byte](blocks), archsimd.BroadcastUint8x32(15)
 	nibbleShift, byteShift := archsimd.BroadcastUint16x16(nibbleShiftFactor), archsimd.BroadcastUint16x16(byteShiftFactor)
 	maxValues, minValues := archsimd.BroadcastFloat32x8(math.MaxFloat32), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
+	scaleMask := archsimd.BroadcastUint32x8(0xffff0000)
 	for block := range outputs {
 		factors, codeLines := cast.Pointer[[2][2]octet](&lines[0]), lines[blockHeaderSize/lineSize:][:len(tables)]
 		var words, odd archsimd.Uint16x16
@@ -221,10 +248,14 @@ func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms)
 		low, high := separateRows(words, odd)
 		zeroSums, steps := archsimd.BroadcastFloat32x8(terms.zeroSum), archsimd.BroadcastFloat32x8(terms.step)
 		weights, units, bases := archsimd.BroadcastFloat32x8(terms.weight), archsimd.BroadcastFloat32x8(terms.unit), archsimd.BroadcastFloat32x8(terms.base)
-		low.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Mul(archsimd.LoadFloat32x8(&factors[0][0])).
-			Add(archsimd.LoadFloat32x8(&factors[1][0]).Mul(weights)).Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block][0])
-		high.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Mul(archsimd.LoadFloat32x8(&factors[0][1])).
-			Add(archsimd.LoadFloat32x8(&factors[1][1]).Mul(weights)).Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block][1])
+		tailWeights := archsimd.BroadcastFloat32x8(terms.tailWeight)
+		for half := range 2 {
+			halves := archsimd.LoadFloat32x8(&factors[0][half]).AsUint32x8()
+			low.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x8()).
+				Add(archsimd.LoadFloat32x8(&factors[1][half]).Mul(weights)).Sub(halves.ShiftAllLeft(16).AsFloat32x8().Mul(tailWeights)).
+				Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block][half])
+			low = high
+		}
 		lines = lines[blockHeaderSize/lineSize+len(tables):]
 	}
 	archsimd.ClearAVXUpperBits()

@@ -34,6 +34,9 @@ func scanBlocksAVX512(estimates []float32, blocks, table []byte, terms *scanTerm
 	linePairs, nibbleMask := cast.Slice[[2][lineSize]byte](blocks), archsimd.BroadcastUint8x64(15)
 	nibbleShift, byteShift := archsimd.BroadcastUint16x32(nibbleShiftFactor), archsimd.BroadcastUint16x32(byteShiftFactor)
 	maxValues, minValues := archsimd.BroadcastFloat32x16(math.MaxFloat32), archsimd.BroadcastFloat32x16(-math.MaxFloat32)
+	zeroSums, steps := archsimd.BroadcastFloat32x16(terms.zeroSum), archsimd.BroadcastFloat32x16(terms.step)
+	weights, tailWeights := archsimd.BroadcastFloat32x16(terms.weight), archsimd.BroadcastFloat32x16(terms.tailWeight)
+	units, bases, scaleMask := archsimd.BroadcastFloat32x16(terms.unit), archsimd.BroadcastFloat32x16(terms.base), archsimd.BroadcastUint32x16(0xffff0000)
 	for block := range outputs {
 		factors, codePairs := cast.Pointer[[2][BlockRowCount]float32](&linePairs[0]), linePairs[1:][:len(tables)]
 		var words, odd archsimd.Uint16x32
@@ -44,10 +47,11 @@ func scanBlocksAVX512(estimates []float32, blocks, table []byte, terms *scanTerm
 			words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
 		}
 		low, high := separateRows(words.GetLo().Add(words.GetHi()), odd.GetLo().Add(odd.GetHi()))
+		halves := archsimd.LoadFloat32x16(&factors[0]).AsUint32x16()
 		archsimd.Uint16x16{}.SetLo(low).SetHi(high).ExtendToUint32().AsInt32x16().ConvertToFloat32().
-			Sub(archsimd.BroadcastFloat32x16(terms.zeroSum)).Mul(archsimd.BroadcastFloat32x16(terms.step)).Mul(archsimd.LoadFloat32x16(&factors[0])).
-			Add(archsimd.LoadFloat32x16(&factors[1]).Mul(archsimd.BroadcastFloat32x16(terms.weight))).
-			Mul(archsimd.BroadcastFloat32x16(terms.unit)).Add(archsimd.BroadcastFloat32x16(terms.base)).Min(maxValues).Max(minValues).Store(&outputs[block])
+			Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x16()).
+			Add(archsimd.LoadFloat32x16(&factors[1]).Mul(weights)).Sub(halves.ShiftAllLeft(16).AsFloat32x16().Mul(tailWeights)).
+			Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block])
 		linePairs = linePairs[1+len(tables):]
 	}
 	archsimd.ClearAVXUpperBits()

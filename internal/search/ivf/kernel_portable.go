@@ -9,7 +9,7 @@ import (
 var portableKernel = kernel{
 	name: "portable", combine: combinePortable, computeDot: computeDotPortable, applyButterflies: applyButterfliesPortable,
 	roundValues: roundValuesPortable, addOffset: addScaledPortable[int8], addFixedPoint: addScaledPortable[int16], computeOffsetDot: computeOffsetDotPortable,
-	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanBlocks: scanBlocksPortable,
+	addWeightedRows: addWeightedRowsPortable, encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanBlocks: scanBlocksPortable,
 	countAtMost: countAtMostPortable, appendIndexesInRange: appendIndexesInRangePortable,
 }
 
@@ -70,6 +70,20 @@ func computeOffsetDotPortable(values []int16, offset []int8) (sum int32) {
 	return sum
 }
 
+func addWeightedRowsPortable(values []float32, matrix []int8, weights []int16, scale float32) {
+	for start := 0; start < len(values); start += laneCount {
+		var sums [laneCount]int32
+		for row, weight := range weights {
+			for lane, value := range (*[laneCount]int8)(matrix[row*len(values)+start:]) {
+				sums[lane] += int32(weight) * int32(value)
+			}
+		}
+		for lane, sum := range sums {
+			values[start+lane] += float32(float32(sum) * scale)
+		}
+	}
+}
+
 // truncateToRange truncates value, whose magnitude is below 2^31, and limits it to [0, limit].
 func truncateToRange(value float32, limit int32) int32 { return max(0, min(int32(value), limit)) }
 
@@ -122,7 +136,7 @@ func fillTablePortable(table []byte, values []float32, multiplier float32) {
 func scanBlocksPortable(estimates []float32, blocks, table []byte, terms *scanTerms) {
 	tables := cast.Slice[byteTable](table)
 	for ; len(estimates) > 0; estimates, blocks = estimates[BlockRowCount:], blocks[blockHeaderSize+BlockRowCount*len(tables):] {
-		factors := cast.Pointer[[2][BlockRowCount]float32]((*[blockHeaderSize]byte)(blocks))
+		halves, biases := cast.Slice[[2]uint16](blocks[:lineSize]), cast.Slice[float32](blocks[lineSize:blockHeaderSize])
 		columns := cast.Slice[[BlockRowCount / 4][4]byte](blocks[blockHeaderSize:])[:len(tables)]
 		for quad := range BlockRowCount / 4 {
 			var sum0, sum1, sum2, sum3 int32
@@ -133,7 +147,8 @@ func scanBlocksPortable(estimates []float32, blocks, table []byte, terms *scanTe
 			}
 			for member, sum := range [4]int32{sum0, sum1, sum2, sum3} {
 				row := 4*quad + member
-				score := float32((float32(sum)-terms.zeroSum)*terms.step*factors[0][row]) + float32(factors[1][row]*terms.weight)
+				score := float32((float32(sum)-terms.zeroSum)*terms.step*expandBfloat16(halves[row][1])) + float32(biases[row]*terms.weight) -
+					float32(expandBfloat16(halves[row][0])*terms.tailWeight)
 				estimates[row] = max(-math.MaxFloat32, min(float32(score*terms.unit)+terms.base, math.MaxFloat32))
 			}
 		}

@@ -117,23 +117,32 @@ func (c *clustering) updateCentroids(ctx context.Context) error {
 func (c *clustering) findNearest(row member) (nearest int, squaredDistance float64) {
 	bestScore := math.Inf(1)
 	for index := range c.clusters {
-		cluster := &c.clusters[index]
-		dot := activeKernel.computeOffsetDot(row.values, cluster.offset)
-		if score := cluster.biases[distanceObjective] - 2*row.unit*float64(cluster.scale)*float64(dot); score < bestScore {
+		if score := c.clusters[index].computeScore(row); score < bestScore {
 			nearest, bestScore = index, score
 		}
 	}
 	return nearest, max(0, row.squaredDistance+bestScore)
 }
 
+// computeScore returns the squared distance of row from the centroid, less that from the parent.
+func (c *cluster) computeScore(row member) float64 {
+	return c.biases[distanceObjective] - 2*row.unit*float64(c.scale)*float64(activeKernel.computeOffsetDot(row.values, c.offset))
+}
+
+// quantizeVector writes the integers that approximate values when they are multiplied by scale.
+func quantizeVector(output []int8, values []float32) (scale float32) {
+	scale = max(getMaxMagnitude(values), minWorkingNorm) / math.MaxInt8
+	inverseScale := 1 / scale
+	for index, value := range values {
+		output[index] = int8(math.Float32bits(value*inverseScale + roundingBias))
+	}
+	return scale
+}
+
 // setCentroid quantizes centroid, which it overwrites.
 func (c *cluster) setCentroid(centroid, parent []float32) {
 	activeKernel.combine(centroid, centroid, parent, 1, -1)
-	c.scale = max(getMaxMagnitude(centroid), minWorkingNorm) / math.MaxInt8
-	inverseScale := 1 / c.scale
-	for index, value := range centroid {
-		c.offset[index] = int8(math.Float32bits(value*inverseScale + roundingBias))
-	}
+	c.scale = quantizeVector(c.offset, centroid)
 	clear(centroid)
 	activeKernel.addOffset(centroid, c.offset, c.scale)
 	c.biases[distanceObjective] = activeKernel.computeDistanceBias(centroid, parent)

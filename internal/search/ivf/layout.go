@@ -1,26 +1,32 @@
 package ivf
 
+import "math/bits"
+
 // BlockRowCount is the number of entries in a block.
 const BlockRowCount = 16
 
 const (
-	// An entry is a float32 scale, a float32 bias and a code. A block is 16 scales, 16 biases, and then byte i of
-	// each of the 16 codes for every i.
+	// An entry is two factors, a code and a sketch. The first factor is the tail's norm and a scale, as bfloat16, and the
+	// second a float32 bias. A block is 16 of each factor, and then byte i of each of the 16 codes for every i. It has no sketches.
 	factorSize      = 4
 	entryHeaderSize = 2 * factorSize
 	blockHeaderSize = BlockRowCount * entryHeaderSize
 	lineSize        = 64
 	// laneCount divides the length of every vector that a kernel receives.
 	laneCount = 32
+	// minSketchSize is the size below which a sketch tells too little.
+	minSketchSize = 16
 )
 
-// layout is the shape of the codes of one dimension. A code is bitCount planes of componentCount bits, least significant first.
+// layout is the shape of the entries of a codebook. A code is bitCount planes of componentCount bits, least significant first.
 type layout struct {
-	// componentCount is the dimension, padded so that a code is a multiple of 8 bytes.
+	// componentCount is the length of a head. It makes a code a multiple of 8 bytes.
 	componentCount int
 	bitCount       int
+	sketchSize     int
 }
 
+// newLayout returns the layout without a projection.
 func newLayout(dimension int) layout {
 	bitCount, multiple := 1, 2*laneCount
 	if dimension <= 32 {
@@ -28,7 +34,18 @@ func newLayout(dimension int) layout {
 	} else if dimension < 256 {
 		bitCount, multiple = 2, laneCount
 	}
-	return layout{(dimension + multiple - 1) / multiple * multiple, bitCount}
+	return layout{(dimension + multiple - 1) / multiple * multiple, bitCount, 0}
+}
+
+// newHeadLayout returns a layout whose entries are shorter than those of l, which has no projection. A sketch and an
+// 8-byte reference to its row take a power of two bytes together, so that they read as few cache lines as possible.
+func (l layout) newHeadLayout(componentCount, bitCount int) (head layout, isValid bool) {
+	head = layout{componentCount: componentCount, bitCount: bitCount}
+	if l.bitCount != 1 || bitCount < 1 || bitCount > 2 || componentCount <= 0 || componentCount*bitCount%(2*laneCount) != 0 || 2*head.getCodeSize() > l.getCodeSize() {
+		return head, false
+	}
+	head.sketchSize = 1<<(bits.Len(uint(l.getCodeSize()-head.getCodeSize()))-1) - 8
+	return head, head.sketchSize >= minSketchSize
 }
 
 func (l layout) getCodeSize() int { return l.componentCount * l.bitCount / 8 }
@@ -37,20 +54,29 @@ func (l layout) getCodeSize() int { return l.componentCount * l.bitCount / 8 }
 // error of the shared table stays below about half of the error of the codes.
 func (l layout) getMaxSharedRatio() float64 { return float64(int(64) >> (2 * (l.bitCount - 1))) }
 
-// EntrySize returns the size in bytes of the factors and code of one row.
-func (l layout) EntrySize() int { return entryHeaderSize + l.getCodeSize() }
+// getScannedSize returns the size of the part of an entry that a block holds.
+func (l layout) getScannedSize() int { return entryHeaderSize + l.getCodeSize() }
+
+// EntrySize returns the size in bytes of the entry of one row.
+func (l layout) EntrySize() int { return l.getScannedSize() + l.sketchSize }
+
+// SketchSize returns the size in bytes of a sketch. It is a multiple of 8, and 0 if estimates need no refinement.
+func (l layout) SketchSize() int { return l.sketchSize }
+
+// GetSketch returns the part of entry that a block does not hold.
+func (l layout) GetSketch(entry []byte) []byte { return entry[l.getScannedSize():l.EntrySize()] }
 
 // BlockSize returns the size in bytes of a block. It is a multiple of 64.
-func (l layout) BlockSize() int { return BlockRowCount * l.EntrySize() }
+func (l layout) BlockSize() int { return BlockRowCount * l.getScannedSize() }
 
 func getBlockCount(rowCount int) int { return (rowCount + BlockRowCount - 1) / BlockRowCount }
 
-// PutEntry stores entry in a row of block. It writes no byte of another row, so other goroutines may scan the block meanwhile.
+// PutEntry stores entry, without its sketch, in a row of block. It writes no byte of another row, so other goroutines may scan the block meanwhile.
 func (l layout) PutEntry(block []byte, row int, entry []byte) {
 	copy(block[row*factorSize:], entry[:factorSize])
 	copy(block[(BlockRowCount+row)*factorSize:], entry[factorSize:entryHeaderSize])
 	column := block[blockHeaderSize+row : l.BlockSize()]
-	for index, value := range entry[entryHeaderSize:l.EntrySize()] {
+	for index, value := range entry[entryHeaderSize:l.getScannedSize()] {
 		column[index*BlockRowCount] = value
 	}
 }
@@ -59,7 +85,7 @@ func (l layout) PutEntry(block []byte, row int, entry []byte) {
 func (l layout) GetEntry(block []byte, row int, entry []byte) {
 	copy(entry[:factorSize], block[row*factorSize:])
 	copy(entry[factorSize:entryHeaderSize], block[(BlockRowCount+row)*factorSize:])
-	column, code := block[blockHeaderSize+row:l.BlockSize()], entry[entryHeaderSize:l.EntrySize()]
+	column, code := block[blockHeaderSize+row:l.BlockSize()], entry[entryHeaderSize:l.getScannedSize()]
 	for index := range code {
 		code[index] = column[index*BlockRowCount]
 	}
@@ -72,7 +98,7 @@ func (l layout) matchEntry(block, entry []byte) (rows uint16) {
 	for row := range BlockRowCount {
 		isEqual := [factorSize]byte(block[row*factorSize:]) == [factorSize]byte(entry) &&
 			[factorSize]byte(block[(BlockRowCount+row)*factorSize:]) == [factorSize]byte(entry[factorSize:])
-		for index := entryHeaderSize; isEqual && index < len(entry); index++ {
+		for index := entryHeaderSize; isEqual && index < l.getScannedSize(); index++ {
 			isEqual = block[index*BlockRowCount+row] == entry[index]
 		}
 		if isEqual {

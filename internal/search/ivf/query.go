@@ -12,6 +12,7 @@ type Query struct {
 	// encoder treats the query as a row. Unless the metric is Dot, router shares its scorer.
 	encoder *Encoder
 	router  router
+	tail    tailEstimator
 
 	probes []Probe
 	// routedListCount is the number of the router's lists that probes includes.
@@ -23,7 +24,7 @@ type Query struct {
 
 // NewQuery returns a query for the codebook. Prepare must be its first call.
 func (c *Codebook) NewQuery() *Query {
-	q := &Query{book: c, encoder: c.NewEncoder(), ownEntry: make([]byte, c.EntrySize())}
+	q := &Query{book: c, encoder: c.NewEncoder(), tail: c.newTailEstimator(), ownEntry: make([]byte, c.EntrySize())}
 	if q.router.scorer = q.encoder.router.scorer; c.getQueryObjective() == dotObjective {
 		q.router.scorer = c.newScorer(dotObjective)
 	}
@@ -35,6 +36,10 @@ func (q *Query) Prepare(v []float32) {
 	q.router.setVector(v)
 	if q.encoder.router.scorer != q.router.scorer {
 		q.encoder.router.setVector(v)
+	}
+	if q.book.sketchSize > 0 {
+		q.tail.setQuery(q.book, q.router.splitVector)
+		q.router.tailWeight = float32(q.tail.weight * q.tail.maxCosine)
 	}
 	q.router.reset()
 	q.encoder.router.reset()
@@ -65,11 +70,19 @@ func (q *Query) GetProbe(list uint32) Probe {
 	return Probe{list, q.router.convertScore(q.router.computePathScore(q.book.getListNode(list)))}
 }
 
-// EstimateBlocks writes BlockRowCount estimates of the collection's distance for each block of the probe's list. The
-// estimate of an entry is finite. That of an unused row is arbitrary, and PutEntry may write such a row meanwhile.
+// EstimateBlocks writes BlockRowCount estimates of the collection's distance for each block of the probe's list. They are
+// too low until RefineEstimate has corrected them. The estimate of an entry is finite. That of an unused row is arbitrary, and PutEntry may write such a row meanwhile.
 // Consecutive calls for one list can be cheaper than calls that alternate between lists.
 func (q *Query) EstimateBlocks(probe Probe, blocks []byte, estimates []float32) {
 	q.router.estimateBlocks(q.book.getListNode(probe.List), probe.Distance, q.router.distanceUnit, blocks, estimates)
+}
+
+// RefineEstimate takes an output of EstimateBlocks with the sketch of its entry. The result is finite, and no lower.
+func (q *Query) RefineEstimate(estimate float32, sketch []byte) float32 {
+	if len(sketch) == 0 {
+		return estimate
+	}
+	return saturateFloat32(float64(estimate) + float64(q.tail.computeCorrection(sketch)*q.router.distanceUnit))
 }
 
 // MatchOwnEntry returns a mask of the rows of block whose entry is the one that EncodeRow gives the vector. The bits

@@ -28,16 +28,19 @@ type table struct {
 type scorer struct {
 	book      *Codebook
 	objective objective
-	// values is the vector. For dotObjective it is the query's direction less a multiple of the center.
-	values, scratch []float32
+	// splitVector is the vector. For dotObjective it is the query's direction less a multiple of the center.
+	*splitVector
+	residual []float32
+	// tailWeight is that of scanTerms.
+	tailWeight float32
 	// rankWeight is the weight of getRankTerm in a query's order of the nodes.
 	rankWeight float32
 	rootScore  float64
 	// The collection's distance is distanceUnit*score + distanceOffset.
 	distanceUnit, distanceOffset float64
 
-	fixedValues []int16
-	// dotScale converts the dot product of fixedValues and an offset to a score.
+	fixedHead []int16
+	// dotScale converts the dot product of fixedHead and an offset to a score.
 	dotScale float64
 
 	sharedTable, localTable table
@@ -50,66 +53,67 @@ type scorer struct {
 func (c *Codebook) newScorer(objective objective) *scorer {
 	tableSize := c.getCodeSize() * c.kernel.tableSizePerByte
 	return &scorer{
-		book: c, objective: objective, values: c.newVector(), scratch: c.newVector(), fixedValues: make([]int16, c.componentCount),
+		book: c, objective: objective, splitVector: c.newSplitVector(), residual: c.newVector(), fixedHead: make([]int16, c.componentCount),
 		sharedTable: table{entries: make([]byte, tableSize), weight: 1}, localTable: table{entries: make([]byte, tableSize), weight: 1},
 	}
 }
 
 // setVector takes a vector that passes Space.Validate.
 func (s *scorer) setVector(input []float32) {
-	padVector(s.values, input)
+	padVector(s.working, input)
 	if s.objective == dotObjective {
 		s.mapDotQuery()
 	} else {
 		s.mapRow()
 	}
+	s.book.separateTail(s.splitVector)
 	s.prepareValues()
 }
 
-// setSampleRow takes a row in the working space.
+// setSampleRow takes the head of a row.
 func (s *scorer) setSampleRow(row *sampleRow) {
-	clear(s.values)
-	row.addTo(s.values, 1)
+	clear(s.head)
+	row.addTo(s.head, 1)
 	s.prepareValues()
 }
 
 func (s *scorer) mapRow() {
-	s.book.kernel.normalizeRow(s.values, s.book.space.Metric)
-	unit := s.book.mapRow(s.values, s.scratch)
+	s.book.kernel.normalizeRow(s.working, s.book.space.Metric)
+	unit := s.book.mapRow(s.working, s.scratch)
 	s.distanceUnit = float64(unit * unit * s.book.getDistanceScale())
 }
 
 func (s *scorer) mapDotQuery() {
-	book, norm := s.book, max(computeWideNorm(s.values), minUnit)
-	book.kernel.combine(s.values, s.values, s.values, float32(1/norm), 0)
-	book.rotateVector(s.values, s.scratch)
-	centerDot := float64(book.centerNorm * book.computeDot(s.values, book.axis))
+	book, norm := s.book, max(computeWideNorm(s.working), minUnit)
+	book.kernel.combine(s.working, s.working, s.working, float32(1/norm), 0)
+	book.rotation.rotateVector(book.kernel, s.working, s.scratch)
+	centerDot := float64(book.axis.centerNorm * book.axis.computeComponent(s.working))
 	// This is the least-squares weight for centroids at a distance of about 1 from the center.
-	s.sharedTable.weight = float32(centerDot / book.getTypicalSquaredNorm())
-	book.kernel.combine(s.values, s.values, book.axis, 1, -s.sharedTable.weight*float32(book.centerNorm))
-	book.scaleAlongAxis(s.values, 1/book.stretch)
+	s.sharedTable.weight = float32(centerDot / book.axis.getTypicalSquaredNorm())
+	book.axis.addComponent(s.working, -float64(s.sharedTable.weight)*book.axis.centerNorm)
+	book.axis.scaleComponent(s.working, 1/book.axis.stretch)
 	s.distanceUnit = float64(norm * float64(book.unit))
 	s.distanceOffset = float64(-centerDot * s.distanceUnit)
 }
 
 // prepareValues derives the fixed-point values and the shared table.
 func (s *scorer) prepareValues() {
-	unit, squaredNorm := s.book.kernel.roundToFixedPoint(s.fixedValues, s.values)
+	unit, squaredNorm := s.book.kernel.roundToFixedPoint(s.fixedHead, s.head)
 	if s.objective == dotObjective {
 		s.dotScale, s.rankWeight = -unit, float32(-dotOptimism*math.Sqrt(squaredNorm))
 	} else {
-		s.dotScale, s.rootScore = -2*unit, squaredNorm
+		s.dotScale, s.rootScore = -2*unit, squaredNorm+s.tailSquaredNorm
 	}
 	if s.book.space.Metric == vector.Cosine {
 		s.rankWeight = cosineRadiusWeight
 	}
-	s.fillTable(&s.sharedTable, s.values, squaredNorm)
+	s.fillTable(&s.sharedTable, s.head, squaredNorm)
 	s.localNode = 0
 }
 
 func (s *scorer) fillTable(table *table, values []float32, squaredNorm float64) {
 	book := s.book
-	table.step = float32(book.getDeviation(squaredNorm) * float64(int(tableRange)<<(book.bitCount-1)) / tableMean)
+	table.step = float32(getDeviation(squaredNorm, len(values)) * float64(int(tableRange)<<(book.bitCount-1)) / tableMean)
 	planeSize := len(table.entries) / book.bitCount
 	for plane := range book.bitCount {
 		book.kernel.fillTable(table.entries[plane*planeSize:][:planeSize], values, float32(int(1)<<plane)/table.step)
@@ -119,7 +123,7 @@ func (s *scorer) fillTable(table *table, values []float32, squaredNorm float64) 
 // computeScore returns the score of the node at index, given that of its parent.
 func (s *scorer) computeScore(index uint32, parentScore float64) float64 {
 	node := &s.book.nodes[index]
-	dot := s.book.kernel.computeOffsetDot(s.fixedValues, s.book.getOffset(index))
+	dot := s.book.kernel.computeOffsetDot(s.fixedHead, s.book.getOffset(index))
 	return parentScore + float64(float64(s.sharedTable.weight)*node.biases[s.objective]) + float64(s.dotScale*float64(node.scale)*float64(dot))
 }
 
@@ -143,23 +147,23 @@ func (s *scorer) estimateBlocks(index uint32, base float32, unit float64, blocks
 		table = s.getLocalTable(index)
 		if s.objective == distanceObjective {
 			// A score is a difference of terms that are much larger than this node's radius.
-			base = saturateFloat32(s.localSquaredNorm * unit)
+			base = saturateFloat32((s.localSquaredNorm + s.tailSquaredNorm) * unit)
 		}
 	}
-	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, saturateFloat32(unit), base}
-	book.kernel.scanBlocks(estimates[:len(blocks)/book.EntrySize()], blocks, table.entries, &s.terms)
+	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, s.tailWeight, saturateFloat32(unit), base}
+	book.kernel.scanBlocks(estimates[:len(blocks)/book.getScannedSize()], blocks, table.entries, &s.terms)
 }
 
 func (s *scorer) getLocalTable(index uint32) *table {
 	if s.localNode != index {
-		s.book.computeCentroid(s.scratch, index)
+		s.book.computeCentroid(s.residual, index)
 		if s.objective == dotObjective {
-			s.localTable.weight = s.subtractProjection(s.scratch)
+			s.localTable.weight = s.subtractProjection(s.residual)
 		} else {
-			s.book.kernel.combine(s.scratch, s.values, s.scratch, 1, -1)
+			s.book.kernel.combine(s.residual, s.head, s.residual, 1, -1)
 		}
-		s.localNode, s.localSquaredNorm = index, s.book.computeDot(s.scratch, s.scratch)
-		s.fillTable(&s.localTable, s.scratch, s.localSquaredNorm)
+		s.localNode, s.localSquaredNorm = index, s.book.computeDot(s.residual, s.residual)
+		s.fillTable(&s.localTable, s.residual, s.localSquaredNorm)
 	}
 	return &s.localTable
 }
@@ -167,13 +171,13 @@ func (s *scorer) getLocalTable(index uint32) *table {
 // subtractProjection replaces centroid with the query's residual from the nearest multiple of the centroid, taken
 // from the collection's origin, and returns that multiple.
 func (s *scorer) subtractProjection(centroid []float32) (weight float32) {
-	book := s.book
-	book.convertCentroid(centroid)
-	book.kernel.combine(centroid, centroid, book.axis, 1, float32(book.centerNorm/book.stretch))
-	centerPosition := float64(float64(s.sharedTable.weight) * book.centerNorm / book.stretch)
-	dot := book.computeDot(s.values, centroid) + float64(centerPosition*book.computeDot(book.axis, centroid))
+	book, axis := s.book, &s.book.headAxis
+	axis.convertCentroid(centroid)
+	axis.addComponent(centroid, axis.centerNorm/axis.stretch)
+	centerPosition := float64(float64(s.sharedTable.weight) * axis.centerNorm / axis.stretch)
+	dot := book.computeDot(s.head, centroid) + float64(centerPosition*axis.computeComponent(centroid))
 	weight = float32(dot / max(book.computeDot(centroid, centroid), minWorkingNorm))
-	book.kernel.combine(centroid, s.values, centroid, 1, -weight)
-	book.kernel.combine(centroid, centroid, book.axis, 1, float32(centerPosition))
+	book.kernel.combine(centroid, s.head, centroid, 1, -weight)
+	axis.addComponent(centroid, centerPosition)
 	return weight
 }

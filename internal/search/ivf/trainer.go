@@ -47,7 +47,7 @@ func GetTrainingByteCount(space vector.Space, listCount, sampleCount int) int64 
 	const hashSize, memberCopyCount = 32, 6
 	componentCount := int64(newLayout(space.Dimension).componentCount)
 	rowSize := 2*componentCount + int64(unsafe.Sizeof(sampleRow{})+memberCopyCount*unsafe.Sizeof(member{})) + hashSize
-	return int64(sampleCount)*rowSize + int64(listCount)*3*componentCount + centerRowCount*8*componentCount
+	return int64(sampleCount)*rowSize + int64(listCount)*3*componentCount + centerRowCount*8*componentCount + 8*componentCount*componentCount
 }
 
 func chooseGroupCount(listCount int) int {
@@ -84,8 +84,15 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	if err != nil {
 		return nil, err
 	}
+	quantizer := quantizer{transform: transform}
+	if quantizer.layout, quantizer.projection, err = fitProjection(ctx, workers, &transform, rows, t.listCount); err != nil {
+		return nil, err
+	}
+	if err := projectSample(ctx, workers, &quantizer.projection, rows); err != nil {
+		return nil, err
+	}
 	groupCount := chooseGroupCount(t.listCount)
-	groups, err := trainClusters(ctx, workers, sample.newVector(), rows[:min(len(rows), groupCount*rowsPerGroup)], groupCount)
+	groups, err := trainClusters(ctx, workers, quantizer.newVector(), rows[:min(len(rows), groupCount*rowsPerGroup)], groupCount)
 	if err != nil {
 		return nil, err
 	}
@@ -105,11 +112,11 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	}
 	levels := append([]*clustering{groups}, lists...)
 	for range refinementCount {
-		if err := refineLists(ctx, workers, assembleCodebook(transform, levels), lists, rows); err != nil {
+		if err := refineLists(ctx, workers, assembleCodebook(quantizer, levels), lists, rows); err != nil {
 			return nil, err
 		}
 	}
-	return assembleCodebook(transform, levels), nil
+	return assembleCodebook(quantizer, levels), nil
 }
 
 // refineLists runs one iteration of k-means across the borders of the groups. book is assembled from lists.
@@ -175,18 +182,18 @@ func mapSample(ctx context.Context, workers parallel.Workers, transform *transfo
 }
 
 // assembleCodebook takes the children of the root, and then those of each group.
-func assembleCodebook(transform transform, levels []*clustering) *Codebook {
+func assembleCodebook(quantizer quantizer, levels []*clustering) *Codebook {
 	nodes, childCounts := []node{{}}, make([]uint32, len(levels))
-	offsets := [][]int8{make([]int8, len(transform.center))}
+	offsets := [][]int8{make([]int8, quantizer.componentCount)}
 	for parent, children := range levels {
 		childCounts[parent] = uint32(len(children.clusters))
 		for _, child := range children.clusters {
-			if transform.space.Metric == vector.Dot {
+			if quantizer.space.Metric == vector.Dot {
 				// Outliers are the best rows of many queries, so the nodes that hold them must rank early.
 				child.radius = child.plainRadius
 			}
 			nodes, offsets = append(nodes, node{scale: child.scale, radius: child.radius}), append(offsets, child.offset)
 		}
 	}
-	return newCodebook(transform, nodes, slices.Concat(offsets...), childCounts)
+	return newCodebook(quantizer, nodes, slices.Concat(offsets...), childCounts)
 }
