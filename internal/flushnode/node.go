@@ -4,6 +4,7 @@
 package flushnode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,16 +139,15 @@ func (n *flushNode) claimBucket(ctx context.Context) error {
 
 // retryOperation repeats operation until it succeeds, the bucket is unusable or ctx ends.
 func (n *flushNode) retryOperation(ctx context.Context, name, subject string, operation func(context.Context) error) error {
-	for failureCount := 0; ; failureCount++ {
-		err := runAttempt(ctx, 0, failureCount, operation)
-		if err == nil || errors.Is(err, bucket.ErrUnusable) {
-			return err
+	var err error
+	contextErr := shardowner.RetryBackoff.Retry(ctx, func(earlierFailureCount int) wait.Outcome {
+		if err = runAttempt(ctx, 0, earlierFailureCount, operation); err == nil || errors.Is(err, bucket.ErrUnusable) {
+			return wait.Done
 		}
 		n.reportFailure(ctx, name, subject, err)
-		if err := wait.Sleep(ctx, shardowner.GetRetryDelay(failureCount+1)); err != nil {
-			return err
-		}
-	}
+		return wait.Failed
+	})
+	return cmp.Or(contextErr, err)
 }
 
 // runAttempt doubles the timeout with each failure, so that a hung request is replaced soon and a

@@ -121,24 +121,23 @@ func (l *shardLoader) run(ctx context.Context) {
 // retryOperation calls operation until it succeeds. It returns false if ctx ends first. An attempt that loads a
 // segment resets the backoff, because a shard with many segments meets many transient errors.
 func (l *shardLoader) retryOperation(ctx context.Context, name string, operation func(context.Context) error) bool {
-	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+	return wait.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}.Retry(ctx, func(earlierFailureCount int) wait.Outcome {
 		loadCount := l.loadCount
 		err := operation(ctx)
-		if l.loadCount > loadCount {
-			delay = minRetryDelay
-		}
 		if err == nil {
 			l.shard.loadError.Store(nil)
-			return true
+			return wait.Done
 		}
 		if ctx.Err() == nil {
 			l.shard.loadError.Store(&err)
 			l.metrics.loadFailures.Inc()
-			l.logger.Warn("shard operation failed", "operation", name, "retry_delay", delay, "error", err)
-			wait.Sleep(ctx, delay)
+			l.logger.Warn("shard operation failed", "operation", name, "failure_count", earlierFailureCount+1, "error", err)
 		}
-	}
-	return false
+		if l.loadCount > loadCount {
+			return wait.FailedWithProgress
+		}
+		return wait.Failed
+	}) == nil
 }
 
 // rebuildReplica leaves a replica attached whose applied position is at least the latest known checkpoint.

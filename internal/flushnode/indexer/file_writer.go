@@ -202,8 +202,8 @@ func (w *fileWriter) applyResult(ctx context.Context, result jobResult) {
 		w.files[id] = &result.segment
 	case result.err != nil && !isObsolete:
 		c.ReportFailure(ctx, "write_index_file", id.GetObjectKey(w.shard.id), result.err)
-		delay := getRetryDelay(w.failures[id].count)
-		if errors.Is(result.err, segment.ErrCorrupt) && delay == maxRetryDelay {
+		delay := retryBackoff.GetDelay(w.failures[id].count)
+		if errors.Is(result.err, segment.ErrCorrupt) && delay == retryBackoff.Max {
 			// Each attempt encodes the rows before the damage again.
 			delay = max(delay, c.IdleInterval)
 		}
@@ -216,7 +216,7 @@ func (w *fileWriter) sweepIfDue(ctx context.Context, current manifest.Manifest) 
 	if !time.Now().Before(s.dueTime) {
 		if err := w.sweepFiles(ctx, s.basis); err != nil {
 			c.ReportFailure(ctx, "collect_index_files", w.shard.id.String(), err)
-			s.isIdle, s.dueTime = false, time.Now().Add(getRetryDelay(s.failureCount))
+			s.isIdle, s.dueTime = false, time.Now().Add(retryBackoff.GetDelay(s.failureCount))
 			s.failureCount++
 			return
 		}

@@ -35,8 +35,6 @@ const (
 	workerMemory = 2 * segment.TargetBatchSize
 	// uploadsPerWorker keeps the workers busy while finished files are synced or sent.
 	uploadsPerWorker = 4
-	minRetryDelay    = 100 * time.Millisecond
-	maxRetryDelay    = 30 * time.Second
 )
 
 // Catalog has the contract of metastore.Catalog.
@@ -113,17 +111,13 @@ func (c Config) getRetentionLimit() int64 { return min(c.MemoryLimit/16, 256<<20
 
 // retryOperation repeats operation until it succeeds or ctx ends, and reports whether it succeeded.
 func (x *Indexer) retryOperation(ctx context.Context, name, subject string, operation func(context.Context) error) bool {
-	for failureCount := 0; ctx.Err() == nil; failureCount++ {
-		err := operation(ctx)
-		if err == nil {
-			return true
+	return retryBackoff.Retry(ctx, func(int) wait.Outcome {
+		if err := operation(ctx); err != nil {
+			x.ReportFailure(ctx, name, subject, err)
+			return wait.Failed
 		}
-		x.ReportFailure(ctx, name, subject, err)
-		_ = wait.Sleep(ctx, getRetryDelay(failureCount))
-	}
-	return false
+		return wait.Done
+	}) == nil
 }
 
-func getRetryDelay(earlierFailureCount int) time.Duration {
-	return min(minRetryDelay<<min(earlierFailureCount, 16), maxRetryDelay)
-}
+var retryBackoff = wait.Backoff{Initial: 100 * time.Millisecond, Max: 30 * time.Second}

@@ -227,7 +227,7 @@ func (c *compactionState) removeMerge(job operation) {
 func (c *compactionState) abandonJob(now time.Time, job operation, err error) {
 	c.removeMerge(job)
 	c.failureCount++
-	c.retryTime = now.Add(GetRetryDelay(c.failureCount))
+	c.retryTime = now.Add(RetryBackoff.GetDelay(c.failureCount - 1))
 	if damage, ok := errors.AsType[*compaction.DamagedSegmentError](err); ok {
 		c.damagedEnd, c.damageRetryTime = damage.Segment.End, now.Add(damageRetryDelay)
 	}

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -131,7 +132,7 @@ func (m *Machine) Complete(now time.Time, action *Action, err error) {
 	default:
 		// The same operation is repeated, so a commit with an unknown outcome is never replaced by another.
 		action.FailureCount++
-		action.retryTime = now.Add(GetRetryDelay(action.FailureCount))
+		action.retryTime = now.Add(RetryBackoff.GetDelay(action.FailureCount - 1))
 	}
 }
 
@@ -163,7 +164,5 @@ func (m *Machine) allocateSegmentID(start, end uint64) manifest.SegmentID {
 	return manifest.SegmentID{Start: start, End: end, Epoch: m.manifest.Epoch, Sequence: m.lastSequence}
 }
 
-// GetRetryDelay returns the exponential backoff, from 20 ms to 1.28 s, after failureCount consecutive failures.
-func GetRetryDelay(failureCount int) time.Duration {
-	return 10 * time.Millisecond << min(failureCount, 7)
-}
+// RetryBackoff separates the attempts of every storage and metadata operation of a flush node.
+var RetryBackoff = wait.Backoff{Initial: 20 * time.Millisecond, Max: 1280 * time.Millisecond}
