@@ -1,6 +1,6 @@
 package client
 
-// WriteOption changes one Insert or Delete call.
+// WriteOption changes one write call.
 type WriteOption interface{ applyToWrite(*writeOptions) }
 
 // ReadOption changes one read call.
@@ -17,6 +17,17 @@ type writeOptions struct {
 	requestID       string
 	expectedID      string
 	observeFailure  func(*Error)
+	condition       string
+	mustExist       bool
+	// maySkipRows is set for a write whose result has SkippedKeys.
+	maySkipRows bool
+}
+
+func applyWriteOptions(optionList []WriteOption) (options writeOptions) {
+	for _, option := range optionList {
+		option.applyToWrite(&options)
+	}
+	return options
 }
 
 func (o *writeOptions) reportFailure(failure *Error) {
@@ -64,6 +75,19 @@ func (id expectedID) applyToRead(options *readOptions)   { options.expectedID = 
 // writes to two collections; this option extends that to several calls, such as the resends of a request ID.
 // Through an alias it selects that target, also after a switch.
 func WithExpectedID(collectionID string) CallOption { return expectedID(collectionID) }
+
+// WithCondition makes an Insert, Update or Delete skip each stored row for which the CEL expression is not true. It
+// reads the stored row's attributes and key and, except in a Delete, the written attributes as new.
+func WithCondition(expression string) WriteOption {
+	return writeOptionFunc(func(options *writeOptions) {
+		options.condition, options.maySkipRows = expression, options.maySkipRows || expression != ""
+	})
+}
+
+// WithMustExist makes an Insert skip the rows whose key is absent.
+func WithMustExist() WriteOption {
+	return writeOptionFunc(func(options *writeOptions) { options.mustExist, options.maySkipRows = true, true })
+}
 
 // WithFailureObserver calls observe with the error of each failed attempt, including those that a
 // retry hides. observe must not change or keep the error.

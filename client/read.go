@@ -90,8 +90,13 @@ func (c *Client) Get(ctx context.Context, collection string, keys []string, opti
 
 // Count returns the number of live keys.
 func (c *Client) Count(ctx context.Context, collection string, options ...ReadOption) (CountResult, error) {
+	return c.CountByFilter(ctx, collection, "", options...)
+}
+
+// CountByFilter returns the number of live keys that match a CEL expression over attributes and key. Every key matches an empty one.
+func (c *Client) CountByFilter(ctx context.Context, collection, filter string, options ...ReadOption) (CountResult, error) {
 	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Count, func(positions []string, consistency string) *veclogv1.CountRequest {
-		return &veclogv1.CountRequest{Collection: collection, Positions: positions, Consistency: consistency}
+		return &veclogv1.CountRequest{Collection: collection, Filter: filter, Positions: positions, Consistency: consistency}
 	})
 	return CountResult{RowCount: response.GetRowCount(), Position: response.GetPosition()}, err
 }

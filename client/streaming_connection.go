@@ -17,7 +17,7 @@ const (
 	streamReopenDelay    = 250 * time.Millisecond
 )
 
-// streamingConnection sends small Insert and Delete calls through a WriteStream. A call never waits for
+// streamingConnection sends small inserts and deletes by key through a WriteStream. A call never waits for
 // the stream: while none is open, including with a gateway that has no such method, it is a unary call.
 type streamingConnection struct {
 	grpc.ClientConnInterface
@@ -35,7 +35,8 @@ type encodableRequest interface {
 // Invoke implements grpc.ClientConnInterface. Of the call options, a streamed write supports only grpc.Peer.
 func (c *streamingConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	isInsert := method == veclogv1.Veclog_Insert_FullMethodName
-	if !isInsert && method != veclogv1.Veclog_Delete_FullMethodName || request.(encodableRequest).SizeVT() > maxStreamedWriteSize {
+	deletion, isDelete := request.(*veclogv1.DeleteRequest)
+	if !isInsert && (!isDelete || len(deletion.Keys) == 0) || request.(encodableRequest).SizeVT() > maxStreamedWriteSize {
 		return c.ClientConnInterface.Invoke(ctx, method, request, response, options...)
 	}
 	stream := c.stream.Load()
@@ -59,7 +60,7 @@ func (c *streamingConnection) Invoke(ctx context.Context, method string, request
 	}
 	if write.err == nil {
 		target := response.(*veclogv1.WriteResponse)
-		target.Position, target.ShardPositions = write.response.Position, write.response.ShardPositions
+		target.Position, target.ShardPositions, target.SkippedKeys = write.response.Position, write.response.ShardPositions, write.response.SkippedKeys
 	}
 	return write.err
 }

@@ -17,6 +17,10 @@ type WriteResult struct {
 	Position string
 	// ShardPositions holds the position of the write's last row in each shard that it wrote, in shard order.
 	ShardPositions []*veclogv1.ShardPosition
+	// SkippedKeys holds the key of each row that an Update or a conditional write skipped, in request order.
+	SkippedKeys []string
+	// DeletedCount is the number of rows that the last attempt of a DeleteByFilter removed.
+	DeletedCount uint64
 }
 
 // Insert inserts rows, replacing those with the same keys. It succeeds only if every row is durable;
@@ -31,6 +35,7 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 	return c.runWrite(ctx, collection, len(rows), c.newWindowSlot(collection, request.SizeVT()), options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
 		encoder.packVectors(request, rows, c.vectorTypes.getType(collection, attempt.collectionID))
 		request.ExpectedId, request.RequestId, request.Producer = attempt.collectionID, attempt.requestID, attempt.producer
+		request.Condition, request.MustExist = attempt.options.condition, attempt.options.mustExist
 		return attempt.stub.Insert(ctx, request, attempt.callOption)
 	})
 }
@@ -38,7 +43,10 @@ func (c *Client) Insert(ctx context.Context, collection string, rows []Row, opti
 // Delete deletes rows by key, with the guarantees of Insert. Deleting a missing key succeeds.
 func (c *Client) Delete(ctx context.Context, collection string, keys []string, options ...WriteOption) (WriteResult, error) {
 	return c.runWrite(ctx, collection, len(keys), nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
-		request := &veclogv1.DeleteRequest{Collection: collection, Keys: keys, ExpectedId: attempt.collectionID, RequestId: attempt.requestID, Producer: attempt.producer}
+		request := &veclogv1.DeleteRequest{
+			Collection: collection, Keys: keys, Condition: attempt.options.condition,
+			ExpectedId: attempt.collectionID, RequestId: attempt.requestID, Producer: attempt.producer,
+		}
 		return attempt.stub.Delete(ctx, request, attempt.callOption)
 	})
 }
@@ -60,15 +68,13 @@ type writeAttempt struct {
 	requestID    string
 	producer     *veclogv1.Producer
 	callOption   grpc.CallOption
+	options      *writeOptions
 }
 
 func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, slot *windowSlot, optionList []WriteOption,
 	send func(context.Context, writeAttempt) (*veclogv1.WriteResponse, error),
 ) (WriteResult, error) {
-	var options writeOptions
-	for _, option := range optionList {
-		option.applyToWrite(&options)
-	}
+	options := applyWriteOptions(optionList)
 	startTime := c.readClocks()
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
@@ -96,7 +102,7 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 				producer.LowestPendingSequence = c.producer.GetLowestPendingSequence()
 				producer.RetryAgeMs = uint32(min(c.readClocks().Sub(startTime), limits.MaxRetryAge).Milliseconds())
 			}
-			response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, grpc.Peer(&gateway)})
+			response, err = send(ctx, writeAttempt{stub, collectionID, options.requestID, producer, grpc.Peer(&gateway), &options})
 			return err
 		},
 		handleFailure: func(failure *Error) bool {
@@ -106,7 +112,8 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 			}
 			gateway = peer.Peer{}
 			c.session.addPosition(collection, failure.Position)
-			return outcome.isComplete()
+			// Only a successful attempt lists the skipped keys.
+			return outcome.isComplete() && !options.maySkipRows
 		},
 	}
 	failure := c.runWithCollectionID(ctx, collection, &options, &outcome, func(resolvedID string) *Error {
@@ -122,5 +129,5 @@ func (c *Client) runWrite(ctx context.Context, collection string, rowCount int, 
 		return outcome.getResult(), nil
 	}
 	c.session.addPosition(collection, response.Position)
-	return WriteResult{Position: response.Position, ShardPositions: response.ShardPositions}, nil
+	return WriteResult{Position: response.Position, ShardPositions: response.ShardPositions, SkippedKeys: response.SkippedKeys}, nil
 }

@@ -132,7 +132,7 @@ func checkHTTPRows(t *testing.T, api httpAPI) {
 	const key, attributes = "写真/<1>", `{"licence": "editorial", "width": 4000, "ratio": 0.1, "safe": false, "tags": ["a", "b"], "empty": []}`
 	shardIndex := xxhash.Sum64String(key) % 3
 	row := fmt.Sprintf(`{"key": %q, "vector": [0.1, -1e-30], "attributes": %s}`, key, attributes)
-	position := api.requireResult("/rows/insert", `{"rows": [`+row+`]}`, fmt.Sprintf(`{"shard_positions": [{"shard": %d, "position": "1"}]}`, shardIndex))
+	position := api.requireResult("/rows/insert", `{"rows": [`+row+`]}`, fmt.Sprintf(`{"skipped_keys": [], "deleted_count": "0", "shard_positions": [{"shard": %d, "position": "1"}]}`, shardIndex))
 
 	api.requireResult("/rows/get", fmt.Sprintf(`{"keys": ["missing", %q], "positions": [%q]}`, key, position), `{"rows": [`+row+`]}`)
 	api.requireResult("/rows/search", fmt.Sprintf(`{"key": %q}`, key), fmt.Sprintf(`{"hits": [{"key": %q, "distance": 0, "attributes": %s}], "exact": true}`, key, attributes))
@@ -141,7 +141,7 @@ func checkHTTPRows(t *testing.T, api httpAPI) {
 
 	api.requireResult("/rows/flush", "", `{}`)
 	api.requireResult("/rows/delete", fmt.Sprintf(`{"keys": [%q], "request_id": "takedown-1"}`, key),
-		fmt.Sprintf(`{"shard_positions": [{"shard": %d, "position": "2"}]}`, shardIndex))
+		fmt.Sprintf(`{"skipped_keys": [], "deleted_count": "0", "shard_positions": [{"shard": %d, "position": "2"}]}`, shardIndex))
 	api.requireResult("/rows/get", fmt.Sprintf(`{"keys": [%q], "consistency": "strong"}`, key), `{"rows": []}`)
 
 	shards := api.send(http.MethodGet, "/rows/shards", "", http.StatusOK).fields["shards"].([]any)
@@ -186,7 +186,7 @@ func checkHTTPPositions(t *testing.T, api httpAPI) {
 	const schema = `{"name": "positions", "dimension": 1, "metric": "l2", "shard_count": 1}`
 	createAndInsert := func() string {
 		api.post("", schema, http.StatusOK)
-		return api.requireResult("/positions/insert", `{"rows": [{"key": "a", "vector": [1]}], "request_id": "1"}`, `{"shard_positions": [{"shard": 0, "position": "1"}]}`)
+		return api.requireResult("/positions/insert", `{"rows": [{"key": "a", "vector": [1]}], "request_id": "1"}`, `{"skipped_keys": [], "deleted_count": "0", "shard_positions": [{"shard": 0, "position": "1"}]}`)
 	}
 	droppedPosition := createAndInsert()
 	api.send(http.MethodDelete, "/positions", "", http.StatusOK)

@@ -13,10 +13,12 @@ http:
     - {selector: veclog.v1.Veclog.ListAliases, get: /v1/aliases}
     - {selector: veclog.v1.Veclog.DeleteAlias, delete: "/v1/aliases/{alias}"}
     - {selector: veclog.v1.Veclog.Insert, post: "/v1/collections/{collection}/insert", body: "*"}
+    - {selector: veclog.v1.Veclog.Update, post: "/v1/collections/{collection}/update", body: "*"}
     - {selector: veclog.v1.Veclog.Delete, post: "/v1/collections/{collection}/delete", body: "*"}
     - {selector: veclog.v1.Veclog.CloseProducer, post: "/v1/collections/{collection}/close-producer", body: "*"}
     - {selector: veclog.v1.Veclog.Search, post: "/v1/collections/{collection}/search", body: "*"}
     - {selector: veclog.v1.Veclog.Get, post: "/v1/collections/{collection}/get", body: "*"}
+    - {selector: veclog.v1.Veclog.Scan, post: "/v1/collections/{collection}/scan", body: "*"}
     - {selector: veclog.v1.Veclog.Count, post: "/v1/collections/{collection}/count", body: "*"}
     - {selector: veclog.v1.Veclog.Flush, post: "/v1/collections/{collection}/flush", body: "*"}
     - {selector: veclog.v1.Veclog.CreateIndex, post: "/v1/collections/{collection}/index", body: "*"}

@@ -1564,7 +1564,12 @@ type InsertRequest struct {
 	PackedVectorType string `protobuf:"bytes,12,opt,name=packed_vector_type,json=packedVectorType,proto3" json:"packed_vector_type,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID. Without it, a repeated or
 	// delayed request can reach a collection that was created later under the same name.
-	ExpectedId    string `protobuf:"bytes,6,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	ExpectedId string `protobuf:"bytes,6,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// CEL expression over the stored row's `attributes`, its `key` and the written row's `new`. An existing row is
+	// replaced only if it yields true.
+	Condition string `protobuf:"bytes,10,opt,name=condition,proto3" json:"condition,omitempty"`
+	// Skips the rows whose key is absent.
+	MustExist     bool `protobuf:"varint,11,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1648,23 +1653,202 @@ func (x *InsertRequest) GetExpectedId() string {
 	return ""
 }
 
+func (x *InsertRequest) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
+func (x *InsertRequest) GetMustExist() bool {
+	if x != nil {
+		return x.MustExist
+	}
+	return false
+}
+
+type RowUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Top-level attributes to add or replace. Null removes one.
+	Set *structpb.Struct `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	// Names of top-level attributes to remove.
+	Remove []string `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
+	// For gRPC only. It completes set; see Row.exact_integers.
+	ExactIntegers *structpb.Struct `protobuf:"bytes,4,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowUpdate) Reset() {
+	*x = RowUpdate{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowUpdate) ProtoMessage() {}
+
+func (x *RowUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
+func (*RowUpdate) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *RowUpdate) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RowUpdate) GetSet() *structpb.Struct {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *RowUpdate) GetRemove() []string {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *RowUpdate) GetExactIntegers() *structpb.Struct {
+	if x != nil {
+		return x.ExactIntegers
+	}
+	return nil
+}
+
+type UpdateRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// Rows with the same key apply in order.
+	Rows []*RowUpdate `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Makes a resend of the same request safe for 5 minutes. Exclusive with producer.
+	RequestId string    `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection has this ID.
+	ExpectedId string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// CEL expression over the stored row's `attributes`, its `key` and the merged row's `new`. A row is updated
+	// only if it yields true.
+	Condition     string `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRequest) Reset() {
+	*x = UpdateRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRequest) ProtoMessage() {}
+
+func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *UpdateRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetRows() []*RowUpdate {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetProducer() *Producer {
+	if x != nil {
+		return x.Producer
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
 type DeleteRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	Keys       []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Exactly one of keys and filter is required.
+	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Makes a resend of the same request safe for 5 minutes. Exclusive with producer.
 	RequestId string    `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Producer  *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection has this ID. Without it, a repeated or
 	// delayed request can reach a collection that was created later under the same name.
-	ExpectedId    string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	ExpectedId string `protobuf:"bytes,5,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// With keys: a CEL expression over the stored row's `attributes` and `key`. A row is deleted only if it yields true.
+	Condition string `protobuf:"bytes,6,opt,name=condition,proto3" json:"condition,omitempty"`
+	// Deletes every row that matches this CEL expression. A repeat is a new evaluation, whatever its request_id.
+	Filter        string `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1860,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[29]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1873,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{29}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -1727,6 +1911,20 @@ func (x *DeleteRequest) GetExpectedId() string {
 	return ""
 }
 
+func (x *DeleteRequest) GetCondition() string {
+	if x != nil {
+		return x.Condition
+	}
+	return ""
+}
+
+func (x *DeleteRequest) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
 type ShardPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1737,7 +1935,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1947,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[30]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1960,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{30}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -1785,13 +1983,17 @@ type WriteResponse struct {
 	Position string `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The position of the request's last row in each shard that it wrote, in shard order.
 	ShardPositions []*ShardPosition `protobuf:"bytes,2,rep,name=shard_positions,json=shardPositions,proto3" json:"shard_positions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The key of each row that an update or a conditional write skipped, in request order.
+	SkippedKeys []string `protobuf:"bytes,3,rep,name=skipped_keys,json=skippedKeys,proto3" json:"skipped_keys,omitempty"`
+	// The number of rows that this attempt of a delete by filter removed.
+	DeletedCount  uint64 `protobuf:"varint,4,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2005,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[31]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2018,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{31}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -1833,6 +2035,20 @@ func (x *WriteResponse) GetShardPositions() []*ShardPosition {
 	return nil
 }
 
+func (x *WriteResponse) GetSkippedKeys() []string {
+	if x != nil {
+		return x.SkippedKeys
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
 type WriteStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
@@ -1843,7 +2059,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2071,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[32]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2084,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{32}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -1893,7 +2109,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2121,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[33]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2134,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{33}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -1961,7 +2177,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2189,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2202,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -2018,7 +2234,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2246,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2259,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -2109,7 +2325,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2337,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2350,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -2227,7 +2443,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2455,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2468,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Hit) GetKey() string {
@@ -2296,7 +2512,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2524,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2537,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -2359,7 +2575,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2587,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2600,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -2433,7 +2649,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2661,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2674,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -2475,11 +2691,179 @@ func (x *GetResponse) GetPosition() string {
 	return ""
 }
 
+type ScanRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// CEL expression over `attributes` and `key`. Empty matches every row.
+	Filter string `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	// The most rows of the page: 1 to 10,000; default 1,000.
+	Limit *uint32 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// The next_cursor of the previous page, or empty for the first.
+	Cursor        string   `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	IncludeVector bool     `protobuf:"varint,5,opt,name=include_vector,json=includeVector,proto3" json:"include_vector,omitempty"`
+	Positions     []string `protobuf:"bytes,6,rep,name=positions,proto3" json:"positions,omitempty"`
+	Consistency   string   `protobuf:"bytes,7,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
+	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRequest) Reset() {
+	*x = ScanRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRequest) ProtoMessage() {}
+
+func (x *ScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
+func (*ScanRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ScanRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetIncludeVector() bool {
+	if x != nil {
+		return x.IncludeVector
+	}
+	return false
+}
+
+func (x *ScanRequest) GetPositions() []string {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetConsistency() string {
+	if x != nil {
+		return x.Consistency
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+type ScanResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In no meaningful order. A page before the last can have fewer than limit rows, or none.
+	Rows []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Empty on the last page. It does not expire, and every gateway accepts it.
+	NextCursor    string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Position      string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanResponse) Reset() {
+	*x = ScanResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanResponse) ProtoMessage() {}
+
+func (x *ScanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
+func (*ScanResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ScanResponse) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetNextCursor() string {
+	if x != nil {
+		return x.NextCursor
+	}
+	return ""
+}
+
+func (x *ScanResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
 type CountRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Collection  string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
 	Positions   []string               `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	Consistency string                 `protobuf:"bytes,3,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// CEL expression over `attributes` and `key`. Empty matches every row.
+	Filter string `protobuf:"bytes,4,opt,name=filter,proto3" json:"filter,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
 	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2488,7 +2872,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2884,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2897,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -2537,6 +2921,13 @@ func (x *CountRequest) GetConsistency() string {
 	return ""
 }
 
+func (x *CountRequest) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
 func (x *CountRequest) GetExpectedId() string {
 	if x != nil {
 		return x.ExpectedId
@@ -2554,7 +2945,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2957,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2970,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -2610,7 +3001,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +3013,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +3026,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -2684,7 +3075,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +3087,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +3100,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -2735,7 +3126,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +3138,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +3151,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -2779,7 +3170,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3182,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3195,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -2823,7 +3214,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3226,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3239,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -2875,7 +3266,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3278,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3291,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -2961,7 +3352,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3364,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3377,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -3006,7 +3397,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3409,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3422,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -3058,7 +3449,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3461,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3474,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -3121,7 +3512,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3524,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3537,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -3206,7 +3597,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3609,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3622,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 type GetStatusResponse struct {
@@ -3251,7 +3642,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3654,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3667,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -3336,7 +3727,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3739,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3752,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -3418,7 +3809,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3821,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3834,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3543,7 +3934,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3946,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3959,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -3610,7 +4001,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +4013,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +4026,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -3662,7 +4053,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +4065,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +4078,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -3728,7 +4119,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +4131,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +4144,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3850,7 +4241,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +4253,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +4266,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -4036,7 +4427,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"producerId\x12\x1f\n" +
 	"\vexpected_id\x18\x03 \x01(\tR\n" +
 	"expectedId\"\x17\n" +
-	"\x15CloseProducerResponse\"\x99\x02\n" +
+	"\x15CloseProducerResponse\"\xd6\x02\n" +
 	"\rInsertRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -4048,7 +4439,27 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x0epacked_vectors\x18\x05 \x01(\fR\rpackedVectors\x12,\n" +
 	"\x12packed_vector_type\x18\f \x01(\tR\x10packedVectorType\x12\x1f\n" +
 	"\vexpected_id\x18\x06 \x01(\tR\n" +
-	"expectedId\"\xb4\x01\n" +
+	"expectedId\x12\x1c\n" +
+	"\tcondition\x18\n" +
+	" \x01(\tR\tcondition\x12\x1d\n" +
+	"\n" +
+	"must_exist\x18\v \x01(\bR\tmustExist\"\xa0\x01\n" +
+	"\tRowUpdate\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x03set\x18\x02 \x01(\v2\x17.google.protobuf.StructR\x03set\x12\x16\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\x12>\n" +
+	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\"\xe8\x01\n" +
+	"\rUpdateRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12(\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.veclog.v1.RowUpdateR\x04rows\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12/\n" +
+	"\bproducer\x18\x04 \x01(\v2\x13.veclog.v1.ProducerR\bproducer\x12\x1f\n" +
+	"\vexpected_id\x18\x05 \x01(\tR\n" +
+	"expectedId\x12\x1c\n" +
+	"\tcondition\x18\x06 \x01(\tR\tcondition\"\xea\x01\n" +
 	"\rDeleteRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -4058,13 +4469,17 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12/\n" +
 	"\bproducer\x18\x04 \x01(\v2\x13.veclog.v1.ProducerR\bproducer\x12\x1f\n" +
 	"\vexpected_id\x18\x05 \x01(\tR\n" +
-	"expectedId\"A\n" +
+	"expectedId\x12\x1c\n" +
+	"\tcondition\x18\x06 \x01(\tR\tcondition\x12\x16\n" +
+	"\x06filter\x18\a \x01(\tR\x06filter\"A\n" +
 	"\rShardPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"n\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb6\x01\n" +
 	"\rWriteResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\tR\bposition\x12A\n" +
-	"\x0fshard_positions\x18\x02 \x03(\v2\x18.veclog.v1.ShardPositionR\x0eshardPositions\"F\n" +
+	"\x0fshard_positions\x18\x02 \x03(\v2\x18.veclog.v1.ShardPositionR\x0eshardPositions\x12!\n" +
+	"\fskipped_keys\x18\x03 \x03(\tR\vskippedKeys\x12#\n" +
+	"\rdeleted_count\x18\x04 \x01(\x04R\fdeletedCount\"F\n" +
 	"\x12WriteStreamRequest\x120\n" +
 	"\x06writes\x18\x01 \x03(\v2\x18.veclog.v1.StreamedWriteR\x06writes\"\x8c\x01\n" +
 	"\rStreamedWrite\x12\x0e\n" +
@@ -4125,13 +4540,32 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"expectedId\"M\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.veclog.v1.RowR\x04rows\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\tR\bposition\"\x8f\x01\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\"\x8a\x02\n" +
+	"\vScanRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x16\n" +
+	"\x06filter\x18\x02 \x01(\tR\x06filter\x12\x19\n" +
+	"\x05limit\x18\x03 \x01(\rH\x00R\x05limit\x88\x01\x01\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12%\n" +
+	"\x0einclude_vector\x18\x05 \x01(\bR\rincludeVector\x12\x1c\n" +
+	"\tpositions\x18\x06 \x03(\tR\tpositions\x12 \n" +
+	"\vconsistency\x18\a \x01(\tR\vconsistency\x12\x1f\n" +
+	"\vexpected_id\x18\x0f \x01(\tR\n" +
+	"expectedIdB\b\n" +
+	"\x06_limit\"o\n" +
+	"\fScanResponse\x12\"\n" +
+	"\x04rows\x18\x01 \x03(\v2\x0e.veclog.v1.RowR\x04rows\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\tR\n" +
+	"nextCursor\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\"\xa7\x01\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\tR\tpositions\x12 \n" +
-	"\vconsistency\x18\x03 \x01(\tR\vconsistency\x12\x1f\n" +
+	"\vconsistency\x18\x03 \x01(\tR\vconsistency\x12\x16\n" +
+	"\x06filter\x18\x04 \x01(\tR\x06filter\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
 	"expectedId\"H\n" +
 	"\rCountResponse\x12\x1b\n" +
@@ -4256,7 +4690,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\xa2\x0e\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\x99\x0f\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
@@ -4266,11 +4700,13 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vListAliases\x12\x1d.veclog.v1.ListAliasesRequest\x1a\x1e.veclog.v1.ListAliasesResponse\x12L\n" +
 	"\vDeleteAlias\x12\x1d.veclog.v1.DeleteAliasRequest\x1a\x1e.veclog.v1.DeleteAliasResponse\x12<\n" +
 	"\x06Insert\x12\x18.veclog.v1.InsertRequest\x1a\x18.veclog.v1.WriteResponse\x12<\n" +
+	"\x06Update\x12\x18.veclog.v1.UpdateRequest\x1a\x18.veclog.v1.WriteResponse\x12<\n" +
 	"\x06Delete\x12\x18.veclog.v1.DeleteRequest\x1a\x18.veclog.v1.WriteResponse\x12P\n" +
 	"\vWriteStream\x12\x1d.veclog.v1.WriteStreamRequest\x1a\x1e.veclog.v1.WriteStreamResponse(\x010\x01\x12R\n" +
 	"\rCloseProducer\x12\x1f.veclog.v1.CloseProducerRequest\x1a .veclog.v1.CloseProducerResponse\x12=\n" +
 	"\x06Search\x12\x18.veclog.v1.SearchRequest\x1a\x19.veclog.v1.SearchResponse\x124\n" +
-	"\x03Get\x12\x15.veclog.v1.GetRequest\x1a\x16.veclog.v1.GetResponse\x12:\n" +
+	"\x03Get\x12\x15.veclog.v1.GetRequest\x1a\x16.veclog.v1.GetResponse\x127\n" +
+	"\x04Scan\x12\x16.veclog.v1.ScanRequest\x1a\x17.veclog.v1.ScanResponse\x12:\n" +
 	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12N\n" +
 	"\vExportShard\x12\x1d.veclog.v1.ExportShardRequest\x1a\x1e.veclog.v1.ExportShardResponse0\x01\x12:\n" +
 	"\x05Flush\x12\x17.veclog.v1.FlushRequest\x1a\x18.veclog.v1.FlushResponse\x12>\n" +
@@ -4297,7 +4733,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*RestoreState)(nil),              // 0: veclog.v1.RestoreState
 	(*GetRestoreStateRequest)(nil),    // 1: veclog.v1.GetRestoreStateRequest
@@ -4328,129 +4764,142 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*CloseProducerRequest)(nil),      // 26: veclog.v1.CloseProducerRequest
 	(*CloseProducerResponse)(nil),     // 27: veclog.v1.CloseProducerResponse
 	(*InsertRequest)(nil),             // 28: veclog.v1.InsertRequest
-	(*DeleteRequest)(nil),             // 29: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),             // 30: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),             // 31: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),        // 32: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),             // 33: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),       // 34: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),            // 35: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),             // 36: veclog.v1.SearchRequest
-	(*Hit)(nil),                       // 37: veclog.v1.Hit
-	(*SearchResponse)(nil),            // 38: veclog.v1.SearchResponse
-	(*GetRequest)(nil),                // 39: veclog.v1.GetRequest
-	(*GetResponse)(nil),               // 40: veclog.v1.GetResponse
-	(*CountRequest)(nil),              // 41: veclog.v1.CountRequest
-	(*CountResponse)(nil),             // 42: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),        // 43: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),       // 44: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),              // 45: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),             // 46: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),         // 47: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                     // 48: veclog.v1.Shard
-	(*ListShardsResponse)(nil),        // 49: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),            // 50: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 51: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                // 52: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),          // 53: veclog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 54: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                   // 55: veclog.v1.Problem
-	(*NodeStatus)(nil),                // 56: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),           // 57: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),             // 58: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),          // 59: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),               // 60: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),               // 61: veclog.v1.ErrorDetail
-	(*durationpb.Duration)(nil),       // 62: google.protobuf.Duration
-	(*structpb.Struct)(nil),           // 63: google.protobuf.Struct
+	(*RowUpdate)(nil),                 // 29: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),             // 30: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),             // 31: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),             // 32: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),             // 33: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),        // 34: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),             // 35: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),       // 36: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),            // 37: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),             // 38: veclog.v1.SearchRequest
+	(*Hit)(nil),                       // 39: veclog.v1.Hit
+	(*SearchResponse)(nil),            // 40: veclog.v1.SearchResponse
+	(*GetRequest)(nil),                // 41: veclog.v1.GetRequest
+	(*GetResponse)(nil),               // 42: veclog.v1.GetResponse
+	(*ScanRequest)(nil),               // 43: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),              // 44: veclog.v1.ScanResponse
+	(*CountRequest)(nil),              // 45: veclog.v1.CountRequest
+	(*CountResponse)(nil),             // 46: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),        // 47: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),       // 48: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),              // 49: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),             // 50: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),         // 51: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                     // 52: veclog.v1.Shard
+	(*ListShardsResponse)(nil),        // 53: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),            // 54: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 55: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                // 56: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),          // 57: veclog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 58: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                   // 59: veclog.v1.Problem
+	(*NodeStatus)(nil),                // 60: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),           // 61: veclog.v1.GatewayCounters
+	(*LatencyBucket)(nil),             // 62: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),          // 63: veclog.v1.CollectionStatus
+	(*ShardStatus)(nil),               // 64: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),               // 65: veclog.v1.ErrorDetail
+	(*durationpb.Duration)(nil),       // 66: google.protobuf.Duration
+	(*structpb.Struct)(nil),           // 67: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	0,  // 0: veclog.v1.SetRestoreStateRequest.state:type_name -> veclog.v1.RestoreState
-	62, // 1: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	62, // 2: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	66, // 1: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	66, // 2: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	6,  // 3: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
 	16, // 4: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	63, // 5: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	63, // 6: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	67, // 5: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	67, // 6: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
 	24, // 7: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	25, // 8: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	25, // 9: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	30, // 10: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	33, // 11: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	35, // 12: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	31, // 13: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	61, // 14: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	63, // 15: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	63, // 16: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	37, // 17: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	24, // 18: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	24, // 19: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	48, // 20: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	60, // 21: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	52, // 22: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	56, // 23: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	59, // 24: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	55, // 25: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	57, // 26: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	58, // 27: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	58, // 28: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	6,  // 29: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	60, // 30: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	7,  // 31: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	8,  // 32: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	10, // 33: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	11, // 34: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	17, // 35: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	18, // 36: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	20, // 37: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	28, // 38: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	29, // 39: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	32, // 40: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	26, // 41: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	36, // 42: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	39, // 43: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	41, // 44: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	43, // 45: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	45, // 46: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	14, // 47: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	15, // 48: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	22, // 49: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	47, // 50: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	50, // 51: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	53, // 52: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	4,  // 53: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,  // 54: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	2,  // 55: veclog.v1.Veclog.SetRestoreState:input_type -> veclog.v1.SetRestoreStateRequest
-	6,  // 56: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	9,  // 57: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	6,  // 58: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	12, // 59: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	16, // 60: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	19, // 61: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	21, // 62: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	31, // 63: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	31, // 64: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	34, // 65: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	27, // 66: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	38, // 67: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	40, // 68: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	42, // 69: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	44, // 70: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	46, // 71: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	13, // 72: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	13, // 73: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	23, // 74: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	49, // 75: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	51, // 76: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	54, // 77: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	5,  // 78: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,  // 79: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	3,  // 80: veclog.v1.Veclog.SetRestoreState:output_type -> veclog.v1.SetRestoreStateResponse
-	56, // [56:81] is the sub-list for method output_type
-	31, // [31:56] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	67, // 9: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	67, // 10: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	29, // 11: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	25, // 12: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	25, // 13: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	32, // 14: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	35, // 15: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	37, // 16: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	33, // 17: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	65, // 18: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	67, // 19: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	67, // 20: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	39, // 21: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	24, // 22: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	24, // 23: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	24, // 24: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	52, // 25: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	64, // 26: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	56, // 27: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	60, // 28: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	63, // 29: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	59, // 30: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	61, // 31: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	62, // 32: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	62, // 33: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	6,  // 34: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	64, // 35: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	7,  // 36: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	8,  // 37: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	10, // 38: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	11, // 39: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	17, // 40: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	18, // 41: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	20, // 42: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	28, // 43: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	30, // 44: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	31, // 45: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	34, // 46: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	26, // 47: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	38, // 48: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	41, // 49: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	43, // 50: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	45, // 51: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	47, // 52: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	49, // 53: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	14, // 54: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	15, // 55: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	22, // 56: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	51, // 57: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	54, // 58: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	57, // 59: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	4,  // 60: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,  // 61: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	2,  // 62: veclog.v1.Veclog.SetRestoreState:input_type -> veclog.v1.SetRestoreStateRequest
+	6,  // 63: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	9,  // 64: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	6,  // 65: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	12, // 66: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	16, // 67: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	19, // 68: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	21, // 69: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	33, // 70: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	33, // 71: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	33, // 72: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	36, // 73: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	27, // 74: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	40, // 75: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	42, // 76: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	44, // 77: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	46, // 78: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	48, // 79: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	50, // 80: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	13, // 81: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	13, // 82: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	23, // 83: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	53, // 84: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	55, // 85: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	58, // 86: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	5,  // 87: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,  // 88: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	3,  // 89: veclog.v1.Veclog.SetRestoreState:output_type -> veclog.v1.SetRestoreStateResponse
+	63, // [63:90] is the sub-list for method output_type
+	36, // [36:63] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -4460,14 +4909,15 @@ func file_api_veclogv1_veclog_proto_init() {
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[7].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,11 +27,13 @@ const (
 	Veclog_ListAliases_FullMethodName        = "/veclog.v1.Veclog/ListAliases"
 	Veclog_DeleteAlias_FullMethodName        = "/veclog.v1.Veclog/DeleteAlias"
 	Veclog_Insert_FullMethodName             = "/veclog.v1.Veclog/Insert"
+	Veclog_Update_FullMethodName             = "/veclog.v1.Veclog/Update"
 	Veclog_Delete_FullMethodName             = "/veclog.v1.Veclog/Delete"
 	Veclog_WriteStream_FullMethodName        = "/veclog.v1.Veclog/WriteStream"
 	Veclog_CloseProducer_FullMethodName      = "/veclog.v1.Veclog/CloseProducer"
 	Veclog_Search_FullMethodName             = "/veclog.v1.Veclog/Search"
 	Veclog_Get_FullMethodName                = "/veclog.v1.Veclog/Get"
+	Veclog_Scan_FullMethodName               = "/veclog.v1.Veclog/Scan"
 	Veclog_Count_FullMethodName              = "/veclog.v1.Veclog/Count"
 	Veclog_ExportShard_FullMethodName        = "/veclog.v1.Veclog/ExportShard"
 	Veclog_Flush_FullMethodName              = "/veclog.v1.Veclog/Flush"
@@ -68,7 +70,9 @@ type VeclogClient interface {
 	DeleteAlias(ctx context.Context, in *DeleteAliasRequest, opts ...grpc.CallOption) (*DeleteAliasResponse, error)
 	// Inserts or replaces rows. It succeeds only if every row is durable.
 	Insert(ctx context.Context, in *InsertRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Deletes rows by key. Deleting a missing key succeeds.
+	// Changes attributes of existing rows, atomically for each key. It keeps their vectors and never creates a row.
+	Update(ctx context.Context, in *UpdateRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Deletes rows by key or by filter. Deleting a missing key succeeds.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
@@ -80,7 +84,9 @@ type VeclogClient interface {
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
 	// Returns the rows that exist among the given keys.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
-	// Returns the number of live keys.
+	// Returns one page of the rows that match a filter. All pages together hold each key that lives throughout them once.
+	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// Returns the number of live keys, or of those that match a filter.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	// Streams the live rows of one consistent view of a shard. It is available over gRPC only.
 	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
@@ -193,6 +199,16 @@ func (c *veclogClient) Insert(ctx context.Context, in *InsertRequest, opts ...gr
 	return out, nil
 }
 
+func (c *veclogClient) Update(ctx context.Context, in *UpdateRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Veclog_Update_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *veclogClient) Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
@@ -240,6 +256,16 @@ func (c *veclogClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetResponse)
 	err := c.cc.Invoke(ctx, Veclog_Get_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanResponse)
+	err := c.cc.Invoke(ctx, Veclog_Scan_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -397,7 +423,9 @@ type VeclogServer interface {
 	DeleteAlias(context.Context, *DeleteAliasRequest) (*DeleteAliasResponse, error)
 	// Inserts or replaces rows. It succeeds only if every row is durable.
 	Insert(context.Context, *InsertRequest) (*WriteResponse, error)
-	// Deletes rows by key. Deleting a missing key succeeds.
+	// Changes attributes of existing rows, atomically for each key. It keeps their vectors and never creates a row.
+	Update(context.Context, *UpdateRequest) (*WriteResponse, error)
+	// Deletes rows by key or by filter. Deleting a missing key succeeds.
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
@@ -409,7 +437,9 @@ type VeclogServer interface {
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
 	// Returns the rows that exist among the given keys.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
-	// Returns the number of live keys.
+	// Returns one page of the rows that match a filter. All pages together hold each key that lives throughout them once.
+	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// Returns the number of live keys, or of those that match a filter.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	// Streams the live rows of one consistent view of a shard. It is available over gRPC only.
 	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
@@ -466,6 +496,9 @@ func (UnimplementedVeclogServer) DeleteAlias(context.Context, *DeleteAliasReques
 func (UnimplementedVeclogServer) Insert(context.Context, *InsertRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Insert not implemented")
 }
+func (UnimplementedVeclogServer) Update(context.Context, *UpdateRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Update not implemented")
+}
 func (UnimplementedVeclogServer) Delete(context.Context, *DeleteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
 }
@@ -480,6 +513,9 @@ func (UnimplementedVeclogServer) Search(context.Context, *SearchRequest) (*Searc
 }
 func (UnimplementedVeclogServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedVeclogServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
 }
 func (UnimplementedVeclogServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
@@ -682,6 +718,24 @@ func _Veclog_Insert_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_Update_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).Update(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_Update_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).Update(ctx, req.(*UpdateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Veclog_Delete_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeleteRequest)
 	if err := dec(in); err != nil {
@@ -757,6 +811,24 @@ func _Veclog_Get_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VeclogServer).Get(ctx, req.(*GetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).Scan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_Scan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).Scan(ctx, req.(*ScanRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1010,6 +1082,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Veclog_Insert_Handler,
 		},
 		{
+			MethodName: "Update",
+			Handler:    _Veclog_Update_Handler,
+		},
+		{
 			MethodName: "Delete",
 			Handler:    _Veclog_Delete_Handler,
 		},
@@ -1024,6 +1100,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Get",
 			Handler:    _Veclog_Get_Handler,
+		},
+		{
+			MethodName: "Scan",
+			Handler:    _Veclog_Scan_Handler,
 		},
 		{
 			MethodName: "Count",

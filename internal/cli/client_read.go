@@ -99,19 +99,65 @@ func newGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		table := [][]any{{"KEY", "ATTRIBUTES", "VECTOR"}}
-		for _, row := range result.Rows {
+		return output.printResult(result, appendRows([][]any{rowTableHeader}, result.Rows, output)...)
+	})
+}
+
+const filterFlagUsage = "CEL `expression` over attributes and key that a row must satisfy"
+
+func newScanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "scan COLLECTION", Short: "Print the rows that match a filter", Args: requireArguments,
+		Long:    "Print the rows that match a filter. With --limit it prints one page and the cursor of the next. With --json each page is one line.",
+		Example: `  veclog scan photos --filter 'attributes.contributor == "c-17"'`,
+	}
+	var query client.ScanQuery
+	flags := command.Flags()
+	flags.StringVar(&query.Filter, "filter", "", filterFlagUsage)
+	flags.IntVar(&query.Limit, "limit", 0, "print only one page, of at most this many rows (default: all pages)")
+	flags.StringVar(&query.Cursor, "cursor", "", "continue from the `cursor` of an earlier page")
+	flags.BoolVar(&query.IncludeVector, "include-vector", false, "also print the vectors")
+	read := registerReadFlags(flags)
+	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
+		isOnePage := flags.Changed("limit")
+		if isOnePage && query.Limit < 1 {
+			return fmt.Errorf("--limit is %d, expected at least 1", query.Limit)
+		}
+		table := [][]any{rowTableHeader}
+		for page, err := range c.ScanPages(ctx, arguments[0], query, read.getOptions()...) {
+			if err != nil {
+				return err
+			}
+			if table = appendRows(table, page.Rows, output); isOnePage && page.NextCursor != "" {
+				table = append(table, []any{"Next cursor: " + page.NextCursor})
+			}
+			if err := output.printResult(page, table...); err != nil || isOnePage {
+				return err
+			}
+			table = nil
+		}
+		return nil
+	})
+}
+
+var rowTableHeader = []any{"KEY", "ATTRIBUTES", "VECTOR"}
+
+// appendRows formats nothing if output does not print tables.
+func appendRows(table [][]any, rows []client.Row, output *printer) [][]any {
+	if !output.useJSON {
+		for _, row := range rows {
 			table = append(table, []any{row.Key, formatJSON(row.Attributes), formatJSON(row.Vector)})
 		}
-		return output.printResult(result, table...)
-	})
+	}
+	return table
 }
 
 func newCountCommand() *cobra.Command {
 	command := &cobra.Command{Use: "count COLLECTION", Short: "Print the number of live keys", Args: requireArguments}
+	filter := command.Flags().String("filter", "", filterFlagUsage)
 	read := registerReadFlags(command.Flags())
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
-		result, err := c.Count(ctx, arguments[0], read.getOptions()...)
+		result, err := c.CountByFilter(ctx, arguments[0], *filter, read.getOptions()...)
 		if err != nil {
 			return err
 		}

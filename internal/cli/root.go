@@ -56,6 +56,8 @@ func newRootCommand() *cobra.Command {
 		newInsertCommand(),
 		newSearchCommand(),
 		newGetCommand(),
+		newScanCommand(),
+		newUpdateCommand(),
 		newDeleteCommand(),
 		newCountCommand(),
 		newFlushCommand(),

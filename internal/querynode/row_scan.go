@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -65,7 +66,7 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 	}
 	scan := rowScan{
 		node: n, request: request, deadline: n.readClock() + maxScanDuration,
-		remainingRowCount: max(int(request.Limit), 1), remainingSize: getResponseLimit(request.Selection),
+		remainingRowCount: max(int(request.Limit), 1), remainingSize: min(getResponseLimit(request.Selection), limits.MaxMessageSize/2),
 	}
 	if scan.filter, err = compileRowFilter(request.Filter); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "filter: %v", err)

@@ -1,4 +1,4 @@
-"""Upload, search, re-upload and takedown in an image marketplace. Start a cluster first with `make run`."""
+"""Upload, search, updates and takedowns in an image marketplace. Start a cluster first with `make run`."""
 
 import argparse
 import uuid
@@ -21,7 +21,10 @@ def run_example(client: veclog.Client, collection: str) -> None:
         return client.search(collection, embeddings[42], max_distance=NEAR_DUPLICATE_DISTANCE, filter=condition).keys
 
     keys = [f"photo-{index}" for index in range(PHOTO_COUNT)]
-    client.insert(collection, keys, embeddings, [{"licence": "editorial"}] * PHOTO_COUNT)
+    details = [
+        {"licence": "editorial", "contributor": f"c-{index % 50}", "revision": 1} for index in range(PHOTO_COUNT)
+    ]
+    client.insert(collection, keys, embeddings, details)
     print(f"Uploaded {client.count(collection).row_count} photos.")
 
     # No wait is needed: every search sees the earlier writes of the same client.
@@ -35,6 +38,20 @@ def run_example(client: veclog.Client, collection: str) -> None:
 
     client.delete(collection, ["photo-42"])
     print("After the takedown of photo-42:", find_near_duplicates())
+
+    # An update sends no vector, and does not bring back a photo that was taken down.
+    updated = client.update(collection, ["photo-7", "photo-42"], {"licence": "commercial", "revision": 2})
+    print("A licence change skipped:", updated.skipped_keys)
+    is_newer = "attributes.revision < new.revision"
+    late = client.insert(collection, ["photo-7"], embeddings[7:8], [details[7]], condition=is_newer)
+    print("A late upload of revision 1 skipped:", late.skipped_keys)
+
+    by_contributor = 'attributes.contributor == "c-17"'
+    print(f"Contributor c-17 has {client.count(collection, filter=by_contributor).row_count} photos.")
+    # to_pandas() and to_arrow() turn this into a table.
+    portfolio = client.scan(collection, filter=by_contributor)
+    print("The first of them:", min(portfolio.keys))
+    print(f"The takedown of c-17 deleted {client.delete(collection, filter=by_contributor).deleted_count} photos.")
 
 
 def main() -> None:

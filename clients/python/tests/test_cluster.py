@@ -185,6 +185,11 @@ def test_marketplace_example(cluster: Cluster) -> None:
         "The same, with a commercial licence: ['copy-of-42']",
         "After copy-of-42 is uploaded again as another image: ['photo-42']",
         "After the takedown of photo-42: []",
+        "A licence change skipped: ['photo-42']",
+        "A late upload of revision 1 skipped: ['photo-7']",
+        "Contributor c-17 has 100 photos.",
+        "The first of them: photo-1017",
+        "The takedown of c-17 deleted 100 photos.",
     ]
 
 

@@ -23,6 +23,10 @@ type Write struct {
 type AppendResult struct {
 	Position uint64
 	Err      *AppendError
+	// Condition is nil unless a conditional write has skipped rows or is stale. A stale write is not committed.
+	Condition *logpb.ConditionResult
+	// MayCommit is set for a stale write if an earlier attempt of this call has no definite outcome.
+	MayCommit bool
 }
 
 // AppendError describes a write that was not acknowledged. When the context ends, Code is
@@ -147,18 +151,23 @@ func (w *pendingWrite) isFinished() bool {
 
 // finish sets the write's result, unless it has one.
 func (w *pendingWrite) finish(position uint64, err *AppendError) {
+	w.finishWithResult(AppendResult{Position: position, Err: err})
+}
+
+func (w *pendingWrite) finishWithResult(result AppendResult) {
 	w.call.mutex.Lock()
 	defer w.call.mutex.Unlock()
 	if w.finished {
 		return
 	}
-	if err != nil && w.unresolvedAttemptCount > 0 {
+	if err := result.Err; err != nil && w.unresolvedAttemptCount > 0 {
 		err.MayCommit = true
 		if err.Code == logpb.Code_CODE_NOT_LEADER {
 			err.Code = logpb.Code_CODE_UNKNOWN_OUTCOME
 		}
 	}
-	*w.result, w.finished = AppendResult{position, err}, true
+	result.MayCommit = result.Condition.GetIsStale() && w.unresolvedAttemptCount > 1
+	*w.result, w.finished = result, true
 	if w.call.remainingCount--; w.call.remainingCount == 0 {
 		w.call.onDone(w.call.results)
 	}

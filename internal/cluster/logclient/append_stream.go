@@ -239,6 +239,11 @@ func (s *appendStream) receiveResults(stream logpb.Log_AppendClient) error {
 			}
 		}
 		clear(writes)
+		for _, result := range response.ConditionResults {
+			if write := s.takeInFlight(nil, []uint64{result.WriteId})[0]; write != nil {
+				write.finishWithResult(AppendResult{Position: result.Position, Condition: result.CloneVT()})
+			}
+		}
 		for _, failure := range response.Failures {
 			s.handleFailure(failure)
 		}
@@ -259,7 +264,7 @@ func (s *appendStream) handleFailure(failure *logpb.AppendFailure) {
 			write.rejectAttempt()
 		}
 	}
-	if failure.Code == logpb.Code_CODE_UNKNOWN_OUTCOME || failure.Code == logpb.Code_CODE_NOT_LEADER {
+	if failure.Code == logpb.Code_CODE_UNKNOWN_OUTCOME || failure.Code == logpb.Code_CODE_NOT_LEADER || failure.Code == logpb.Code_CODE_KEY_RESERVED {
 		s.peer.client.deferWrites(writes)
 		return
 	}

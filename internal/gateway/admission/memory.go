@@ -43,7 +43,12 @@ func (p *Pool) NewReservation() Reservation { return Reservation{pool: p} }
 // AttachReservation is NewReservation, and also returns a context for GetReservation.
 func (p *Pool) AttachReservation(ctx context.Context) (context.Context, *Reservation) {
 	attached := &Reservation{pool: p}
-	return context.WithValue(ctx, reservationKey{}, attached), attached
+	return attached.Attach(ctx), attached
+}
+
+// Attach returns a context for GetReservation.
+func (r *Reservation) Attach(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reservationKey{}, r)
 }
 
 // GetUsedBytes returns the sum of all reservations.

@@ -37,25 +37,37 @@ func (i *Insert) AppendAttributes(buffer []byte, rowIndex int) ([]byte, error) {
 func (i *Insert) encodeRowAttributes(row *veclogv1.Row) error {
 	encoded, err := attributes.Append(nil, attributes.FromMessage(row))
 	if err != nil {
-		path, cause, _ := strings.Cut(err.Error(), ": ")
-		return prependPath(errors.New(cause), ".%s", path)
+		return convertAttributeError(err, "attributes")
 	}
 	row.Attributes, row.ExactIntegers = nil, nil
 	i.storedAttributes, i.storedSize = append(i.storedAttributes, encoded), i.storedSize+len(encoded)
 	return nil
 }
 
-// unmarshalRowByRow merges the fields of data, which checkMessage has accepted, one at a time.
-func (i *Insert) unmarshalRowByRow(data []byte) error {
+// convertAttributeError makes an error of attributes.Append that of the field fieldName.
+func convertAttributeError(err error, fieldName string) error {
+	path, cause, _ := strings.Cut(err.Error(), ": ")
+	return prependPath(errors.New(cause), ".%s%s", fieldName, strings.TrimPrefix(path, "attributes"))
+}
+
+func (i *Insert) encodeNewRow() error {
+	if index := len(i.storedAttributes); index < len(i.Rows) {
+		if err := i.encodeRowAttributes(i.Rows[index]); err != nil {
+			return prependPath(err, "rows[%d]", index)
+		}
+	}
+	return nil
+}
+
+// unmarshalRowByRow merges the fields of data, which checkMessage has accepted, one at a time, and calls encodeNewRow after each.
+func unmarshalRowByRow(data []byte, request Request, encodeNewRow func() error) error {
 	for len(data) > 0 {
 		_, _, fieldSize := protowire.ConsumeField(data)
-		if err := i.UnmarshalVTUnsafe(data[:fieldSize]); err != nil {
+		if err := request.UnmarshalVTUnsafe(data[:fieldSize]); err != nil {
 			return err
 		}
-		if index := len(i.storedAttributes); index < len(i.Rows) {
-			if err := i.encodeRowAttributes(i.Rows[index]); err != nil {
-				return prependPath(err, "rows[%d]", index)
-			}
+		if err := encodeNewRow(); err != nil {
+			return err
 		}
 		data = data[fieldSize:]
 	}

@@ -30,6 +30,7 @@ func UnmarshalJSON(data []byte, request proto.Message) error {
 	if insert, isInsert := request.(*Insert); isInsert && len(data) > largeRequestSize {
 		decoder.largeInsert = insert
 	}
+	decoder.update, _ = request.(*Update)
 	if err := decoder.readMessage(request.ProtoReflect()); err != nil {
 		if _, hasPath := errors.AsType[*fieldError](err); !hasPath {
 			return prependPath(err, "request body")
@@ -47,6 +48,8 @@ type jsonDecoder struct {
 	*jsontext.Decoder
 	// largeInsert is the request, if the attributes of each row are to be encoded as soon as it is read.
 	largeInsert *Insert
+	// update is the request, if it is one.
+	update *Update
 }
 
 // rejectValue consumes the next value and returns an error that quotes it.
@@ -144,6 +147,9 @@ func (d *jsonDecoder) readMessage(message protoreflect.Message) error {
 	})
 	if row, isRow := message.Interface().(*veclogv1.Row); isRow && d.largeInsert != nil && err == nil {
 		return d.largeInsert.encodeRowAttributes(row)
+	}
+	if row, isRow := message.Interface().(*veclogv1.RowUpdate); isRow && d.update != nil && err == nil {
+		return d.update.encodeSet(row)
 	}
 	return err
 }

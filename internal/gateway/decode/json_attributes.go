@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
@@ -17,6 +18,9 @@ func (d *jsonDecoder) readAttributes(message protoreflect.Message, field protore
 	values, err := reader.readFields(1)
 	if err != nil {
 		return err
+	}
+	if row, isUpdate := message.Interface().(*veclogv1.RowUpdate); isUpdate {
+		row.Remove = append(row.Remove, reader.nullNames...)
 	}
 	object, err := attributes.FromMap(values)
 	if err != nil {
@@ -37,6 +41,8 @@ func (d *jsonDecoder) readAttributes(message protoreflect.Message, field protore
 type attributeReader struct {
 	*jsonDecoder
 	minimumSize int
+	// nullNames holds the top-level attributes of an update that are null.
+	nullNames []string
 }
 
 func (r *attributeReader) addSize(size int) error {
@@ -53,10 +59,14 @@ func (r *attributeReader) readFields(depth int) (map[string]any, error) {
 		if err != nil {
 			return prependPath(err, "[%.64q]", name)
 		}
-		if value == nil {
+		switch {
+		case value != nil:
+			fields[name] = value
+		case depth == 1 && r.update != nil:
+			r.nullNames = append(r.nullNames, name)
+		default:
 			return nil
 		}
-		fields[name] = value
 		return r.addSize(1 + len(name))
 	})
 }

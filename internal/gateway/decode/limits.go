@@ -24,7 +24,7 @@ const (
 // getElementLimit returns the maximum length of a repeated field, or the number of times that another field may occur.
 func getElementLimit(field protoreflect.FieldDescriptor) int {
 	switch field.Name() {
-	case "attributes", ExactIntegersFieldName:
+	case "attributes", "set", ExactIntegersFieldName:
 		// Occurrences would merge into one object beyond maxStructWireSize.
 		return 1
 	case "vector":

@@ -28,7 +28,10 @@ func UnmarshalProtobuf(data []byte, request Request) error {
 		return err
 	}
 	if insert, isInsert := request.(*Insert); isInsert && len(data) > largeRequestSize {
-		return insert.unmarshalRowByRow(data)
+		return unmarshalRowByRow(data, insert, insert.encodeNewRow)
+	}
+	if update, isUpdate := request.(*Update); isUpdate {
+		return unmarshalRowByRow(data, update, update.encodeNewRow)
 	}
 	return request.UnmarshalVTUnsafe(data)
 }

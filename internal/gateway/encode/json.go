@@ -22,7 +22,7 @@ var responseOptions = protojson.MarshalOptions{UseProtoNames: true, EmitUnpopula
 
 // MarshalJSON returns the JSON that responseOptions would. A response with rows or hits needs WriteJSON instead.
 func MarshalJSON(response proto.Message) ([]byte, error) {
-	if written, isWrite := response.(*veclogv1.WriteResponse); isWrite {
+	if written, isWrite := response.(*veclogv1.WriteResponse); isWrite && len(written.SkippedKeys) == 0 && written.DeletedCount == 0 {
 		return encodeWriteResponse(written), nil
 	}
 	return responseOptions.Marshal(response)
@@ -37,7 +37,7 @@ func encodeWriteResponse(response *veclogv1.WriteResponse) []byte {
 		data = strconv.AppendUint(append(data, `,"position":"`...), entry.Position, 10)
 		data = append(data, `"}`...)
 	}
-	return append(data, "]}"...)
+	return append(data, `],"skipped_keys":[],"deleted_count":"0"}`...)
 }
 
 // WriteJSON writes the JSON that responseOptions would, except that exact integers are bare numbers inside the

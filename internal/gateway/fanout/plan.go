@@ -54,6 +54,11 @@ type Plan struct {
 	UsesIndex bool
 }
 
+// NewPlan returns the plan of a bounded read that includes positions, which are committed and indexed by shard.
+func NewPlan(target *backend.Collection, positions []uint64) *Plan {
+	return &Plan{Collection: target, tokenPositions: positions}
+}
+
 // PlanRead resolves the collection of request, and validates its consistency and positions.
 func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 	name, expectedID := request.GetCollection(), ""

@@ -140,7 +140,7 @@ func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
 func (w *streamedWrite) runBlocking(request service.WriteRequest) {
 	ctx, cancel := context.WithDeadline(w.owner.stream.Context(), w.deadline)
 	defer cancel()
-	w.complete(w.owner.server.service.Writer.WriteRows(ctx, request))
+	w.complete(w.owner.server.service.Writer.WriteRows(w.reservation.Attach(ctx), request))
 }
 
 // complete releases the write's reservation at once, so a client that does not read its results holds no shared resource.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -23,8 +24,15 @@ func checkAttributeFormat(snapshot *metastore.Snapshot, rows []record.Row) error
 	if index < 0 {
 		return nil
 	}
-	return apierror.RefuseAllRows(apierror.New(codes.Unavailable,
-		"rows[%d].attributes: a nested object, a list of other than strings or an integer beyond 2^53 needs cluster feature version %d, "+
-			"but the cluster has version %d; upgrade or drain these nodes: %s",
-		index, feature.Version2, snapshot.FeatureVersion, strings.Join(snapshot.ListNodesBelowFeatureVersion(feature.Version2), ", ")), len(rows))
+	subject := fmt.Sprintf("rows[%d].attributes: a nested object, a list of other than strings or an integer beyond 2^53", index)
+	return apierror.RefuseAllRows(requireFeatureVersion2(snapshot, subject), len(rows))
+}
+
+// requireFeatureVersion2 returns a retryable error, which names subject, unless snapshot has that version.
+func requireFeatureVersion2(snapshot *metastore.Snapshot, subject string) error {
+	if snapshot.FeatureVersion >= feature.Version2 {
+		return nil
+	}
+	return apierror.New(codes.Unavailable, "%s needs cluster feature version %d, but the cluster has version %d; upgrade or drain these nodes: %s",
+		subject, feature.Version2, snapshot.FeatureVersion, strings.Join(snapshot.ListNodesBelowFeatureVersion(feature.Version2), ", "))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc/codes"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/health/sensor"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
@@ -78,9 +79,14 @@ func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response,
 		return nil, m.RecordFailure(err)
 	}
 	startTime := time.Now()
-	timeout := m.defaultTimeout
+	class := m.requestClass
+	if deletion, isDelete := request.(*veclogv1.DeleteRequest); isDelete && deletion.Filter != "" {
+		// It is many writes, each of which has its own limit.
+		class.defaultTimeout, class.maxTimeout = longTimeout, maxTimeout
+	}
+	timeout := class.defaultTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = m.adjustTimeout(deadline.Sub(startTime))
+		timeout = class.adjustTimeout(deadline.Sub(startTime))
 	}
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(timeout))
 	defer cancel()
@@ -110,8 +116,8 @@ func (m *Method) GetTimeout(clientTimeout time.Duration) time.Duration {
 	return m.adjustTimeout(clientTimeout)
 }
 
-func (m *Method) adjustTimeout(clientTimeout time.Duration) time.Duration {
-	return min(clientTimeout-min(clientTimeout/20, maxDeadlineMargin), m.maxTimeout)
+func (c requestClass) adjustTimeout(clientTimeout time.Duration) time.Duration {
+	return min(clientTimeout-min(clientTimeout/20, maxDeadlineMargin), c.maxTimeout)
 }
 
 // RecordOutcome counts an admitted call that ended with err, and returns its public error or nil.

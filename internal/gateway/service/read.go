@@ -3,9 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -16,7 +14,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
-	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
 const defaultTopK = 10
@@ -29,10 +26,15 @@ func (r *reader) countRows(ctx context.Context, request *veclogv1.CountRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if request.Filter != "" {
+		if err := cmp.Or(validateFilter(request.Filter), requireFeatureVersion2(r.Catalog.Snapshot(), "a count by filter")); err != nil {
+			return nil, err
+		}
+	}
 	responses, position, err := fanout.ReadShards(ctx, r.Reader, plan, fanout.Query[*querypb.CountResponse]{
 		Shards: plan.AllShards,
 		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.CountResponse, error) {
-			return client.Count(ctx, &querypb.CountRequest{Selection: selection})
+			return client.Count(ctx, &querypb.CountRequest{Selection: selection, Filter: request.Filter})
 		},
 	})
 	if err != nil {
@@ -73,21 +75,7 @@ func (r *reader) getRows(ctx context.Context, request *veclogv1.GetRequest) (*en
 
 // fetchRows reads the rows that exist among keys, from the shards of those keys only.
 func (r *reader) fetchRows(ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, keys []string) (rowsByKey map[string]*querypb.Row, position string, err error) {
-	keysByShard := map[uint32][]string{}
-	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
-		shardIndex := shard.RouteKey(key, plan.Schema.ShardCount)
-		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
-	}
-	responses, position, err := fanout.ReadShards(ctx, r.Reader, plan, fanout.Query[*querypb.GetResponse]{
-		Shards: slices.Sorted(maps.Keys(keysByShard)), Rows: reservation,
-		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.GetResponse, error) {
-			request := &querypb.GetRequest{Selection: selection}
-			for _, shardIndex := range selection.Shards {
-				request.Keys = append(request.Keys, keysByShard[shardIndex]...)
-			}
-			return client.Get(ctx, request)
-		},
-	})
+	responses, position, err := r.GetRows(ctx, plan, reservation, keys, false)
 	if err != nil {
 		return nil, "", err
 	}
@@ -138,12 +126,8 @@ func validateSearchOptions(request *veclogv1.SearchRequest) error {
 		return apierror.NewInvalid("vector and key are both empty, expected exactly one of them")
 	case request.Key != "" && len(request.Vector) > 0:
 		return apierror.NewInvalid("vector and key (%.64q) are both set, expected exactly one of them", request.Key)
-	case request.Filter != "":
-		if _, err := filter.Compile(request.Filter); err != nil {
-			return apierror.NewInvalid("filter: %v", err)
-		}
 	}
-	return validateTargetRecall(request.TargetRecall)
+	return cmp.Or(validateFilter(request.Filter), validateTargetRecall(request.TargetRecall))
 }
 
 // resolveQueryVector returns the validated vector of request, or the stored vector of its key.

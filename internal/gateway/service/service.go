@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/status"
 )
@@ -28,17 +29,20 @@ type Service struct {
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
 func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Factory, maxInFlightBytes int64) *Service {
-	writer, reader := &Writer{cluster, producer.New()}, &reader{fanOut}
+	writer, reader := &Writer{Cluster: cluster, producer: producer.New(), reader: fanOut, executor: conditional.NewExecutor(fanOut)}, &reader{fanOut}
 	admin, flusher, inspector := &administrator{Cluster: cluster, reader: reader, createPermit: semaphore.NewWeighted(1)}, &flusher{cluster}, &status.Inspector{Cluster: cluster}
 	newClass := func(name string, maxTimeout time.Duration) requestClass {
 		return requestClass{admission.NewPool(factory, name, maxInFlightBytes), DefaultTimeout, maxTimeout}
 	}
 	inserts, deletes, frames := newClass("insert", maxWriteTimeout), newClass("delete", maxWriteTimeout), newClass("stream", maxWriteTimeout)
 	searches, gets, exports, control := newClass("search", maxTimeout), newClass("get", maxTimeout), newClass("export", maxTimeout), newClass("control", maxTimeout)
+	conditionalWrites := newClass("conditional", maxWriteTimeout)
+	writer.conditionalPool = conditionalWrites.Pool
 	longControl := requestClass{control.Pool, longTimeout, maxTimeout}
 
 	methods := map[string]*Method{
 		"Insert":        newMethod(security.Write, inserts, writer.insertRows),
+		"Update":        newMethod(security.Write, conditionalWrites, writer.updateRows),
 		"Delete":        newMethod(security.Write, deletes, writer.deleteRows),
 		"WriteStream":   {Permission: security.Write, requestClass: frames},
 		"CloseProducer": newMethod(security.Write, deletes, writer.closeProducer),
@@ -47,6 +51,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"Search":      newMethod(security.Read, searches, reader.searchRows),
 		"Count":       newMethod(security.Read, searches, reader.countRows),
 		"Get":         newMethod(security.Read, gets, reader.getRows),
+		"Scan":        newMethod(security.Read, exports, reader.scanRows),
 		"ExportShard": newMethod(security.Read, exports, reader.findExportSource),
 
 		"ListCollections":    newMethod(security.Read, control, admin.listCollections),

@@ -81,6 +81,9 @@ func buildInsertRows(request *decode.Insert, space vector.Space) ([]record.Row, 
 }
 
 func buildDeleteRows(keys []string) ([]record.Row, error) {
+	if len(keys) == 0 {
+		return nil, apierror.NewInvalid("keys: list is empty, expected 1 to %d keys or a non-empty filter", limits.MaxRowCount)
+	}
 	if err := validateKeys(keys); err != nil {
 		return nil, err
 	}

@@ -18,8 +18,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
 
 // ErrMustBlock means that a request needs WriteRows instead of StartWrite.
@@ -30,13 +32,18 @@ type Writer struct {
 	*backend.Cluster
 	// producer identifies the writes that have no ID of their own.
 	producer *producer.Producer
+	// The remaining fields serve the writes that depend on stored rows.
+	reader          *fanout.Reader
+	executor        *conditional.Executor
+	conditionalPool *admission.Pool
 }
 
-// WriteRequest is a *decode.Insert or a DeleteRequest.
+// WriteRequest is a *decode.Insert, a *decode.Update or a DeleteRequest.
 type WriteRequest interface {
 	decode.Request
 	GetCollection() string
 	GetExpectedId() string
+	GetCondition() string
 	GetRequestId() string
 	GetProducer() *veclogv1.Producer
 }
@@ -62,11 +69,14 @@ func (w *Writer) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest
 	return w.WriteRows(ctx, request)
 }
 
-// WriteRows serves an insert or delete, and blocks until it has a result.
+// WriteRows serves a write, and blocks until it has a result.
 func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
 	target, err := w.Collections.ResolveExpectedID(ctx, request.GetCollection(), request.GetExpectedId())
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
+	}
+	if dependsOnStoredRows(request) {
+		return w.writeConditionally(ctx, target, request)
 	}
 	prepared, err := w.prepareWrite(target, request, time.Now())
 	if err != nil {
@@ -82,10 +92,10 @@ func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1
 }
 
 // StartWrite is WriteRows without blocking. Unless it returns an error, it calls onDone once, at the latest soon after abort.
-// It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes or for its claim.
+// It returns ErrMustBlock, and does nothing, for a request that must first wait for the meta nodes, its claim or a read.
 func (w *Writer) StartWrite(request WriteRequest, now time.Time, onDone func(*veclogv1.WriteResponse, error)) (abort func(cause error), _ error) {
 	target := w.Collections.FindCached(request.GetCollection())
-	if target == nil || !target.MatchesID(request.GetExpectedId()) || request.GetRequestId() != "" {
+	if target == nil || !target.MatchesID(request.GetExpectedId()) || request.GetRequestId() != "" || dependsOnStoredRows(request) {
 		return nil, ErrMustBlock
 	}
 	prepared, err := w.prepareWrite(target, request, now)

@@ -85,6 +85,8 @@ func countWrittenRows(request any) int {
 	switch typed := request.(type) {
 	case *decode.Insert:
 		return len(typed.Rows)
+	case *decode.Update:
+		return len(typed.Rows)
 	case *veclogv1.DeleteRequest:
 		return len(typed.Keys)
 	default:

@@ -33,7 +33,7 @@ const (
 
 // Write is one write of a record.
 type Write struct {
-	Header *record.WriteHeader
+	Header record.WriteHeader
 	// Condition is nil for a plain write.
 	Condition *record.Condition
 	// KeyHashes holds record.HashKey of each written row.

@@ -11,7 +11,7 @@ import (
 )
 
 func makeWrite(sequence uint64, age time.Duration, condition *record.Condition, keyHashes ...uint64) Write {
-	return Write{&record.WriteHeader{Sequence: sequence, RetryAgeMillis: uint32(age.Milliseconds())}, condition, keyHashes}
+	return Write{record.WriteHeader{Sequence: sequence, RetryAgeMillis: uint32(age.Milliseconds())}, condition, keyHashes}
 }
 
 func TestNoWriteAfterTheReadIsMissed(t *testing.T) {

@@ -91,11 +91,11 @@ func (s *AppendStream) TakeResponse() *logpb.AppendResponse {
 	defer s.mutex.Unlock()
 	response := s.response
 	count := len(response.WriteIds)
-	if count == 0 && len(response.Failures) == 0 {
+	if count == 0 && len(response.Failures) == 0 && len(response.ConditionResults) == 0 {
 		return nil
 	}
 	s.response = &logpb.AppendResponse{WriteIds: make([]uint64, 0, count), Positions: make([]uint64, 0, count)}
-	s.unansweredCount -= count
+	s.unansweredCount -= count + len(response.ConditionResults)
 	for _, failed := range response.Failures {
 		s.unansweredCount -= len(failed.WriteIds)
 	}
@@ -132,6 +132,11 @@ func (o *Output) acknowledgeWaiters(waiters []waiter) {
 		stream := waiters[0].stream
 		stream.mutex.Lock()
 		for ; len(waiters) > 0 && waiters[0].stream == stream; waiters = waiters[1:] {
+			if result := waiters[0].result; result != nil {
+				result.WriteId, result.Position = waiters[0].writeID, waiters[0].position
+				stream.response.ConditionResults = append(stream.response.ConditionResults, result)
+				continue
+			}
 			stream.response.WriteIds = append(stream.response.WriteIds, waiters[0].writeID)
 			stream.response.Positions = append(stream.response.Positions, waiters[0].position)
 		}

@@ -77,6 +77,9 @@ func (g *Group) restoreState(state *peerpb.GroupState, index uint64) error {
 // runMaintenance follows the checkpoints, expires retry entries and truncates the log.
 func (g *Group) runMaintenance() {
 	g.state.followCheckpoints()
+	if g.isServing() {
+		g.leader.expireTrackers()
+	}
 	if err := g.truncateLog(); err != nil {
 		g.abort(err)
 	}

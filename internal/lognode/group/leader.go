@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
 )
 
@@ -20,6 +21,8 @@ type leader struct {
 	queuedBytes int64
 	// creditedBytes maps a lagging follower to the part of appliedBytes that the replay pacer has credited.
 	creditedBytes map[uint64]int64
+	// trackers end with the leadership, because the next leader must reject every read that precedes its own tracking.
+	trackers map[*shardLog]*conflict.Tracker
 }
 
 // servingTerm is an immutable description of a serving leader's term and configuration.
@@ -38,7 +41,7 @@ func (g *Group) isServing() bool { return g.leader != nil }
 
 // beginLeadership runs when a leader applies the first entry of its term, which is then its last entry.
 func (g *Group) beginLeadership() {
-	g.leader = &leader{group: g, transfer: transferState{backoffTicks: initialBackoffTicks}, creditedBytes: map[uint64]int64{}}
+	g.leader = &leader{group: g, transfer: transferState{backoffTicks: initialBackoffTicks}, creditedBytes: map[uint64]int64{}, trackers: map[*shardLog]*conflict.Tracker{}}
 	g.leader.proposals.lastIndex, g.election.expectedMatch = g.state.appliedIndex, g.state.appliedIndex
 	for _, s := range g.state.shards {
 		s.committedHead.Store(s.head)

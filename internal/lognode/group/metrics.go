@@ -14,6 +14,7 @@ type Metrics struct {
 	ProposedEntries   prometheus.Counter
 	CommittedWrites   prometheus.Counter
 	DuplicateWrites   prometheus.Counter
+	StaleWrites       prometheus.Counter
 	MembershipChanges prometheus.Counter
 	SentMessages      prometheus.Counter
 	ReplayedBytes     prometheus.Counter
@@ -36,6 +37,7 @@ func NewMetrics(factory promauto.Factory) *Metrics {
 		Snapshots:         registerCounter("veclog_log_snapshots_received_total", "Raft snapshots received from leaders."),
 		ProposedEntries:   registerCounter("veclog_log_proposed_entries_total", "Raft entries with records that this node has proposed."),
 		CommittedWrites:   registerCounter("veclog_log_committed_writes_total", "New writes that this node has acknowledged."),
+		StaleWrites:       registerCounter("veclog_log_stale_writes_total", "Conditional writes that a gateway had to compute again."),
 		DuplicateWrites:   registerCounter("veclog_log_duplicate_writes_total", "Retries answered with their original position."),
 		MembershipChanges: registerCounter("veclog_log_membership_changes_total", "Membership changes that this node has proposed."),
 		refusedRows:       factory.NewCounterVec(prometheus.CounterOpts{Name: "veclog_log_refused_rows_total", Help: "Rows refused by admission control."}, []string{"reason"}),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
@@ -38,7 +39,7 @@ type batch struct {
 	records []logentry.Record
 	size    int
 	waiters []waiter
-	// retries are duplicates of unapplied writes of this batch or an earlier one.
+	// retries are duplicates of, or conflicts with, unapplied writes of this batch or an earlier one.
 	retries []waiter
 	// openedAt is when the first record was admitted.
 	openedAt time.Time
@@ -48,6 +49,8 @@ type waiter struct {
 	stream   *AppendStream
 	writeID  uint64
 	position uint64
+	// result is nil unless a conditional write has skipped rows or is stale.
+	result *logpb.ConditionResult
 }
 
 // AppendTask is one record of an append request.
@@ -115,28 +118,36 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) []int {
 	accepted := g.worker.writeIndexes[:0]
 	logTime := g.state.getLogTime()
 	decision := g.host.admission.checkRecord(g, s, task.record)
+	tracker, keyHashes := l.trackRecord(s, task.record)
 	endRow := 0
 	for index := range task.record.WriteCount() {
 		header, rowCount := task.record.GetWrite(index)
 		endRow += rowCount
-		writeID := task.firstWriteID + uint64(index)
-		if l.answerRetry(s, &header, rowCount == 0, task.stream, writeID) {
+		condition, sender := task.record.GetCondition(index), waiter{stream: task.stream, writeID: task.firstWriteID + uint64(index)}
+		if l.answerRetry(s, &header, rowCount, condition, sender) {
 			continue
 		}
 		// A claim counts as a delete, because it may precede one.
 		isDelete := task.record.AreRowsDeletes(endRow-rowCount, endRow)
 		if refusal := g.host.admission.admitWrite(s, decision, &header, rowCount, isDelete); refusal != nil {
-			task.stream.failWrites(writeID, 1, refusal)
+			task.stream.failWrites(sender.writeID, 1, refusal)
 			continue
 		}
-		position := s.retries.GetLastPosition() + uint64(rowCount)
+		if tracker != nil && !l.resolveConflicts(s, tracker, conflict.Write{Header: header, Condition: condition, KeyHashes: keyHashes[endRow-rowCount : endRow]}, sender) {
+			continue
+		}
+		sender.position = s.retries.GetLastPosition() + uint64(rowCount)
 		if rowCount == 0 {
 			s.retries.ProposeClaim(&header, logTime)
 		} else {
-			s.retries.Insert(&header, position, logTime)
+			s.retries.Insert(&header, sender.position, logTime)
+			s.retries.InsertSkippedRows(&header, sender.position, condition)
+		}
+		if condition != nil {
+			sender.result = newConditionResult(condition.SkippedRows)
 		}
 		open := l.proposals.getOpenBatch()
-		open.waiters = append(open.waiters, waiter{stream: task.stream, writeID: writeID, position: position})
+		open.waiters = append(open.waiters, sender)
 		accepted = append(accepted, index)
 	}
 	g.worker.writeIndexes = accepted
@@ -144,40 +155,47 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) []int {
 }
 
 // answerRetry reports whether the retry table determines the result of the write.
-func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, isClaim bool, stream *AppendStream, writeID uint64) bool {
+func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount int, condition *record.Condition, sender waiter) bool {
 	g := l.group
 	var outcome retrytable.Outcome
-	var position uint64
-	if isClaim {
-		outcome, position = s.retries.LookupClaim(header)
+	if rowCount == 0 && condition == nil {
+		outcome, sender.position = s.retries.LookupClaim(header)
 	} else {
-		outcome, position = s.retries.Lookup(header)
+		outcome, sender.position = s.retries.Lookup(header)
 	}
 	if outcome == retrytable.Absent && header.Sequence != 0 && g.state.isProducerClosed(header.Producer) {
 		outcome = retrytable.Expired
 	} else if outcome == retrytable.Absent && header.IsProducerClose() && !g.state.hasProducer(header.Producer) {
 		// Nothing is to be freed, so the log need not record the close.
-		g.worker.output.acknowledgeWaiters([]waiter{{stream: stream, writeID: writeID}})
+		g.worker.output.acknowledgeWaiters([]waiter{sender})
 		return true
 	}
 	switch outcome {
 	case retrytable.Absent:
 		return false
 	case retrytable.Mismatch:
-		stream.failWrites(writeID, 1, failureMismatch)
+		sender.stream.failWrites(sender.writeID, 1, failureMismatch)
 	case retrytable.Expired:
-		stream.failWrites(writeID, 1, failureExpired)
+		sender.stream.failWrites(sender.writeID, 1, failureExpired)
 	case retrytable.Duplicate:
 		g.host.metrics.DuplicateWrites.Inc()
-		retry := waiter{stream: stream, writeID: writeID, position: position}
-		if position <= s.head {
-			g.worker.output.acknowledgeWaiters([]waiter{retry})
-		} else {
-			newest := l.proposals.batches[len(l.proposals.batches)-1]
-			newest.retries = append(newest.retries, retry)
+		isApplied := sender.position <= s.head
+		if condition != nil {
+			describeDuplicate(s, &sender, rowCount+len(condition.SkippedKeyHashes))
 		}
+		l.acknowledgeWhenApplied(sender, isApplied)
 	}
 	return true
+}
+
+// acknowledgeWhenApplied answers now if isApplied is set, and otherwise once every queued write is applied.
+func (l *leader) acknowledgeWhenApplied(sender waiter, isApplied bool) {
+	if isApplied {
+		l.group.worker.output.acknowledgeWaiters([]waiter{sender})
+	} else {
+		newest := l.proposals.batches[len(l.proposals.batches)-1]
+		newest.retries = append(newest.retries, sender)
+	}
 }
 
 func (l *leader) proposeBatches() {

@@ -119,6 +119,7 @@ func (m *stateMachine) applyRecord(r *logentry.Record, logTime time.Duration, is
 				m.applyClaim(s, &header, logTime)
 			} else {
 				s.retries.Insert(&header, position, logTime)
+				s.retries.InsertSkippedRows(&header, position, r.GetCondition(index))
 			}
 		}
 	}

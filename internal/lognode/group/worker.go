@@ -47,6 +47,7 @@ type Worker struct {
 	entryBuffer    []byte
 	decodedRecords []logentry.Record
 	writeIndexes   []int
+	keyHashes      []uint64
 }
 
 func newWorker(host *Host, index int, seed uint64) *Worker {

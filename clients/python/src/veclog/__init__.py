@@ -11,6 +11,7 @@ from ._errors import (
     UnavailableError,
     VeclogError,
 )
+from ._scan import ScanResult
 from ._types import (
     Alias,
     Attributes,
@@ -26,6 +27,7 @@ from ._types import (
     SearchResult,
     Shard,
     VectorType,
+    WriteResult,
 )
 
 __all__ = [
@@ -47,9 +49,11 @@ __all__ = [
     "Metric",
     "NotFoundError",
     "OverloadedError",
+    "ScanResult",
     "SearchResult",
     "Shard",
     "UnavailableError",
     "VeclogError",
     "VectorType",
+    "WriteResult",
 ]

@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Self, TypeVar, cast
 
 import grpc
 import numpy as np
@@ -17,6 +17,7 @@ from . import _conversion as conversion
 from . import veclog_pb2 as api
 from ._attributes import decode_attributes
 from ._errors import InvalidArgumentError, NotFoundError
+from ._scan import ScanResult, concatenate_pages, decode_page
 from ._scheduler import AsyncioScheduler, Scheduler
 from ._session import Session
 from ._transport import Response, Transport
@@ -31,11 +32,12 @@ from ._types import (
     SearchResult,
     Shard,
     VectorType,
+    WriteResult,
 )
 from ._vectors import encode_packed_vectors, extract_vectors
 from ._writer import Writer
 
-ReadResponse = TypeVar("ReadResponse", api.SearchResponse, api.GetResponse, api.CountResponse)
+ReadResponse = TypeVar("ReadResponse", api.SearchResponse, api.GetResponse, api.ScanResponse, api.CountResponse)
 
 _MAX_REQUEST_ROW_COUNT = 10_000
 # Keeps a request below 64 MiB even if every row has the largest attributes.
@@ -179,9 +181,11 @@ class AsyncClient:
         vectors: ArrayLike,
         attributes: Iterable[Mapping[str, object] | None] | None = None,
         *,
+        condition: str | None = None,
+        must_exist: bool = False,
         request_id: str = "",
         expected_id: str = "",
-    ) -> str:
+    ) -> WriteResult:
         """Insert or replace any number of rows, and return their position token once all are durable.
 
         Without rows, it sends nothing and returns an empty token, which reads accept.
@@ -191,12 +195,13 @@ class AsyncClient:
             keys: One string for each row. If a key repeats, its last row wins.
             vectors: Real numbers with shape (row_count, dimension). They are rounded to the collection's vector type.
             attributes: For each row, None or a mapping to strings, numbers, booleans, times, lists and mappings.
+            condition: A CEL expression over the stored `attributes` and the written `new`. An existing row for
+                which it is not true is kept, and listed in the result's skipped_keys.
+            must_exist: Also skip the rows whose key is absent.
             request_id: Lets a later call, from any process, resend the same rows safely for 5 minutes.
             expected_id: If not empty, raise NotFoundError unless the collection has this ID.
         """
-        if isinstance(keys, set | frozenset):
-            raise InvalidArgumentError("keys is a set, which has no order; expected a list in the order of vectors")
-        key_list = conversion.convert_strings("keys", keys)
+        key_list = conversion.convert_ordered_keys(keys, "vectors")
         matrix = conversion.convert_array("vectors", vectors, axis_count=2)
         attribute_list = [] if attributes is None else list(attributes)
         if len(matrix) != len(key_list):
@@ -213,21 +218,82 @@ class AsyncClient:
             expected_id,
             min(max_row_count, 1 + _MAX_REQUEST_COMPONENT_COUNT // max(1, matrix.shape[1])),
             lambda rows, vector_type: (
-                conversion.build_insert_request(key_list[rows], attribute_list[rows]),
+                conversion.build_insert_request(key_list[rows], attribute_list[rows], must_exist),
                 encode_packed_vectors(matrix[rows], vector_type),
             ),
+            condition,
         )
 
-    async def delete(self, collection: str, keys: Iterable[str], *, request_id: str = "", expected_id: str = "") -> str:
-        """Delete rows by key, with the guarantees of insert. Deleting a missing key succeeds."""
+    async def update(
+        self,
+        collection: str,
+        keys: Iterable[str],
+        set: Mapping[str, object] | Iterable[Mapping[str, object] | None] | None = None,
+        *,
+        remove: Iterable[str] = (),
+        condition: str | None = None,
+        request_id: str = "",
+        expected_id: str = "",
+    ) -> WriteResult:
+        """Change attributes of existing rows, atomically for each key, with the guarantees of insert.
+
+        Args:
+            collection: The name of the collection.
+            keys: The rows to change. Absent ones are listed in the result's skipped_keys.
+            set: The attributes to add or replace: one mapping for all rows, or one for each. None or NaN removes one.
+            remove: The names of the attributes to remove from all rows.
+            condition: A CEL expression over the stored `attributes` and the merged `new`. Other rows are skipped.
+            request_id: As for insert.
+            expected_id: As for insert.
+        """
+        if set is None or isinstance(set, Mapping):
+            key_list = conversion.convert_strings("keys", keys)
+            values = [cast(Mapping[str, object] | None, set)] * len(key_list)
+        else:
+            key_list, values = conversion.convert_ordered_keys(keys, "set"), list(set)
+        if len(values) != len(key_list):
+            raise InvalidArgumentError(f"set has {len(values)} elements, expected one for each of {len(key_list)} keys")
+        removed_names = conversion.convert_strings("remove", remove)
+        return await self._writer.write_rows(
+            collection,
+            key_list,
+            request_id,
+            expected_id,
+            _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES,
+            lambda rows, _: (conversion.build_update_request(key_list[rows], values[rows], removed_names), ()),
+            condition,
+        )
+
+    async def delete(
+        self,
+        collection: str,
+        keys: Iterable[str] | None = None,
+        *,
+        filter: str | None = None,
+        condition: str | None = None,
+        request_id: str = "",
+        expected_id: str = "",
+    ) -> WriteResult:
+        """Delete rows by key, with the guarantees of insert, or all that match the CEL expression filter.
+
+        Deleting a missing key succeeds. With keys, a row is skipped unless the CEL expression condition is true for
+        its `attributes`. With filter, the result has a deleted_count, and the timeout is at least 60 s.
+        """
+        if keys is None and filter and not condition:
+            return await self._writer.delete_matches(collection, filter, expected_id)
+        if keys is None or filter is not None:
+            raise InvalidArgumentError(
+                f"filter is {filter!r}, expected either keys, or a non-empty filter and no condition"
+            )
         key_list = conversion.convert_strings("keys", keys)
         return await self._writer.write_rows(
             collection,
             key_list,
             request_id,
             expected_id,
-            _MAX_REQUEST_ROW_COUNT,
+            _MAX_REQUEST_ROW_COUNT_WITH_ATTRIBUTES if condition else _MAX_REQUEST_ROW_COUNT,
             lambda rows, _: (api.DeleteRequest(keys=key_list[rows]), ()),
+            condition,
         )
 
     async def flush(self, collection: str) -> str:
@@ -295,16 +361,53 @@ class AsyncClient:
         attributes = [decode_attributes(row) for row in response.rows]
         return GetResult(found_keys, extract_vectors(response.rows), attributes, response.position)
 
+    async def scan(
+        self,
+        collection: str,
+        *,
+        filter: str | None = None,
+        limit: int | None = None,
+        cursor: str = "",
+        include_vector: bool = False,
+        positions: Iterable[str] = (),
+        consistency: Consistency = "bounded",
+        expected_id: str = "",
+    ) -> ScanResult:
+        """Return the rows that match the CEL expression filter: all of them, or with limit one page of at most 10,000.
+
+        A page's next_cursor, passed as cursor, continues the scan, and is empty on the last page. Each key that lives
+        throughout a scan is returned once. Rows have no meaningful order.
+        """
+        request = api.ScanRequest(
+            collection=collection,
+            filter=filter,
+            limit=_MAX_REQUEST_ROW_COUNT if limit is None else limit,
+            cursor=cursor,
+            include_vector=include_vector,
+            consistency=consistency,
+            expected_id=expected_id,
+        )
+        position_list, pages = conversion.convert_strings("positions", positions), list[ScanResult]()
+        while not pages or (limit is None and request.cursor):
+            pages.append(
+                decode_page(await self._run_read("Scan", request, api.ScanResponse, position_list), include_vector)
+            )
+            request.cursor = pages[-1].next_cursor
+        return concatenate_pages(pages)
+
     async def count(
         self,
         collection: str,
         *,
+        filter: str | None = None,
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
         expected_id: str = "",
     ) -> CountResult:
-        """Return the number of live keys."""
-        request = api.CountRequest(collection=collection, consistency=consistency, expected_id=expected_id)
+        """Return the number of live keys, or of those that match the CEL expression filter."""
+        request = api.CountRequest(
+            collection=collection, filter=filter, consistency=consistency, expected_id=expected_id
+        )
         response = await self._run_read("Count", request, api.CountResponse, positions)
         return CountResult(response.row_count, response.position)
 
@@ -341,7 +444,7 @@ class AsyncClient:
     async def _run_read(
         self,
         method: str,
-        request: api.SearchRequest | api.GetRequest | api.CountRequest,
+        request: api.SearchRequest | api.GetRequest | api.ScanRequest | api.CountRequest,
         response_class: type[ReadResponse],
         positions: Iterable[str],
     ) -> ReadResponse:

@@ -28,16 +28,17 @@ class _InvalidValueError(Exception):
     """Its message is the path of the value below the attributes, and then the cause."""
 
 
-def encode_attributes(row: api.Row, values: object, row_index: int) -> None:
+def encode_attributes(row: api.Row | api.RowUpdate, values: object, row_index: int) -> None:
     """Store a mapping, or nothing for a missing value, in row."""
+    field_name = "set" if isinstance(row, api.RowUpdate) else "attributes"
     try:
         if isinstance(values, Mapping):
-            if exact_integers := _encode_object(row.attributes, values, 1):
+            if exact_integers := _encode_object(getattr(row, field_name), values, 1):
                 row.exact_integers.update(exact_integers)
         elif not _is_missing(values):
             raise _InvalidValueError(f" is {reprlib.repr(values)}, expected a dict or None")
     except _InvalidValueError as error:
-        raise InvalidArgumentError(f"rows[{row_index}].attributes{error}") from None
+        raise InvalidArgumentError(f"rows[{row_index}].{field_name}{error}") from None
 
 
 def _encode_object(message: Struct, values: Mapping[Any, object], depth: int) -> dict[str, Any]:

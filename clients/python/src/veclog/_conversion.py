@@ -29,6 +29,13 @@ def convert_strings(name: str, values: Iterable[str]) -> list[str]:
     return strings
 
 
+def convert_ordered_keys(keys: Iterable[str], other_name: str) -> list[str]:
+    """Return the keys that belong to the elements of the argument other_name."""
+    if isinstance(keys, set | frozenset):
+        raise InvalidArgumentError(f"keys is a set, which has no order; expected a list in the order of {other_name}")
+    return convert_strings("keys", keys)
+
+
 def _is_encodable(text: str) -> bool:
     # os.listdir represents undecodable bytes as lone surrogates, which UTF-8 cannot encode.
     return text.encode(errors="ignore").decode() == text
@@ -75,13 +82,29 @@ def encode_query_vector(vector: ArrayLike) -> bytes:
     return Any(value=components).SerializeToString()
 
 
-def build_insert_request(keys: Sequence[str], attributes: Sequence[Mapping[str, object] | None]) -> api.InsertRequest:
+def build_insert_request(
+    keys: Sequence[str], attributes: Sequence[Mapping[str, object] | None], must_exist: bool = False
+) -> api.InsertRequest:
     """Encode rows without their vectors. attributes is empty or has one element for each key."""
-    request = api.InsertRequest()
+    request = api.InsertRequest(must_exist=must_exist)
     add_row = request.rows.add
     rows = [add_row(key=key) for key in keys]
     for index, values in enumerate(attributes):
         encode_attributes(rows[index], values, index)
+    return request
+
+
+def build_update_request(
+    keys: Sequence[str], values: Sequence[Mapping[str, object] | None], removed_names: Sequence[str]
+) -> api.UpdateRequest:
+    """Encode one row for each of keys and values."""
+    request = api.UpdateRequest()
+    for index, (key, row_values) in enumerate(zip(keys, values, strict=True)):
+        row = request.rows.add(key=key, remove=removed_names)
+        encode_attributes(row, row_values, index)
+        if isinstance(row_values, Mapping) and len(row_values) > len(row.set.fields):
+            # The encoder omits missing values, which an update must remove.
+            row.remove.extend(sorted(row_values.keys() - row.set.fields.keys()))
     return request
 
 

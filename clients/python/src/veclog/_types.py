@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -107,3 +107,21 @@ class Alias:
     alias: str
     collection: str
     collection_id: str
+
+
+class WriteResult(str):
+    """The position token of a write, with its outcome. It is a str, so `positions` accepts it."""
+
+    # The key of each row that an update or a conditional write skipped, in the order of the call.
+    skipped_keys: list[str]
+    # The rows that the last attempt of a delete by filter removed.
+    deleted_count: int
+
+    def __new__(cls, position: str, skipped_keys: Sequence[str] = (), deleted_count: int = 0) -> Self:
+        result = super().__new__(cls, position)
+        result.skipped_keys, result.deleted_count = list(skipped_keys), deleted_count
+        return result
+
+    @property
+    def position(self) -> str:
+        return str(self)

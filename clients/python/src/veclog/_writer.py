@@ -9,7 +9,7 @@ import os
 import re
 import threading
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -20,15 +20,16 @@ from ._insert_window import InsertWindow
 from ._session import Session
 from ._token import Token, decode_token, encode_token
 from ._transport import EncodedFields, Transport
-from ._types import Collection, VectorType
+from ._types import Collection, VectorType, WriteResult
 
-WriteRequest = api.InsertRequest | api.DeleteRequest
+WriteRequest = api.InsertRequest | api.UpdateRequest | api.DeleteRequest
 
 # Keeps every attempt inside the log's deduplication window of 5 minutes.
 _MAX_WRITE_SECONDS = 240
 _CONCURRENT_REQUEST_COUNT = 4
 # A switch of an alias waits this long. Its earlier target would keep accepting writes.
 _ALIAS_CACHE_SECONDS = 0.1
+_MIN_FILTER_DELETE_SECONDS = 60
 # One of these errors that lists no rows implies that none was written.
 _REJECTIONS = (InvalidArgumentError, NotFoundError, OverloadedError, AccessDeniedError)
 
@@ -48,10 +49,15 @@ class _WriteOutcome:
         self._lock = threading.Lock()
         self._rows = np.full(row_count, _RowOutcome.REFUSED, np.uint8)
         self._token: Token | None = None
+        self._skipped_keys_by_start: dict[int, Sequence[str]] = {}
 
-    def add_success(self, rows: slice, position: str) -> None:
+    def add_success(self, rows: slice, response: api.WriteResponse) -> None:
         self._rows[rows] = _RowOutcome.ACKNOWLEDGED
-        self._merge_position(position)
+        self._merge_position(response.position)
+        self._skipped_keys_by_start[rows.start] = response.skipped_keys
+
+    def get_skipped_keys(self) -> list[str]:
+        return [key for _, keys in sorted(self._skipped_keys_by_start.items()) for key in keys]
 
     def add_failure(self, rows: slice, error: VeclogError) -> None:
         lists_rows = bool(error.refused_rows or error.unknown_rows)
@@ -115,7 +121,7 @@ class _Producer:
 
 
 class Writer:
-    """Sends the inserts and deletes of one Client."""
+    """Sends the writes of one Client."""
 
     def __init__(self, transport: Transport, session: Session, timeout: float) -> None:
         self._transport, self._session, self._timeout = transport, session, min(timeout, _MAX_WRITE_SECONDS)
@@ -136,11 +142,12 @@ class Writer:
         expected_id: str,
         rows_per_request: int,
         build_request: Callable[[slice, VectorType], tuple[WriteRequest, EncodedFields]],
-    ) -> str:
-        """Write one row for each key and return the position token. No request starts after one has failed."""
+        condition: str | None,
+    ) -> WriteResult:
+        """Write one row for each key. No request starts after one has failed."""
         self._transport.check_process()
         if not keys:
-            return ""
+            return WriteResult("")
         # The first request shares its deadline with the lookups of the collection's ID.
         deadline = time.monotonic() + self._timeout
         outcome = _WriteOutcome(len(keys))
@@ -153,7 +160,7 @@ class Writer:
             timeout = self._timeout if start else deadline - time.monotonic()
             try:
                 request, encoded_fields = build_request(rows, self._get_vector_type(collection, collection_id))
-                request.collection, request.expected_id = collection, collection_id
+                request.collection, request.expected_id, request.condition = collection, collection_id, condition or ""
                 request.request_id = f"{request_id}/rows-from-{start}" if request_id and start else request_id
                 await self._send_with_retries(request, encoded_fields, rows, outcome, timeout)
             except VeclogError as error:
@@ -184,7 +191,17 @@ class Writer:
         finally:
             position = outcome.get_position()
             self._session.add_position(collection, position)
-        return position
+        return WriteResult(position, outcome.get_skipped_keys())
+
+    async def delete_matches(self, collection: str, filter: str, expected_id: str) -> WriteResult:
+        """Delete by filter. Every attempt is a new evaluation, but all of them go to the same collection."""
+        self._transport.check_process()
+        deadline = time.monotonic() + max(self._timeout, _MIN_FILTER_DELETE_SECONDS)
+        expected_id = expected_id or await self._fetch_collection_id(collection, deadline, allow_stale=False)
+        request = api.DeleteRequest(collection=collection, filter=filter, expected_id=expected_id)
+        response = await self._transport.call_method("Delete", request, api.WriteResponse, deadline)
+        self._session.add_position(collection, response.position)
+        return WriteResult(response.position, deleted_count=response.deleted_count)
 
     def build_close_requests(self) -> list[api.CloseProducerRequest]:
         """Return the requests that free the producer's retry table entries, which otherwise expire after 5 minutes."""
@@ -243,7 +260,9 @@ class Writer:
     async def _send_with_retries(
         self, request: WriteRequest, encoded_fields: EncodedFields, rows: slice, outcome: _WriteOutcome, timeout: float
     ) -> None:
-        method = "Insert" if isinstance(request, api.InsertRequest) else "Delete"
+        method = type(request).__name__.removesuffix("Request")
+        # Only a successful attempt lists the skipped keys.
+        may_skip_rows = method == "Update" or request.condition or getattr(request, "must_exist", False)
         start_time, start_wall_time = time.monotonic(), time.time()
         deadline = start_time + timeout
 
@@ -259,10 +278,10 @@ class Writer:
                 )
             except VeclogError as error:
                 outcome.add_failure(rows, error)
-                if not outcome.is_acknowledged(rows):
+                if may_skip_rows or not outcome.is_acknowledged(rows):
                     raise
             else:
-                outcome.add_success(rows, response.position)
+                outcome.add_success(rows, response)
 
         with self._producer.reserve_sequence() as sequence:
             if method != "Insert":

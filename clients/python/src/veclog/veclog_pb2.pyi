@@ -240,7 +240,7 @@ class CloseProducerResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class InsertRequest(_message.Message):
-    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors", "packed_vector_type", "expected_id")
+    __slots__ = ("collection", "rows", "request_id", "producer", "packed_vectors", "packed_vector_type", "expected_id", "condition", "must_exist")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
@@ -248,6 +248,8 @@ class InsertRequest(_message.Message):
     PACKED_VECTORS_FIELD_NUMBER: _ClassVar[int]
     PACKED_VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
+    MUST_EXIST_FIELD_NUMBER: _ClassVar[int]
     collection: str
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     request_id: str
@@ -255,21 +257,55 @@ class InsertRequest(_message.Message):
     packed_vectors: bytes
     packed_vector_type: str
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ..., packed_vector_type: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    condition: str
+    must_exist: bool
+    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., packed_vectors: _Optional[bytes] = ..., packed_vector_type: _Optional[str] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., must_exist: bool = ...) -> None: ...
+
+class RowUpdate(_message.Message):
+    __slots__ = ("key", "set", "remove", "exact_integers")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    SET_FIELD_NUMBER: _ClassVar[int]
+    REMOVE_FIELD_NUMBER: _ClassVar[int]
+    EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    set: _struct_pb2.Struct
+    remove: _containers.RepeatedScalarFieldContainer[str]
+    exact_integers: _struct_pb2.Struct
+    def __init__(self, key: _Optional[str] = ..., set: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., remove: _Optional[_Iterable[str]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+
+class UpdateRequest(_message.Message):
+    __slots__ = ("collection", "rows", "request_id", "producer", "expected_id", "condition")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    PRODUCER_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    rows: _containers.RepeatedCompositeFieldContainer[RowUpdate]
+    request_id: str
+    producer: Producer
+    expected_id: str
+    condition: str
+    def __init__(self, collection: _Optional[str] = ..., rows: _Optional[_Iterable[_Union[RowUpdate, _Mapping]]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ...) -> None: ...
 
 class DeleteRequest(_message.Message):
-    __slots__ = ("collection", "keys", "request_id", "producer", "expected_id")
+    __slots__ = ("collection", "keys", "request_id", "producer", "expected_id", "condition", "filter")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
     collection: str
     keys: _containers.RepeatedScalarFieldContainer[str]
     request_id: str
     producer: Producer
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    condition: str
+    filter: str
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., request_id: _Optional[str] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_id: _Optional[str] = ..., condition: _Optional[str] = ..., filter: _Optional[str] = ...) -> None: ...
 
 class ShardPosition(_message.Message):
     __slots__ = ("shard", "position")
@@ -280,12 +316,16 @@ class ShardPosition(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., position: _Optional[int] = ...) -> None: ...
 
 class WriteResponse(_message.Message):
-    __slots__ = ("position", "shard_positions")
+    __slots__ = ("position", "shard_positions", "skipped_keys", "deleted_count")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     SHARD_POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_KEYS_FIELD_NUMBER: _ClassVar[int]
+    DELETED_COUNT_FIELD_NUMBER: _ClassVar[int]
     position: str
     shard_positions: _containers.RepeatedCompositeFieldContainer[ShardPosition]
-    def __init__(self, position: _Optional[str] = ..., shard_positions: _Optional[_Iterable[_Union[ShardPosition, _Mapping]]] = ...) -> None: ...
+    skipped_keys: _containers.RepeatedScalarFieldContainer[str]
+    deleted_count: int
+    def __init__(self, position: _Optional[str] = ..., shard_positions: _Optional[_Iterable[_Union[ShardPosition, _Mapping]]] = ..., skipped_keys: _Optional[_Iterable[str]] = ..., deleted_count: _Optional[int] = ...) -> None: ...
 
 class WriteStreamRequest(_message.Message):
     __slots__ = ("writes",)
@@ -397,17 +437,49 @@ class GetResponse(_message.Message):
     position: str
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., position: _Optional[str] = ...) -> None: ...
 
-class CountRequest(_message.Message):
-    __slots__ = ("collection", "positions", "consistency", "expected_id")
+class ScanRequest(_message.Message):
+    __slots__ = ("collection", "filter", "limit", "cursor", "include_vector", "positions", "consistency", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    INCLUDE_VECTOR_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
+    filter: str
+    limit: int
+    cursor: str
+    include_vector: bool
     positions: _containers.RepeatedScalarFieldContainer[str]
     consistency: str
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., filter: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., include_vector: bool = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+
+class ScanResponse(_message.Message):
+    __slots__ = ("rows", "next_cursor", "position")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    next_cursor: str
+    position: str
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ...) -> None: ...
+
+class CountRequest(_message.Message):
+    __slots__ = ("collection", "positions", "consistency", "filter", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    positions: _containers.RepeatedScalarFieldContainer[str]
+    consistency: str
+    filter: str
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., filter: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class CountResponse(_message.Message):
     __slots__ = ("row_count", "position")

@@ -39,19 +39,22 @@ const (
 	Code_CODE_DROPPED Code = 6
 	// The log no longer holds the position after the subscription's cursor.
 	Code_CODE_TRUNCATED Code = 7
+	// A conditional write holds one of the keys for a short time (feature version 2). This attempt wrote nothing.
+	Code_CODE_KEY_RESERVED Code = 10
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0: "CODE_UNSPECIFIED",
-		1: "CODE_NOT_LEADER",
-		2: "CODE_OVERLOADED",
-		3: "CODE_UNKNOWN_OUTCOME",
-		4: "CODE_PAYLOAD_MISMATCH",
-		5: "CODE_EXPIRED",
-		6: "CODE_DROPPED",
-		7: "CODE_TRUNCATED",
+		0:  "CODE_UNSPECIFIED",
+		1:  "CODE_NOT_LEADER",
+		2:  "CODE_OVERLOADED",
+		3:  "CODE_UNKNOWN_OUTCOME",
+		4:  "CODE_PAYLOAD_MISMATCH",
+		5:  "CODE_EXPIRED",
+		6:  "CODE_DROPPED",
+		7:  "CODE_TRUNCATED",
+		10: "CODE_KEY_RESERVED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":      0,
@@ -62,6 +65,7 @@ var (
 		"CODE_EXPIRED":          5,
 		"CODE_DROPPED":          6,
 		"CODE_TRUNCATED":        7,
+		"CODE_KEY_RESERVED":     10,
 	}
 )
 
@@ -305,11 +309,13 @@ func (x *AppendRequest) GetRecords() [][]byte {
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// positions[i] is the position of the last row of the committed write write_ids[i].
-	WriteIds      []uint64         `protobuf:"varint,1,rep,packed,name=write_ids,json=writeIds,proto3" json:"write_ids,omitempty"`
-	Positions     []uint64         `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	Failures      []*AppendFailure `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteIds  []uint64         `protobuf:"varint,1,rep,packed,name=write_ids,json=writeIds,proto3" json:"write_ids,omitempty"`
+	Positions []uint64         `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Failures  []*AppendFailure `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Answers the conditional writes that skipped rows or are stale, instead of write_ids.
+	ConditionResults []*ConditionResult `protobuf:"bytes,10,rep,name=condition_results,json=conditionResults,proto3" json:"condition_results,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
@@ -363,6 +369,93 @@ func (x *AppendResponse) GetFailures() []*AppendFailure {
 	return nil
 }
 
+func (x *AppendResponse) GetConditionResults() []*ConditionResult {
+	if x != nil {
+		return x.ConditionResults
+	}
+	return nil
+}
+
+type ConditionResult struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	WriteId uint64                 `protobuf:"varint,1,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// A committed position. It is that of the write's last row, if it wrote any.
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The record.RowSet of the attempt that committed.
+	SkippedRows []byte `protobuf:"bytes,3,opt,name=skipped_rows,json=skippedRows,proto3" json:"skipped_rows,omitempty"`
+	// This attempt wrote nothing. The write must be computed again from a view at or after position.
+	IsStale bool `protobuf:"varint,4,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	// The record.HashKey of a key that was written after the read, or 0 if the leader cannot tell.
+	StaleKeyHash  uint64 `protobuf:"fixed64,5,opt,name=stale_key_hash,json=staleKeyHash,proto3" json:"stale_key_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionResult) Reset() {
+	*x = ConditionResult{}
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionResult) ProtoMessage() {}
+
+func (x *ConditionResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionResult.ProtoReflect.Descriptor instead.
+func (*ConditionResult) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ConditionResult) GetWriteId() uint64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
+}
+
+func (x *ConditionResult) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ConditionResult) GetSkippedRows() []byte {
+	if x != nil {
+		return x.SkippedRows
+	}
+	return nil
+}
+
+func (x *ConditionResult) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
+}
+
+func (x *ConditionResult) GetStaleKeyHash() uint64 {
+	if x != nil {
+		return x.StaleKeyHash
+	}
+	return 0
+}
+
 type AppendFailure struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	WriteIds []uint64               `protobuf:"varint,1,rep,packed,name=write_ids,json=writeIds,proto3" json:"write_ids,omitempty"`
@@ -376,7 +469,7 @@ type AppendFailure struct {
 
 func (x *AppendFailure) Reset() {
 	*x = AppendFailure{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +481,7 @@ func (x *AppendFailure) String() string {
 func (*AppendFailure) ProtoMessage() {}
 
 func (x *AppendFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +494,7 @@ func (x *AppendFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendFailure.ProtoReflect.Descriptor instead.
 func (*AppendFailure) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendFailure) GetWriteIds() []uint64 {
@@ -449,7 +542,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +554,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +567,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubscribeRequest) GetStarts() []*SubscriptionStart {
@@ -526,7 +619,7 @@ type SubscriptionStart struct {
 
 func (x *SubscriptionStart) Reset() {
 	*x = SubscriptionStart{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +631,7 @@ func (x *SubscriptionStart) String() string {
 func (*SubscriptionStart) ProtoMessage() {}
 
 func (x *SubscriptionStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +644,7 @@ func (x *SubscriptionStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionStart.ProtoReflect.Descriptor instead.
 func (*SubscriptionStart) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubscriptionStart) GetSubscriptionId() uint64 {
@@ -602,7 +695,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +707,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +720,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubscribeResponse) GetSubscriptionIds() []uint64 {
@@ -690,7 +783,7 @@ type SubscriptionEnd struct {
 
 func (x *SubscriptionEnd) Reset() {
 	*x = SubscriptionEnd{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +795,7 @@ func (x *SubscriptionEnd) String() string {
 func (*SubscriptionEnd) ProtoMessage() {}
 
 func (x *SubscriptionEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +808,7 @@ func (x *SubscriptionEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionEnd.ProtoReflect.Descriptor instead.
 func (*SubscriptionEnd) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubscriptionEnd) GetSubscriptionId() uint64 {
@@ -747,7 +840,7 @@ type ReadHeadsRequest struct {
 
 func (x *ReadHeadsRequest) Reset() {
 	*x = ReadHeadsRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +852,7 @@ func (x *ReadHeadsRequest) String() string {
 func (*ReadHeadsRequest) ProtoMessage() {}
 
 func (x *ReadHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +865,7 @@ func (x *ReadHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHeadsRequest.ProtoReflect.Descriptor instead.
 func (*ReadHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadHeadsRequest) GetCollectionId() uint64 {
@@ -825,7 +918,7 @@ type ReadHeadsResponse struct {
 
 func (x *ReadHeadsResponse) Reset() {
 	*x = ReadHeadsResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +930,7 @@ func (x *ReadHeadsResponse) String() string {
 func (*ReadHeadsResponse) ProtoMessage() {}
 
 func (x *ReadHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +943,7 @@ func (x *ReadHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHeadsResponse.ProtoReflect.Descriptor instead.
 func (*ReadHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadHeadsResponse) GetShards() []uint32 {
@@ -893,7 +986,7 @@ type HeadVersion struct {
 
 func (x *HeadVersion) Reset() {
 	*x = HeadVersion{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +998,7 @@ func (x *HeadVersion) String() string {
 func (*HeadVersion) ProtoMessage() {}
 
 func (x *HeadVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1011,7 @@ func (x *HeadVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadVersion.ProtoReflect.Descriptor instead.
 func (*HeadVersion) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeadVersion) GetCollectionId() uint64 {
@@ -951,7 +1044,7 @@ type ConfirmHeadsRequest struct {
 
 func (x *ConfirmHeadsRequest) Reset() {
 	*x = ConfirmHeadsRequest{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1056,7 @@ func (x *ConfirmHeadsRequest) String() string {
 func (*ConfirmHeadsRequest) ProtoMessage() {}
 
 func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1069,7 @@ func (x *ConfirmHeadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHeadsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmHeadsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConfirmHeadsRequest) GetVersions() []*HeadVersion {
@@ -996,7 +1089,7 @@ type ConfirmHeadsResponse struct {
 
 func (x *ConfirmHeadsResponse) Reset() {
 	*x = ConfirmHeadsResponse{}
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1101,7 @@ func (x *ConfirmHeadsResponse) String() string {
 func (*ConfirmHeadsResponse) ProtoMessage() {}
 
 func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_logpb_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1114,7 @@ func (x *ConfirmHeadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmHeadsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmHeadsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfirmHeadsResponse) GetIsConfirmed() []bool {
@@ -1049,11 +1142,19 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12$\n" +
 	"\x0efirst_write_id\x18\x02 \x01(\x04R\ffirstWriteId\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12\x18\n" +
-	"\arecords\x18\x04 \x03(\fR\arecords\"\x82\x01\n" +
+	"\arecords\x18\x04 \x03(\fR\arecords\"\xcc\x01\n" +
 	"\x0eAppendResponse\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\x04R\tpositions\x125\n" +
-	"\bfailures\x18\x03 \x03(\v2\x19.veclog.log.AppendFailureR\bfailures\"\x92\x01\n" +
+	"\bfailures\x18\x03 \x03(\v2\x19.veclog.log.AppendFailureR\bfailures\x12H\n" +
+	"\x11condition_results\x18\n" +
+	" \x03(\v2\x1b.veclog.log.ConditionResultR\x10conditionResults\"\xac\x01\n" +
+	"\x0fConditionResult\x12\x19\n" +
+	"\bwrite_id\x18\x01 \x01(\x04R\awriteId\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +
+	"\fskipped_rows\x18\x03 \x01(\fR\vskippedRows\x12\x19\n" +
+	"\bis_stale\x18\x04 \x01(\bR\aisStale\x12$\n" +
+	"\x0estale_key_hash\x18\x05 \x01(\x06R\fstaleKeyHash\"\x92\x01\n" +
 	"\rAppendFailure\x12\x1b\n" +
 	"\twrite_ids\x18\x01 \x03(\x04R\bwriteIds\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\x12\x18\n" +
@@ -1101,7 +1202,7 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x13ConfirmHeadsRequest\x123\n" +
 	"\bversions\x18\x01 \x03(\v2\x17.veclog.log.HeadVersionR\bversions\"9\n" +
 	"\x14ConfirmHeadsResponse\x12!\n" +
-	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmed*\xb3\x01\n" +
+	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmed*\xca\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x01\x12\x13\n" +
@@ -1110,7 +1211,9 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x15CODE_PAYLOAD_MISMATCH\x10\x04\x12\x10\n" +
 	"\fCODE_EXPIRED\x10\x05\x12\x10\n" +
 	"\fCODE_DROPPED\x10\x06\x12\x12\n" +
-	"\x0eCODE_TRUNCATED\x10\a2\x8c\x03\n" +
+	"\x0eCODE_TRUNCATED\x10\a\x12\x15\n" +
+	"\x11CODE_KEY_RESERVED\x10\n" +
+	"2\x8c\x03\n" +
 	"\x03Log\x12S\n" +
 	"\fWatchLeaders\x12\x1f.veclog.log.WatchLeadersRequest\x1a .veclog.log.WatchLeadersResponse0\x01\x12C\n" +
 	"\x06Append\x12\x19.veclog.log.AppendRequest\x1a\x1a.veclog.log.AppendResponse(\x010\x01\x12L\n" +
@@ -1131,7 +1234,7 @@ func file_internal_cluster_rpc_logpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_logpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_cluster_rpc_logpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_cluster_rpc_logpb_log_proto_goTypes = []any{
 	(Code)(0),                    // 0: veclog.log.Code
 	(*WatchLeadersRequest)(nil),  // 1: veclog.log.WatchLeadersRequest
@@ -1139,40 +1242,42 @@ var file_internal_cluster_rpc_logpb_log_proto_goTypes = []any{
 	(*WatchLeadersResponse)(nil), // 3: veclog.log.WatchLeadersResponse
 	(*AppendRequest)(nil),        // 4: veclog.log.AppendRequest
 	(*AppendResponse)(nil),       // 5: veclog.log.AppendResponse
-	(*AppendFailure)(nil),        // 6: veclog.log.AppendFailure
-	(*SubscribeRequest)(nil),     // 7: veclog.log.SubscribeRequest
-	(*SubscriptionStart)(nil),    // 8: veclog.log.SubscriptionStart
-	(*SubscribeResponse)(nil),    // 9: veclog.log.SubscribeResponse
-	(*SubscriptionEnd)(nil),      // 10: veclog.log.SubscriptionEnd
-	(*ReadHeadsRequest)(nil),     // 11: veclog.log.ReadHeadsRequest
-	(*ReadHeadsResponse)(nil),    // 12: veclog.log.ReadHeadsResponse
-	(*HeadVersion)(nil),          // 13: veclog.log.HeadVersion
-	(*ConfirmHeadsRequest)(nil),  // 14: veclog.log.ConfirmHeadsRequest
-	(*ConfirmHeadsResponse)(nil), // 15: veclog.log.ConfirmHeadsResponse
+	(*ConditionResult)(nil),      // 6: veclog.log.ConditionResult
+	(*AppendFailure)(nil),        // 7: veclog.log.AppendFailure
+	(*SubscribeRequest)(nil),     // 8: veclog.log.SubscribeRequest
+	(*SubscriptionStart)(nil),    // 9: veclog.log.SubscriptionStart
+	(*SubscribeResponse)(nil),    // 10: veclog.log.SubscribeResponse
+	(*SubscriptionEnd)(nil),      // 11: veclog.log.SubscriptionEnd
+	(*ReadHeadsRequest)(nil),     // 12: veclog.log.ReadHeadsRequest
+	(*ReadHeadsResponse)(nil),    // 13: veclog.log.ReadHeadsResponse
+	(*HeadVersion)(nil),          // 14: veclog.log.HeadVersion
+	(*ConfirmHeadsRequest)(nil),  // 15: veclog.log.ConfirmHeadsRequest
+	(*ConfirmHeadsResponse)(nil), // 16: veclog.log.ConfirmHeadsResponse
 }
 var file_internal_cluster_rpc_logpb_log_proto_depIdxs = []int32{
 	2,  // 0: veclog.log.WatchLeadersResponse.leaderships:type_name -> veclog.log.Leadership
-	6,  // 1: veclog.log.AppendResponse.failures:type_name -> veclog.log.AppendFailure
-	0,  // 2: veclog.log.AppendFailure.code:type_name -> veclog.log.Code
-	8,  // 3: veclog.log.SubscribeRequest.starts:type_name -> veclog.log.SubscriptionStart
-	10, // 4: veclog.log.SubscribeResponse.ends:type_name -> veclog.log.SubscriptionEnd
-	0,  // 5: veclog.log.SubscriptionEnd.code:type_name -> veclog.log.Code
-	13, // 6: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
-	1,  // 7: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
-	4,  // 8: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
-	7,  // 9: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
-	11, // 10: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
-	14, // 11: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
-	3,  // 12: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
-	5,  // 13: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
-	9,  // 14: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
-	12, // 15: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
-	15, // 16: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	7,  // 1: veclog.log.AppendResponse.failures:type_name -> veclog.log.AppendFailure
+	6,  // 2: veclog.log.AppendResponse.condition_results:type_name -> veclog.log.ConditionResult
+	0,  // 3: veclog.log.AppendFailure.code:type_name -> veclog.log.Code
+	9,  // 4: veclog.log.SubscribeRequest.starts:type_name -> veclog.log.SubscriptionStart
+	11, // 5: veclog.log.SubscribeResponse.ends:type_name -> veclog.log.SubscriptionEnd
+	0,  // 6: veclog.log.SubscriptionEnd.code:type_name -> veclog.log.Code
+	14, // 7: veclog.log.ConfirmHeadsRequest.versions:type_name -> veclog.log.HeadVersion
+	1,  // 8: veclog.log.Log.WatchLeaders:input_type -> veclog.log.WatchLeadersRequest
+	4,  // 9: veclog.log.Log.Append:input_type -> veclog.log.AppendRequest
+	8,  // 10: veclog.log.Log.Subscribe:input_type -> veclog.log.SubscribeRequest
+	12, // 11: veclog.log.Log.ReadHeads:input_type -> veclog.log.ReadHeadsRequest
+	15, // 12: veclog.log.Log.ConfirmHeads:input_type -> veclog.log.ConfirmHeadsRequest
+	3,  // 13: veclog.log.Log.WatchLeaders:output_type -> veclog.log.WatchLeadersResponse
+	5,  // 14: veclog.log.Log.Append:output_type -> veclog.log.AppendResponse
+	10, // 15: veclog.log.Log.Subscribe:output_type -> veclog.log.SubscribeResponse
+	13, // 16: veclog.log.Log.ReadHeads:output_type -> veclog.log.ReadHeadsResponse
+	16, // 17: veclog.log.Log.ConfirmHeads:output_type -> veclog.log.ConfirmHeadsResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_logpb_log_proto_init() }
@@ -1186,7 +1291,7 @@ func file_internal_cluster_rpc_logpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_logpb_log_proto_rawDesc), len(file_internal_cluster_rpc_logpb_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+// minFilterDeleteTimeout is the gateway's default timeout of a delete by filter.
+const minFilterDeleteTimeout = time.Minute
+
+// RowUpdate changes top-level attributes of one row.
+type RowUpdate struct {
+	Key string
+	// Set holds the attributes to add or replace, with the types of Row.Attributes. A nil value removes one.
+	Set map[string]any
+	// Remove holds the names of the attributes to remove.
+	Remove []string
+}
+
+// Update changes attributes of existing rows, atomically for each key, with the guarantees of Insert. It keeps
+// their vectors, and lists absent keys in SkippedKeys. Rows with the same key apply in order.
+func (c *Client) Update(ctx context.Context, collection string, rows []RowUpdate, options ...WriteOption) (WriteResult, error) {
+	request := &veclogv1.UpdateRequest{Collection: collection, Rows: make([]*veclogv1.RowUpdate, len(rows))}
+	for index, row := range rows {
+		object, err := attributes.FromMap(row.Set)
+		if err != nil {
+			return WriteResult{}, (&writeOutcome{rowCount: len(rows)}).annotateError(newInvalidArgumentError("rows[%d].set: %v", index, err))
+		}
+		message := &veclogv1.RowUpdate{Key: row.Key, Set: object.Values, ExactIntegers: object.ExactIntegers, Remove: slices.Clip(row.Remove)}
+		for name := range row.Set {
+			if object.Values.GetFields()[name] == nil {
+				message.Remove = append(message.Remove, name)
+			}
+		}
+		request.Rows[index] = message
+	}
+	options = append(slices.Clip(options), writeOptionFunc(func(options *writeOptions) { options.maySkipRows = true }))
+	return c.runWrite(ctx, collection, len(rows), nil, options, func(ctx context.Context, attempt writeAttempt) (*veclogv1.WriteResponse, error) {
+		request.ExpectedId, request.RequestId, request.Producer, request.Condition = attempt.collectionID, attempt.requestID, attempt.producer, attempt.options.condition
+		return attempt.stub.Update(ctx, request, attempt.callOption)
+	})
+}
+
+// DeleteByFilter deletes every row that matches the CEL expression throughout the call, and none that does not match
+// when it is deleted. Each attempt is a new evaluation. Unless ctx has a deadline, the timeout is at least 60 s.
+func (c *Client) DeleteByFilter(ctx context.Context, collection, filter string, optionList ...WriteOption) (WriteResult, error) {
+	options := applyWriteOptions(optionList)
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(c.timeout, minFilterDeleteTimeout))
+		defer cancel()
+	}
+	request := &veclogv1.DeleteRequest{Collection: collection, Filter: filter, Condition: options.condition, ExpectedId: options.expectedID}
+	var failure *Error
+	if request.ExpectedId == "" {
+		if request.ExpectedId, failure = c.fetchCollectionID(ctx, collection, false, &options); failure != nil {
+			return WriteResult{}, failure
+		}
+	}
+	var response *veclogv1.WriteResponse
+	failure = c.runCall(ctx, call{
+		retriesDisabled: options.retriesDisabled,
+		send: func(ctx context.Context, stub veclogv1.VeclogClient) (err error) {
+			response, err = stub.Delete(ctx, request)
+			return err
+		},
+		handleFailure: func(failure *Error) bool {
+			options.reportFailure(failure)
+			c.session.addPosition(collection, failure.Position)
+			return false
+		},
+	})
+	if failure != nil {
+		return WriteResult{}, failure
+	}
+	c.session.addPosition(collection, response.Position)
+	return WriteResult{Position: response.Position, ShardPositions: response.ShardPositions, DeletedCount: response.DeletedCount}, nil
+}

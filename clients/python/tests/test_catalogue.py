@@ -1,0 +1,79 @@
+"""Updates, conditions, scans and deletes by filter on a real cluster."""
+
+import pickle
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import veclog
+
+
+def test_skipped_keys_keep_their_order_across_requests(client: veclog.Client, collection: str) -> None:
+    keys = [f"k{index}" for index in range(2500)]
+    client.insert(collection, keys[::2], np.ones((1250, 2)), [{"revision": 2, "a": 1, "b": 1, "c": 1}] * 1250)
+    result = client.update(collection, keys, {"a": None, "b": float("nan"), "id": 2**60 + 1}, remove=["c"])
+    assert result.skipped_keys == keys[1::2]
+    assert pickle.loads(pickle.dumps(result)).skipped_keys == result.skipped_keys
+    assert client.get(collection, ["k0"], positions=[result]).attributes == [{"id": 2**60 + 1, "revision": 2}]
+
+    revisions = [{"revision": 1}, {"revision": 3}, {"revision": 3}]
+    is_newer = "attributes.revision < new.revision"
+    assert client.update(collection, ["k0", "k2", "k2"], revisions, condition=is_newer).skipped_keys == ["k0", "k2"]
+    assert client.insert(collection, keys[:2], np.ones((2, 2)), revisions[:2], condition=is_newer).skipped_keys == [
+        "k0"
+    ]
+    assert client.insert(collection, keys[3:5], np.ones((2, 2)), must_exist=True).skipped_keys == ["k3"]
+    assert client.delete(collection, keys[:3], condition="attributes.revision == 3").skipped_keys == ["k0"]
+    assert client.count(collection, filter="attributes.revision == 2").row_count == 1248
+    assert client.delete(collection, filter="attributes.revision == 2").deleted_count == 1248
+    assert client.scan(collection).keys == ["k4"]
+
+
+def test_ambiguous_writes_are_invalid(client: veclog.Client, collection: str) -> None:
+    for keys, filter in [(None, None), (None, ""), (["a"], "true"), ([], "true")]:
+        with pytest.raises(veclog.InvalidArgumentError, match="expected either keys"):
+            client.delete(collection, keys, filter=filter)
+    with pytest.raises(veclog.InvalidArgumentError, match="set has 1 elements"):
+        client.update(collection, ["a", "b"], [{"x": 1}])
+    with pytest.raises(veclog.InvalidArgumentError, match=r"rows\[0\].set"):
+        client.update(collection, ["a"], {"x": object()})
+
+
+def test_scan_returns_pages_or_all_rows(client: veclog.Client, collection: str) -> None:
+    vectors = np.arange(24_000, dtype=np.float32).reshape(-1, 2)
+    client.insert(collection, map(str, range(12_000)), vectors)
+    everything = client.scan(collection, include_vector=True)
+    assert sorted(map(int, everything.keys)) == list(range(12_000))
+    assert np.array_equal(everything.vectors, vectors[list(map(int, everything.keys))])
+    first = client.scan(collection, limit=7)
+    assert (len(first), first.vectors.shape) == (7, (7, 0))
+    assert first.keys + client.scan(collection, cursor=first.next_cursor).keys == everything.keys
+    nothing = client.scan(collection, filter="key == 'absent'", include_vector=True)
+    assert (nothing.to_arrow().num_rows, len(nothing.to_pandas())) == (0, 0)
+
+
+def test_tables_preserve_every_value(client: veclog.Client, collection: str) -> None:
+    attributes: list[dict[str, object]] = [
+        {"id": 2**60 + 1, "mixed": "7", "tags": ["x"], "key": "inner", "camera": {"make": "m"}, "empty": {}},
+        {"id": 5, "mixed": 7, "nested": [1, "x"], "big": 2**63 + 1},
+    ]
+    client.insert(collection, ["a", "b"], [[1, 2], [3, 4]], attributes)
+    scanned = client.scan(collection, include_vector=True)
+    table = scanned.to_arrow().sort_by("key")
+    assert table.schema.field("vector").type == pa.list_(pa.float32(), 2)
+    assert table.to_pydict() == {
+        "key": ["a", "b"],
+        "vector": [[1, 2], [3, 4]],
+        "attributes.key": ["inner", None],
+        "big": [None, 2**63 + 1],
+        "camera": [{"make": "m"}, None],
+        "empty": [{}, None],
+        "id": [2**60 + 1, 5],
+        "mixed": ['"7"', "7.0"],
+        "nested": [None, '[1.0, "x"]'],
+        "tags": [["x"], None],
+    }
+    frame = scanned.to_pandas().set_index("key")
+    assert (frame.loc["a", "id"], frame.loc["b", "big"], frame.loc["b", "mixed"]) == (2**60 + 1, 2**63 + 1, 7)
+    assert frame.loc["b", "vector"].tolist() == [3, 4]

@@ -1,0 +1,215 @@
+package conditional
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+)
+
+// Executor runs the conditional writes of one gateway.
+type Executor struct {
+	reader *fanout.Reader
+	locks  keyLocks
+}
+
+// NewExecutor returns an executor that reads and appends through reader.
+func NewExecutor(reader *fanout.Reader) *Executor {
+	return &Executor{reader: reader, locks: keyLocks{locks: map[lockID]*keyLock{}}}
+}
+
+// Outcome is the result of a request whose writes were sent.
+type Outcome struct {
+	// Results has one element for each shard of the request, in shard order. A position covers the shard's written
+	// rows, or the state that made it skip all of them.
+	Results []logclient.AppendResult
+	// SkippedRows holds the ascending indexes of the skipped rows of the shards that succeeded.
+	SkippedRows []int
+	// UnwrittenShards holds the ascending indexes of the shards that skipped all of their rows.
+	UnwrittenShards []uint32
+}
+
+// part is the rows of a request that belong to one shard. They commit together.
+type part struct {
+	shardIndex uint32
+	rowIndexes []int
+	// minimumPosition is the position that the next read must include.
+	minimumPosition uint64
+	// write and computeErr are the results of the latest read.
+	write      record.Write
+	computeErr error
+	// result is that of the latest attempt. It is final if isDone is set.
+	result logclient.AppendResult
+	isDone bool
+	// mayCommit is set once an attempt has no definite outcome.
+	mayCommit bool
+}
+
+// execution is one call of Run. Its fields are immutable, and a part belongs to one goroutine at a time.
+type execution struct {
+	*Executor
+	target    *backend.Collection
+	request   *Request
+	header    record.WriteHeader
+	startTime time.Time
+}
+
+// Run executes request under the identity in header. It grows the reservation of ctx, which holds heldBytes, by the
+// rows that it reads. After an error, this call has written nothing.
+func (e *Executor) Run(ctx context.Context, target *backend.Collection, request *Request, header record.WriteHeader, heldBytes int) (Outcome, error) {
+	x := &execution{e, target, request, header, time.Now()}
+	parts := splitRows(request.Rows, target.Schema.ShardCount)
+	if err := x.computeFirstWrites(ctx, parts, heldBytes); err != nil {
+		return Outcome{}, err
+	}
+	x.appendWrites(ctx, listPending(parts), false)
+	var retries sync.WaitGroup
+	for _, stale := range listPending(parts) {
+		retries.Go(func() {
+			if err := x.retryWrite(ctx, stale); err != nil {
+				message := fmt.Sprintf("repeat the write after a conflict: %v", err)
+				stale.result = logclient.AppendResult{Err: &logclient.AppendError{Code: logpb.Code_CODE_NOT_LEADER, Message: message, MayCommit: stale.mayCommit}}
+			}
+		})
+	}
+	retries.Wait()
+	return buildOutcome(parts), nil
+}
+
+func splitRows(rows []record.Row, shardCount uint32) []*part {
+	rowIndexes := map[uint32][]int{}
+	for index := range rows {
+		shardIndex := shard.RouteKey(string(rows[index].Key), shardCount)
+		rowIndexes[shardIndex] = append(rowIndexes[shardIndex], index)
+	}
+	parts := make([]*part, 0, len(rowIndexes))
+	for _, shardIndex := range slices.Sorted(maps.Keys(rowIndexes)) {
+		parts = append(parts, &part{shardIndex: shardIndex, rowIndexes: rowIndexes[shardIndex]})
+	}
+	return parts
+}
+
+func listPending(parts []*part) []*part {
+	return slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return p.isDone })
+}
+
+// computeFirstWrites rejects a request whose result is invalid before any of its rows is sent.
+func (x *execution) computeFirstWrites(ctx context.Context, parts []*part, heldBytes int) error {
+	reservation, err := fanout.ReserveRows(ctx, fanout.NewPlan(x.target, nil), byteCount(heldBytes), len(x.request.Rows), x.getReadVectorSize())
+	if err == nil {
+		err = x.computeWrites(ctx, parts, reservation)
+	}
+	if err != nil {
+		return err
+	}
+	invalid := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return p.computeErr == nil })
+	if len(invalid) > 0 {
+		// The view may be stale, or an earlier attempt may have committed. The log tells both.
+		x.appendWrites(ctx, invalid, false)
+		if err := x.computeWrites(ctx, listPending(invalid), reservation); err != nil {
+			return err
+		}
+	}
+	for _, p := range listPending(parts) {
+		if p.computeErr != nil {
+			return apierror.NewInvalid("%v", p.computeErr)
+		}
+		if x.request.Operation == Update {
+			heldBytes += p.write.EncodedSize()
+		}
+	}
+	return admission.GetReservation(ctx).GrowTo(heldBytes)
+}
+
+type byteCount int
+
+func (c byteCount) SizeVT() int { return int(c) }
+
+// appendWrites makes one attempt for each of parts.
+func (x *execution) appendWrites(ctx context.Context, parts []*part, reserveKeys bool) {
+	writes := make([]logclient.Write, len(parts))
+	for index, p := range parts {
+		write := p.write
+		if p.computeErr != nil {
+			write = x.buildProbe(p)
+		}
+		write.WriteHeader, write.Condition.ReserveKeys = x.header, reserveKeys
+		write.RetryAgeMillis = uint32(min(int64(x.header.RetryAgeMillis)+time.Since(x.startTime).Milliseconds(), math.MaxUint32))
+		writes[index] = logclient.Write{Shard: p.shardIndex, Write: write}
+	}
+	for index, result := range x.reader.Log.Append(ctx, x.target.Schema, writes) {
+		p := parts[index]
+		p.result, p.isDone, p.mayCommit = result, !result.Condition.GetIsStale(), p.mayCommit || result.MayCommit
+		p.minimumPosition = max(p.minimumPosition, result.Position)
+		if result.Err != nil {
+			result.Err.MayCommit = result.Err.MayCommit || p.mayCommit
+		}
+	}
+}
+
+// buildProbe returns a write that is always stale, unless the retry table holds an earlier attempt.
+func (x *execution) buildProbe(p *part) record.Write {
+	condition := &record.Condition{ReadPosition: math.MaxUint64}
+	for offset, rowIndex := range p.rowIndexes {
+		skipRow(condition, offset, x.request.Rows[rowIndex].Key)
+	}
+	return record.Write{Condition: condition}
+}
+
+// retryWrite repeats a stale write until it has a final result. A write asks for a reservation only once it will not
+// wait for a lock any more, because it could otherwise block the lock's holder until the reservation expires.
+func (x *execution) retryWrite(ctx context.Context, p *part) error {
+	reserveKeys := false
+	for attemptCount := 1; !p.isDone; attemptCount++ {
+		if keyHash := p.result.Condition.StaleKeyHash; keyHash != 0 && !reserveKeys {
+			lock, release, err := x.locks.acquire(ctx, lockID{shard.ID{Collection: x.target.Schema.Id, Index: p.shardIndex}, keyHash})
+			if err != nil {
+				return fmt.Errorf("wait for other writes of the same key: %w", err)
+			}
+			defer func() {
+				lock.position = p.minimumPosition
+				release()
+			}()
+			p.minimumPosition, reserveKeys = max(p.minimumPosition, lock.position), true
+		}
+		// A new tracker rejects every first attempt without a conflict, which is no reason for a reservation.
+		reserveKeys = reserveKeys || attemptCount > 1
+		if err := x.computeWrites(ctx, []*part{p}, nil); err != nil {
+			return err
+		}
+		if p.computeErr != nil {
+			return p.computeErr
+		}
+		x.appendWrites(ctx, []*part{p}, reserveKeys)
+	}
+	return nil
+}
+
+func buildOutcome(parts []*part) (outcome Outcome) {
+	for _, p := range parts {
+		outcome.Results = append(outcome.Results, p.result)
+		previousCount := len(outcome.SkippedRows)
+		for offset, rowIndex := range p.rowIndexes {
+			if record.RowSet(p.result.Condition.GetSkippedRows()).Contains(offset) {
+				outcome.SkippedRows = append(outcome.SkippedRows, rowIndex)
+			}
+		}
+		if len(outcome.SkippedRows)-previousCount == len(p.rowIndexes) {
+			outcome.UnwrittenShards = append(outcome.UnwrittenShards, p.shardIndex)
+		}
+	}
+	slices.Sort(outcome.SkippedRows)
+	return outcome
+}

@@ -1,0 +1,124 @@
+// Package conditional executes the writes that depend on stored rows: updates, and inserts and deletes with a condition.
+// It reads the rows from a query node, computes ordinary log rows from them, and appends those with the position of
+// the read. The log leader rejects the write if one of its keys has changed since (journal/conditional-writes.md).
+package conditional
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/search/filter"
+)
+
+// Operation is the kind of a Request. Its values are part of the payload hash, and so must not change.
+type Operation byte
+
+// The operations. Only Insert writes an absent key.
+const (
+	Insert Operation = iota
+	InsertExisting
+	Update
+	Delete
+	// DeleteMatches is a Delete that fails if the condition exceeds its cost limit, instead of skipping the row.
+	DeleteMatches
+)
+
+// Request is a validated write.
+type Request struct {
+	Operation Operation
+	// Rows is in request order. For an Update, a row has no vector, and its attributes are those to set.
+	Rows []record.Row
+	// RemovedNames holds the ascending names to remove from each row of an Update.
+	RemovedNames [][]string
+
+	expression string
+	// condition is nil if expression is empty.
+	condition *filter.Filter
+}
+
+// SetCondition compiles expression, which may be empty, for the request's operation.
+func (r *Request) SetCondition(expression string) (err error) {
+	switch r.expression = expression; {
+	case expression == "":
+	case r.Operation == Delete || r.Operation == DeleteMatches:
+		r.condition, err = filter.Compile(expression)
+	default:
+		r.condition, err = filter.CompileCondition(expression)
+	}
+	return err
+}
+
+// ExtendHash adds the rest of the request to a hash of its Rows. A retry therefore matches whatever rows it finds stored.
+func (r *Request) ExtendHash(rowsHash uint64) uint64 {
+	digest := xxhash.NewWithSeed(rowsHash)
+	var buffer []byte
+	writeText := func(rowIndex int, text string) {
+		buffer = binary.LittleEndian.AppendUint64(buffer[:0], uint64(rowIndex)<<32|uint64(len(text)))
+		_, _ = digest.Write(buffer) // Never fails.
+		_, _ = digest.WriteString(text)
+	}
+	writeText(int(r.Operation), r.expression)
+	for rowIndex, names := range r.RemovedNames {
+		for _, name := range names {
+			writeText(rowIndex, name)
+		}
+	}
+	return digest.Sum64()
+}
+
+// computeWrite applies the rows at rowIndexes, in order, to liveRows, which it modifies. It leaves the header and the read position unset.
+func (r *Request) computeWrite(ctx context.Context, rowIndexes []int, liveRows map[string]record.Row) (record.Write, error) {
+	write, size := record.Write{Condition: &record.Condition{}, Rows: make([]record.Row, 0, len(rowIndexes))}, 0
+	for offset, rowIndex := range rowIndexes {
+		key := r.Rows[rowIndex].Key
+		stored, exists := liveRows[string(key)]
+		row, isWritten, err := r.computeRow(rowIndex, stored, exists)
+		switch size += len(row.Key) + len(row.Attributes) + len(row.Vector); {
+		case err != nil || ctx.Err() != nil:
+			return write, cmp.Or(err, ctx.Err())
+		case size > limits.MaxMessageSize:
+			return write, fmt.Errorf("rows: the resulting rows of one shard exceed the limit of %d bytes (64 MiB) at index %d; send fewer rows", limits.MaxMessageSize, rowIndex)
+		case !isWritten:
+			skipRow(write.Condition, offset, key)
+			continue
+		case row.Deleted:
+			delete(liveRows, string(key))
+		default:
+			liveRows[string(key)] = row
+		}
+		write.Rows = append(write.Rows, row)
+	}
+	return write, nil
+}
+
+func skipRow(condition *record.Condition, offset int, key []byte) {
+	condition.SkippedRows.Add(offset)
+	condition.SkippedKeyHashes = append(condition.SkippedKeyHashes, record.HashKey(key))
+}
+
+func (r *Request) computeRow(rowIndex int, stored record.Row, exists bool) (row record.Row, isWritten bool, err error) {
+	if row = r.Rows[rowIndex]; !exists {
+		return row, r.Operation == Insert, nil
+	}
+	if r.Operation == Update {
+		row.Vector = stored.Vector
+		if row.Attributes, err = attributes.AppendMerged(nil, stored.Attributes, row.Attributes, r.RemovedNames[rowIndex]); err != nil {
+			return row, false, fmt.Errorf("rows[%d].set: %w (key %.64q)", rowIndex, err, row.Key)
+		}
+	}
+	if r.condition == nil {
+		return row, true, nil
+	}
+	isWritten, err = r.condition.MatchWrite(row.Key, stored.Attributes, row.Attributes)
+	if err != nil && r.Operation == DeleteMatches {
+		return row, false, fmt.Errorf("filter: %w (key %.64q)", err, row.Key)
+	}
+	return row, isWritten, nil
+}

@@ -1,0 +1,29 @@
+package fanout
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+)
+
+// GetRows reads the rows that exist among keys, from the shards of those keys only. omitVectors needs feature version 2.
+func (r *Reader) GetRows(ctx context.Context, plan *Plan, reservation *RowReservation, keys []string, omitVectors bool) (_ []*querypb.GetResponse, position string, err error) {
+	keysByShard := map[uint32][]string{}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		shardIndex := shard.RouteKey(key, plan.Schema.ShardCount)
+		keysByShard[shardIndex] = append(keysByShard[shardIndex], key)
+	}
+	return ReadShards(ctx, r, plan, Query[*querypb.GetResponse]{
+		Shards: slices.Sorted(maps.Keys(keysByShard)), Rows: reservation,
+		Send: func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (*querypb.GetResponse, error) {
+			request := &querypb.GetRequest{Selection: selection, OmitVectors: omitVectors}
+			for _, shardIndex := range selection.Shards {
+				request.Keys = append(request.Keys, keysByShard[shardIndex]...)
+			}
+			return client.Get(ctx, request)
+		},
+	})
+}

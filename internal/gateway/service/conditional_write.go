@@ -1,0 +1,140 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
+)
+
+// dependsOnStoredRows reports whether request needs a read before its append.
+func dependsOnStoredRows(request WriteRequest) bool {
+	switch typed := request.(type) {
+	case *decode.Insert:
+		return typed.Condition != "" || typed.MustExist
+	case *veclogv1.DeleteRequest:
+		return typed.Condition != "" || typed.Filter != ""
+	default:
+		return true
+	}
+}
+
+func (w *Writer) updateRows(ctx context.Context, request *decode.Update) (*veclogv1.WriteResponse, error) {
+	return w.WriteRows(ctx, request)
+}
+
+// writeConditionally serves a request that dependsOnStoredRows. It waits for query nodes and for other writes, so it
+// moves to its own memory class and gives the insert gate no latency: neither wait may cause a refusal of plain writes.
+func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
+	admission.GetReservation(ctx).Release()
+	ctx, reservation := w.conditionalPool.AttachReservation(ctx)
+	defer reservation.Release()
+	err := cmp.Or(
+		ReserveRequest(reservation, request), w.Collections.CheckNotFrozen(target),
+		requireFeatureVersion2(w.Catalog.Snapshot(), "an update, a condition or a delete by filter"))
+	if err != nil {
+		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
+	}
+	if deletion, isDelete := request.(*veclogv1.DeleteRequest); isDelete && deletion.Filter != "" {
+		return w.deleteMatches(ctx, target, deletion)
+	}
+	parsed, err := parseConditionalWrite(request, target)
+	if err != nil {
+		return nil, err
+	}
+	prepared := preparedWrite{target: target, hasExpectedID: request.GetExpectedId() != "", rows: parsed.Rows}
+	header, err := w.buildWriteHeader(&prepared, request.GetRequestId(), request.GetProducer())
+	if err != nil {
+		return nil, err
+	}
+	header.PayloadHash = parsed.ExtendHash(header.PayloadHash)
+	prepared.writes = partitionRows(parsed.Rows, target.Schema.ShardCount, header)
+	if parsed.Operation != conditional.Delete {
+		err = target.InsertGate.CheckOpen(time.Now())
+	}
+	if err == nil && request.GetRequestId() != "" {
+		err = w.claimRequestID(ctx, &prepared, request.GetRequestId())
+	}
+	var outcome conditional.Outcome
+	if err == nil {
+		outcome, err = w.executor.Run(ctx, target, parsed, header, admission.RequestOverheadBytes+request.SizeVT())
+	}
+	if err != nil {
+		w.releaseWrite(&prepared, false)
+		return nil, apierror.RefuseAllRows(err, len(parsed.Rows))
+	}
+	response, err := w.finishWrite(&prepared, outcome.Results)
+	if err != nil {
+		return nil, err
+	}
+	for _, rowIndex := range outcome.SkippedRows {
+		response.SkippedKeys = append(response.SkippedKeys, string(parsed.Rows[rowIndex].Key))
+	}
+	response.ShardPositions = slices.DeleteFunc(response.ShardPositions, func(entry *veclogv1.ShardPosition) bool {
+		_, isUnwritten := slices.BinarySearch(outcome.UnwrittenShards, entry.Shard)
+		return isUnwritten
+	})
+	return response, nil
+}
+
+func parseConditionalWrite(request WriteRequest, target *backend.Collection) (parsed *conditional.Request, err error) {
+	parsed = &conditional.Request{}
+	switch typed := request.(type) {
+	case *decode.Insert:
+		if typed.MustExist {
+			parsed.Operation = conditional.InsertExisting
+		}
+		parsed.Rows, err = buildInsertRows(typed, target.Space)
+	case *decode.Update:
+		parsed.Operation = conditional.Update
+		parsed.Rows, parsed.RemovedNames, err = buildUpdateRows(typed)
+	case *veclogv1.DeleteRequest:
+		parsed.Operation = conditional.Delete
+		parsed.Rows, err = buildDeleteRows(typed.Keys)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := parsed.SetCondition(request.GetCondition()); err != nil {
+		return nil, apierror.NewInvalid("condition: %v", err)
+	}
+	return parsed, nil
+}
+
+// buildUpdateRows validates every row of request, and returns the fields of a conditional.Request.
+func buildUpdateRows(request *decode.Update) (rows []record.Row, removedNames [][]string, err error) {
+	if len(request.Rows) == 0 {
+		return nil, nil, apierror.NewInvalid("rows: list is empty, expected 1 to %d rows", limits.MaxRowCount)
+	}
+	for index, row := range request.Rows {
+		if err := shard.ValidateKey(row.Key); err != nil {
+			return nil, nil, apierror.NewInvalid("rows[%d].key: %v", index, err)
+		}
+		set := request.GetEncodedSet(index)
+		slices.Sort(row.Remove)
+		for _, name := range row.Remove {
+			if !utf8.ValidString(name) {
+				return nil, nil, apierror.NewInvalid("rows[%d].remove: name %.64q is not valid UTF-8", index, name)
+			}
+		}
+		for name := range attributes.GetRoot(set).Fields() {
+			if _, isRemoved := slices.BinarySearch(row.Remove, string(name)); isRemoved {
+				return nil, nil, apierror.NewInvalid("rows[%d].remove: attribute %.64q is also in set (key %.64q)", index, name, row.Key)
+			}
+		}
+		rows, removedNames = append(rows, record.Row{Key: aliasBytes(row.Key), Attributes: set}), append(removedNames, slices.Compact(row.Remove))
+	}
+	return rows, removedNames, nil
+}

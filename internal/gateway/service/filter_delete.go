@@ -1,0 +1,156 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/token"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+)
+
+const (
+	// deleteBatchSize keeps the stored attributes of a batch within one response, whatever their size.
+	deleteBatchSize = 3000
+	// deleteWorkerCount is the number of shard ranges that one call scans and deletes concurrently.
+	deleteWorkerCount = 4
+)
+
+// filterDelete is a scan whose keys are deleted on the condition that they still match. The scan yields every key that
+// matches throughout, and the condition is evaluated on a key's latest row, so rewrites neither hide a key nor lose one.
+type filterDelete struct {
+	*Writer
+	target *backend.Collection
+	// template is the request of each batch, without rows.
+	template conditional.Request
+	scan     fanout.Scan
+	// hasExpectedID is that of preparedWrite.
+	hasExpectedID bool
+
+	mutex sync.Mutex
+	// positions is indexed by shard. It starts at the confirmed heads, so it also covers the deletes of earlier attempts.
+	positions    []uint64
+	deletedCount uint64
+}
+
+func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, request *veclogv1.DeleteRequest) (*veclogv1.WriteResponse, error) {
+	d := &filterDelete{Writer: w, target: target, template: conditional.Request{Operation: conditional.DeleteMatches}, hasExpectedID: request.ExpectedId != ""}
+	if len(request.Keys) > 0 || request.Condition != "" {
+		return nil, apierror.NewInvalid("filter is set together with %d keys and condition %.64q, expected neither", len(request.Keys), request.Condition)
+	}
+	if err := cmp.Or(validateWriteID(request.RequestId, request.Producer), validateFilter(request.Filter), d.template.SetCondition(request.Filter)); err != nil {
+		return nil, err
+	}
+	heads, err := w.ReadHeads(ctx, target, target.AllShards)
+	if err != nil {
+		return nil, err
+	}
+	d.positions = append(d.positions, heads...)
+	d.scan = fanout.Scan{Plan: fanout.NewPlan(target, heads), Options: &querypb.ScanRequest{Filter: request.Filter, OmitAttributes: true}, Limit: deleteBatchSize}
+	workers, workerContext := errgroup.WithContext(ctx)
+	for index, shardCount := uint32(0), target.Schema.ShardCount; index < deleteWorkerCount; index++ {
+		workers.Go(func() error {
+			return d.deleteRange(workerContext, index*shardCount/deleteWorkerCount, (index+1)*shardCount/deleteWorkerCount)
+		})
+	}
+	err = workers.Wait()
+	position := token.FromPositions(target.Schema.Id, d.positions)
+	if err != nil {
+		return nil, d.describeFailure(err, position)
+	}
+	response := &veclogv1.WriteResponse{Position: position.Encode(), DeletedCount: d.deletedCount}
+	for _, entry := range encode.NewWriteResponse(position).ShardPositions {
+		if entry.Position > heads[entry.Shard] {
+			response.ShardPositions = append(response.ShardPositions, entry)
+		}
+	}
+	return response, nil
+}
+
+func (d *filterDelete) describeFailure(err error, position token.Token) error {
+	cause := apierror.Convert(err)
+	failure := apierror.New(cause.Code, "%s (the call has deleted at least %d rows)", cause.Message, d.deletedCount)
+	if failure.Position, failure.RetryDelay = position.Encode(), cause.RetryDelay; cause.Code == codes.InvalidArgument && d.deletedCount > 0 {
+		// InvalidArgument would mean that nothing is written.
+		failure.Code = codes.FailedPrecondition
+	}
+	return failure
+}
+
+func (d *filterDelete) deleteRange(ctx context.Context, firstShard, endShard uint32) error {
+	scan := d.scan
+	scan.EndShard = endShard
+	for cursor := (&querypb.ScanCursor{Shard: firstShard}); cursor.Shard < endShard; {
+		var page *fanout.Page
+		err := d.runStep(ctx, func(ctx context.Context) error {
+			reservation, err := fanout.ReserveRows(ctx, scan.Plan, scan.Options, scan.Limit, 0)
+			if err == nil {
+				page, err = d.reader.ReadPage(ctx, scan, cursor, reservation)
+			}
+			return err
+		})
+		if err == nil && len(page.Rows) > 0 {
+			err = d.deleteBatch(ctx, page.Rows)
+		}
+		if err != nil {
+			return err
+		}
+		cursor = page.Next
+	}
+	return nil
+}
+
+// runStep gives step its own reservation, and repeats it while it fails retryably: the call as a whole would start again.
+func (d *filterDelete) runStep(ctx context.Context, step func(context.Context) error) error {
+	for {
+		stepContext, reservation := d.conditionalPool.AttachReservation(ctx)
+		err := step(stepContext)
+		if reservation.Release(); err == nil {
+			return nil
+		}
+		if failure := apierror.Convert(err); !failure.IsRetryable() || d.Collections.CheckNotFrozen(d.target) != nil || wait.Sleep(ctx, failure.RetryDelay) != nil {
+			return err
+		}
+	}
+}
+
+// deleteBatch uses one sequence for all attempts, so that each deleted row is counted once.
+func (d *filterDelete) deleteBatch(ctx context.Context, matches []*querypb.Row) error {
+	ctx, cancel := context.WithTimeout(ctx, maxWriteTimeout)
+	defer cancel()
+	request, heldBytes := d.template, admission.RequestOverheadBytes
+	for _, row := range matches {
+		request.Rows, heldBytes = append(request.Rows, record.Row{Key: aliasBytes(row.Key), Deleted: true}), heldBytes+len(row.Key)
+	}
+	header := record.WriteHeader{Producer: d.producer.ID, Sequence: d.producer.BeginWrite(), LowestPendingSequence: d.producer.GetLowestPendingSequence()}
+	defer d.producer.FinishWrite(header.Sequence)
+	prepared := preparedWrite{target: d.target, hasExpectedID: d.hasExpectedID, rows: request.Rows, writes: partitionRows(request.Rows, d.target.Schema.ShardCount, header)}
+	return d.runStep(ctx, func(ctx context.Context) error {
+		outcome, err := d.executor.Run(ctx, d.target, &request, header, heldBytes)
+		if err == nil {
+			_, err = d.finishWrite(&prepared, outcome.Results)
+		}
+		if err != nil {
+			return err
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		for index, result := range outcome.Results {
+			d.positions[prepared.writes[index].Shard] = max(d.positions[prepared.writes[index].Shard], result.Position)
+		}
+		d.deletedCount += uint64(len(matches) - len(outcome.SkippedRows))
+		return nil
+	})
+}
