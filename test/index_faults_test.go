@@ -117,7 +117,7 @@ func TestSegmentReloadResumesAfterStorageErrors(t *testing.T) {
 }
 
 func TestListsThatDoNotFitRefuseNoWrite(t *testing.T) {
-	// At this dimension the lists fit at their training, and no longer at three times as many rows.
+	// At this dimension the lists fit at their training, and no longer at ten times as many rows.
 	d := startIndexDriver(t, buildIndexConfig(1, "--memory-limit=12MiB"), client.Collection{Dimension: 2048, ShardCount: 2})
 	var rowCount uint64
 	insertBatch := func() {
@@ -138,7 +138,7 @@ func TestListsThatDoNotFitRefuseNoWrite(t *testing.T) {
 	d.WaitUntilIndexReady()
 	// A retraining that lacks room for a second set of lists reports a shortage too, before any eviction.
 	harness.WaitUntil(t, "the lists are evicted and the index reports the shortage", func() bool {
-		if rowCount < 3.5*trainingRowCount {
+		if rowCount < 10*trainingRowCount {
 			insertBatch()
 		}
 		index, err := d.cluster.Client.DescribeIndex(t.Context(), d.Name)

@@ -12,7 +12,7 @@ import (
 const (
 	// covarianceChunkRowCount rows are transposed at a time.
 	covarianceChunkRowCount = 256
-	subspaceIterationCount  = 12
+	subspaceIterationCount  = 8
 	// ridgeShare of the mean variance is added in every direction, so that a singular covariance has a complete basis.
 	ridgeShare = 1e-3
 )
