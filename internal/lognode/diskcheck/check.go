@@ -58,7 +58,8 @@ func (c *Check) CompareWitness(identity logstore.Identity, peerName string, reco
 	if recorded.StoreId == identity.StoreID && recorded.Value > identity.SyncCounter {
 		return fmt.Errorf("%w: sync counter is %d, and node %s recorded %d", ErrOldDisk, identity.SyncCounter, peerName, recorded.Value)
 	}
-	if c.isReplaced(identity) && recorded.StoreId != 0 && recorded.StoreId != identity.StoreID {
+	// A record of any other store is from before this one: the peer may share no group with the node anymore.
+	if c.isReplaced(identity) && recorded.StoreId == c.Registered.StoreId {
 		return fmt.Errorf("%w: node %s has since replicated to the disk with store ID %016x", ErrOldDisk, peerName, recorded.StoreId)
 	}
 	return nil
@@ -88,12 +89,18 @@ func (c *Check) DescribeDisk(store *logstore.Store) *metapb.LogDisk {
 	disk.Generation, disk.EarlierCollectionIds = disk.HighestEarlierGeneration+1, c.PlacedIDs
 	// A reinstated disk has forgotten nothing, so its replicas keep their IDs.
 	if original := previous.Replaced; disk.StoreId == original.GetStoreId() {
-		isStored := map[uint64]bool{}
+		// The other disk cannot have created a replica of a collection that was placed before its registration.
+		wasPlaced := map[uint64]bool{}
+		for _, id := range previous.EarlierCollectionIds {
+			wasPlaced[id] = true
+		}
 		for _, storage := range store.ListGroups() {
-			isStored[storage.ID().Collection] = true
+			wasPlaced[storage.ID().Collection] = true
 		}
 		disk.Generation = original.Generation
-		disk.EarlierCollectionIds = slices.DeleteFunc(slices.Clone(c.PlacedIDs), func(id uint64) bool { return isStored[id] && !slices.Contains(original.EarlierCollectionIds, id) })
+		disk.EarlierCollectionIds = slices.DeleteFunc(slices.Clone(c.PlacedIDs), func(id uint64) bool {
+			return wasPlaced[id] && !slices.Contains(original.EarlierCollectionIds, id)
+		})
 	}
 	return disk
 }
