@@ -25,6 +25,11 @@ const (
 
 type entryID struct{ term, index uint64 }
 
+// compare orders the ends of two logs as an election does.
+func (id entryID) compare(other entryID) int {
+	return cmp.Or(cmp.Compare(id.term, other.term), cmp.Compare(id.index, other.index))
+}
+
 // election decides when a replica campaigns.
 type election struct {
 	group           *Group
@@ -35,9 +40,14 @@ type election struct {
 	lastEntry entryID
 	// expectedMatch is the leader's last durable index at the previous tick.
 	expectedMatch uint64
+	// voterLogs bounds the ends of the other voters' logs. It is nil except from a leader's restart until the next leader.
+	voterLogs map[uint64]entryID
 }
 
 func (e *election) scheduleFirstCampaign() {
+	if e.group.raft.BasicStatus().GetVote() == e.group.replicaID {
+		e.voterLogs = map[uint64]entryID{}
+	}
 	if nodes := e.group.GetPlacement().GetNodes(); len(nodes) > 0 && nodes[0] == e.group.host.config.Name {
 		e.campaign()
 	} else {
@@ -132,8 +142,7 @@ func (e *election) admitPreVote(request *raftpb.Message) bool {
 		return true
 	}
 	precedence := cmp.Or(
-		cmp.Compare(e.lastEntry.term, request.GetLogTerm()),
-		cmp.Compare(e.lastEntry.index, request.GetIndex()),
+		e.lastEntry.compare(entryID{term: request.GetLogTerm(), index: request.GetIndex()}),
 		cmp.Compare(request.GetFrom(), g.replicaID),
 	)
 	if precedence < 0 {

@@ -150,6 +150,9 @@ func (g *Group) processReady() {
 func (g *Group) observeState(softState *raft.SoftState, hardState *raftpb.HardState) {
 	if softState != nil {
 		g.role, g.leaderID = softState.RaftState, softState.Lead
+		if g.leaderID != raft.None {
+			g.election.voterLogs = nil
+		}
 		if g.role != raft.StateLeader {
 			g.endLeadership()
 		}

@@ -21,6 +21,8 @@ import (
 // Status describes a replica for readiness checks.
 type Status struct {
 	IsFrozen bool
+	// LeaderID is raft.None unless the replica knows a leader.
+	LeaderID uint64
 	// LacksLeader and IsCatchingUp are false for a replica that the placement no longer assigns to this node.
 	LacksLeader bool
 	// IsCatchingUp is false for a group without a quorum, because the replica has nothing to catch up with.
@@ -29,7 +31,7 @@ type Status struct {
 
 // GetStatus returns the replica's Status.
 func GetStatus(g *Group) Status {
-	result := Status{IsFrozen: g.collection.frozen.Load()}
+	result := Status{IsFrozen: g.collection.frozen.Load(), LeaderID: g.leaderID}
 	if !slices.Contains(g.GetPlacement().Nodes, g.host.config.Name) {
 		return result
 	}

@@ -69,6 +69,9 @@ func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
 	if m.routes[message.GetFrom()] == nil {
 		m.routes[message.GetFrom()] = sender
 	}
+	if !g.election.admitAfterLeadership(message) {
+		return
+	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		if g.pendingWriteCount >= maxPendingWrites {

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 
@@ -19,6 +20,13 @@ type raftLogger struct {
 func newRaftLogger(logger *slog.Logger, id shard.GroupID) raft.Logger {
 	logger = logger.With("group", id.String())
 	return raftLogger{DefaultLogger: &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}, logger: logger}
+}
+
+// Infof skips the formatting unless its result is logged.
+func (l raftLogger) Infof(format string, values ...any) {
+	if l.logger.Enabled(context.Background(), slog.LevelDebug) {
+		l.DefaultLogger.Infof(format, values...)
+	}
 }
 
 func (l raftLogger) Error(values ...any) { l.logger.Error(fmt.Sprint(values...)) }
