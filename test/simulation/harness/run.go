@@ -56,7 +56,11 @@ func CheckReplay[Result any](t *testing.T, seed uint64, simulate Simulation[Resu
 // RecoverViolation must be deferred. A failed check and a failed assertion in the code under test both panic.
 func (s *Scheduler) RecoverViolation(seed uint64, err *error) {
 	if recovered := recover(); recovered != nil {
-		*err = fmt.Errorf("seed %d at %s: %v", seed, s.Now, recovered)
+		cause, isError := recovered.(error)
+		if !isError {
+			cause = fmt.Errorf("%v", recovered)
+		}
+		*err = fmt.Errorf("seed %d at %s: %w", seed, s.Now, cause)
 	}
 }
 

@@ -1,0 +1,33 @@
+package logcluster
+
+import (
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+var (
+	branchTwoLeaders     = harness.RegisterBranch("group: two replicas believe that they lead")
+	branchTransfer       = harness.RegisterBranch("group: leadership is transferred")
+	branchSnapshot       = harness.RegisterBranch("group: follower receives a snapshot")
+	branchDeletedReplica = harness.RegisterBranch("group: removed replica is deleted")
+
+	branchLostSync             = harness.RegisterBranch("disk: crash loses the frame that is being written")
+	branchEmptyDisk            = harness.RegisterBranch("disk: is erased")
+	branchOldByMetadata        = harness.RegisterBranch("disk: meta nodes show that it is old")
+	branchOldByWitness         = harness.RegisterBranch("disk: only a peer shows that it is old")
+	branchUnannouncedLoss      = harness.RegisterBranch("disk: of a leader loses a sync that no peer knows of")
+	branchUndetectable         = harness.RegisterBranch("disk: is undetectably old, which ends the run")
+	branchReinstatedDisk       = harness.RegisterBranch("disk: is reinstated")
+	branchRefusedReinstatement = harness.RegisterBranch("disk: is not reinstated, because its successor holds replicas")
+	branchSecondDiskLoss       = harness.RegisterBranch("disk: is lost after the repair of another")
+
+	branchDuplicateWrite = harness.RegisterBranch("append: second attempt is acknowledged")
+	branchUnknownOutcome = harness.RegisterBranch("append: outcome is unknown")
+	branchOverloaded     = harness.RegisterBranch("append: admission control refuses a write")
+	branchRefusedWrite   = harness.RegisterBranch("append: client is told that nothing was written")
+	branchExpiredAttempt = harness.RegisterBranch("append: late attempt is below the lowest pending sequence")
+
+	branchReplay           = harness.RegisterBranch("read: subscription replays a backlog")
+	branchTruncatedReader  = harness.RegisterBranch("read: log is truncated past a reader")
+	branchFailedHead       = harness.RegisterBranch("read: leader cannot confirm a head")
+	branchConfirmedVersion = harness.RegisterBranch("read: unchanged head is confirmed by its version")
+)

@@ -1,0 +1,157 @@
+package logcluster
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+const (
+	keyCount      = 6
+	retryInterval = 50 * time.Millisecond
+	// maxAttemptTimeout is the time after which a write is sent again although its attempt is still unanswered.
+	maxAttemptTimeout = time.Second
+)
+
+// gateway sends writes and retries them, by the rules of logclient.Client.Append. Half of its writes come from one
+// producer with sequence numbers, and the others have a request ID.
+type gateway struct {
+	process
+	producer     record.ProducerID
+	lastSequence uint64
+	// pending holds the unfinished writes, oldest first.
+	pending []*write
+}
+
+func (c *cluster) startGateway(index byte) *gateway {
+	g := &gateway{process: process{cluster: c, endpoint: c.addEndpoint()}, producer: record.ProducerID{15: index + 1}}
+	c.RepeatEvent(c.parameters.faultPhaseDuration, c.parameters.writeInterval, func() { g.startWrite(c.Random.Uint32N(c.schema.ShardCount)) })
+	g.repeatHandler(retryInterval, g.sendDueWrites)
+	return g
+}
+
+func (g *gateway) startWrite(shardIndex uint32) {
+	s := g.shards[shardIndex]
+	w := &write{id: len(s.writes), shard: s, earlierHead: s.committedHead}
+	if w.PayloadHash = uint64(w.id); g.Random.IntN(2) == 0 {
+		g.lastSequence++
+		w.Producer, w.Sequence = g.producer, g.lastSequence
+	} else {
+		binary.LittleEndian.PutUint64(w.Producer[:], g.Random.Uint64())
+	}
+	for index := range 1 + g.Random.IntN(2) {
+		row := record.Row{Key: []byte{byte('a' + g.Random.IntN(keyCount))}, Deleted: g.Random.IntN(5) == 0}
+		if !row.Deleted {
+			row.Vector = vector.AsBytes([]float32{float32(w.id), float32(index)})
+		}
+		w.Rows = append(w.Rows, row)
+	}
+	s.writes, g.pending = append(s.writes, w), append(g.pending, w)
+}
+
+func (g *gateway) getLowestPendingSequence() uint64 {
+	return g.pending[slices.IndexFunc(g.pending, func(w *write) bool { return w.Sequence != 0 })].Sequence
+}
+
+// sendDueWrites sends one record per shard, which may mix first attempts and retries.
+func (g *gateway) sendDueWrites() {
+	for _, s := range g.shards {
+		var due []*write
+		for _, w := range g.pending {
+			if w.shard == s && w.nextAttemptTime <= g.Now {
+				due = append(due, w)
+			}
+		}
+		if len(due) == 0 {
+			continue
+		}
+		if leader := g.drawLeader(shard.GetLogGroup(s.index, g.schema.LogGroupCount)); leader != nil {
+			g.sendWrites(leader, s, due)
+		}
+	}
+}
+
+func (g *gateway) sendWrites(leader *machine, s *shardModel, writes []*write) {
+	encoded := make([]record.Write, len(writes))
+	for index, w := range writes {
+		if encoded[index] = w.Write; w.Sequence != 0 {
+			encoded[index].LowestPendingSequence = g.getLowestPendingSequence()
+		}
+		w.unresolvedCount++
+		w.nextAttemptTime = g.Now + g.DrawDuration(maxAttemptTimeout)
+		g.TraceEvent("gateway: send write %d of shard %d to %s", w.id, s.index, leader.name)
+	}
+	request := &logpb.AppendRequest{CollectionId: collectionID, Shards: []uint32{s.index}, Records: [][]byte{record.Build(space.Dimension, encoded).Bytes()}}
+	c, unansweredCount := g.connect(leader, func() {}), len(writes)
+	handleResponse := func(response *logpb.AppendResponse) {
+		if unansweredCount -= g.handleResponse(writes, response); unansweredCount == 0 {
+			c.close()
+		}
+	}
+	c.sendRequest(func(n *logNode) {
+		wakeup := wait.NewSignal()
+		stream := group.NewAppendStream(wakeup)
+		harness.CheckNoError(stream.RouteRequest(&n.host.Catalog, request, func(task group.AppendTask) { task.GetWorker().Post(task.Run) }))
+		n.addCall(c, func() {
+			if takeWakeup(wakeup) {
+				if response := stream.TakeResponse(); response != nil {
+					c.sendResponse(func() { handleResponse(response) })
+				}
+			}
+		})
+	})
+}
+
+// handleResponse returns the number of writes that response answers.
+func (g *gateway) handleResponse(writes []*write, response *logpb.AppendResponse) (answeredCount int) {
+	for index, writeID := range response.WriteIds {
+		w := writes[writeID]
+		g.TraceEvent("gateway: write %d of shard %d has position %d", w.id, w.shard.index, response.Positions[index])
+		g.RecordBranchIf(w.isFinished, branchDuplicateWrite)
+		w.observePosition(response.Positions[index])
+		g.result.AcknowledgedCount++
+		g.finishWrite(w)
+	}
+	for _, failure := range response.Failures {
+		for _, writeID := range failure.WriteIds {
+			g.handleFailure(writes[writeID], failure.Code)
+		}
+		answeredCount += len(failure.WriteIds)
+	}
+	return answeredCount + len(response.WriteIds)
+}
+
+func (g *gateway) handleFailure(w *write, code logpb.Code) {
+	g.TraceEvent("gateway: write %d of shard %d fails with %s", w.id, w.shard.index, code)
+	switch code {
+	case logpb.Code_CODE_UNKNOWN_OUTCOME:
+		g.RecordBranch(branchUnknownOutcome)
+	case logpb.Code_CODE_NOT_LEADER, logpb.Code_CODE_OVERLOADED:
+		g.RecordBranchIf(code == logpb.Code_CODE_OVERLOADED, branchOverloaded)
+		w.unresolvedCount--
+	default:
+		isLate := code == logpb.Code_CODE_EXPIRED && w.isFinished && w.Sequence != 0
+		harness.CheckCondition(isLate, "write %d to shard %d fails with %s", w.id, w.shard.index, code)
+		g.RecordBranch(branchExpiredAttempt)
+	}
+	// The client's deadline may have passed.
+	if w.nextAttemptTime = g.Now; !w.isFinished && g.DrawFault(0.2) {
+		w.isRefused = w.unresolvedCount == 0
+		harness.CheckCondition(!w.isRefused || w.position == 0, "write %d to shard %d has position %d, but was refused", w.id, w.shard.index, w.position)
+		g.RecordBranchIf(w.isRefused, branchRefusedWrite)
+		g.finishWrite(w)
+	}
+}
+
+func (g *gateway) finishWrite(w *write) {
+	w.isFinished = true
+	g.pending = slices.DeleteFunc(g.pending, func(other *write) bool { return other == w })
+}

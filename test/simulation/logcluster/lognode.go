@@ -1,0 +1,191 @@
+package logcluster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+// logNode is one process of a machine. It implements group.Environment.
+type logNode struct {
+	process
+	machine  *machine
+	wal      *simulatedWAL
+	store    *logstore.Store
+	counters diskcheck.Counters
+	host     *group.Host
+	// tasks is parallel to host.Workers.
+	tasks            [][]func()
+	isRoundScheduled bool
+	output           group.Output
+	links            []*link
+	// connections holds the incoming connections, and calls the clients' calls on them.
+	connections []*connection
+	calls       []call
+}
+
+// call is a streaming call of a client. serve sends whatever is ready.
+type call struct {
+	connection *connection
+	serve      func()
+}
+
+func (m *machine) openNode() *logNode {
+	n := &logNode{process: process{cluster: m.cluster, endpoint: m.endpoint}, machine: m}
+	n.wal = &simulatedWAL{process: &n.process, volume: m.volume}
+	var err error
+	n.store, err = logstore.Recover(n.wal.replay)
+	harness.CheckNoError(err)
+	harness.CheckNoError(n.counters.Load(n.store.GetMetadata(), m.name))
+	return n
+}
+
+func (n *logNode) start() {
+	n.counters.Attach(n.store)
+	config := n.parameters.host
+	config.Name, config.Seed = n.machine.name, n.Random.Uint64()
+	n.host, n.tasks = group.NewHost(config, environment{n}), make([][]func(), config.WorkerCount)
+	n.host.Start(n.store, n.machine.registered, n.parameters.limits, n.metrics)
+	n.host.Catalog.Apply(n.metadata.snapshot)
+	for _, s := range n.shards {
+		n.scheduleHandler(n.drawLatency(), func() { n.host.Catalog.ObserveManifest(s.log.ShardID, s.manifest) })
+	}
+	n.repeatHandler(group.TickInterval, n.tick)
+	n.repeatHandler(500*time.Millisecond, n.publishSyncCounters)
+	n.repeatHandler(time.Second, n.deleteRemovedReplicas)
+}
+
+func (n *logNode) tick() {
+	if loss := n.machine.loss; loss != nil {
+		loss.tickCount++
+	}
+	n.host.Tick()
+	for _, l := range n.links {
+		l.tick()
+	}
+	n.connections = slices.DeleteFunc(n.connections, func(c *connection) bool { return c.isBroken })
+}
+
+// environment implements group.Environment.
+type environment struct{ node *logNode }
+
+func (e environment) Now() time.Time { return e.node.GetTime() }
+
+func (e environment) AfterFunc(delay time.Duration, f func()) { e.node.scheduleHandler(delay, f) }
+
+func (e environment) Abort(cause error) {
+	panic(fmt.Sprintf("%s aborts: %v", e.node.machine.name, cause))
+}
+
+func (e environment) QueueTask(w *group.Worker, task func()) {
+	e.node.tasks[w.GetIndex()] = append(e.node.tasks[w.GetIndex()], task)
+}
+
+// StartRounds waits for about one sync, so that a round often has several tasks.
+func (e environment) StartRounds() {
+	if n := e.node; !n.isRoundScheduled {
+		n.isRoundScheduled = true
+		n.scheduleHandler(n.DrawDuration(n.parameters.maxSyncDuration/4), n.runRound)
+	}
+}
+
+func (e environment) Connect(p *group.Peer) group.Link {
+	l := &link{node: e.node, peer: p}
+	e.node.links = append(e.node.links, l)
+	return l
+}
+
+func (n *logNode) runRound() {
+	n.isRoundScheduled = false
+	for index, w := range n.host.Workers {
+		if tasks := n.tasks[index]; len(tasks) > 0 {
+			n.tasks[index] = nil
+			w.RunRound(n.GetTime(), tasks, &n.output)
+		}
+	}
+	if n.machine.loss != nil {
+		n.machine.followLoss()
+	}
+	n.output.Flush(n.host)
+	n.serveCalls()
+}
+
+func (n *logNode) serveCalls() {
+	n.calls = slices.DeleteFunc(n.calls, func(c call) bool { return c.connection.isBroken })
+	for _, c := range n.calls {
+		c.serve()
+	}
+}
+
+func (n *logNode) addCall(c *connection, serve func()) {
+	n.calls = append(n.calls, call{c, serve})
+	serve()
+}
+
+func takeWakeup(wakeup wait.Signal) bool {
+	select {
+	case <-wakeup:
+		return true
+	default:
+		return false
+	}
+}
+
+func (n *logNode) receiveMessages(senderName string, counter *peerpb.SyncCounter, messages []group.Message) {
+	sender := n.host.Peers.Get(senderName)
+	n.counters.Record(senderName, counter)
+	for _, message := range messages {
+		if m := message.Raft; n.IsTracing() {
+			n.TraceEvent("%s > %s: group %d: %s", senderName, n.machine.name, message.GroupID.Index, raft.DescribeMessage(m, func([]byte) string { return "" }))
+		}
+		n.RecordBranchIf(message.Raft.GetType() == raftpb.MsgSnap, branchSnapshot)
+		n.RecordBranchIf(message.Raft.GetType() == raftpb.MsgTimeoutNow, branchTransfer)
+		if task, isKnown := n.host.RouteMessage(sender, message); isKnown {
+			task.GetWorker().Post(task.Run)
+		}
+	}
+}
+
+// publishSyncCounters sometimes fails to reach the meta nodes.
+func (n *logNode) publishSyncCounters() {
+	if n.DrawFault(0.3) {
+		return
+	}
+	n.machine.raiseSyncCounter(diskcheck.GetOwnCounter(n.store))
+	for _, l := range n.links {
+		if !l.peer.IsAvailable() {
+			n.getMachine(l.peer.GetName()).raiseSyncCounter(n.counters.Get(l.peer.GetName()))
+		}
+	}
+}
+
+func (n *logNode) deleteRemovedReplicas() {
+	for g := range n.host.Catalog.ListGroups() {
+		nodes := g.GetPlacement().Nodes
+		if slices.Contains(nodes, n.machine.name) {
+			continue
+		}
+		var remotes []*peerpb.ReplicaDescription
+		for _, other := range n.machine.listWitnesses() {
+			if remote := other.machine.describeReplica(g.GetID().Index); remote != nil && slices.Contains(nodes, other.machine.name) {
+				remotes = append(remotes, remote)
+			}
+		}
+		if membership.IsRemovalComplete(g.GetStorage().ReplicaID(), remotes) {
+			n.TraceEvent("%s: delete the replica of group %d", n.machine.name, g.GetID().Index)
+			n.RecordBranch(branchDeletedReplica)
+			n.scheduleHandler(n.drawLatency(), func() { g.GetWorker().Post(g.ReplaceWithTombstone) })
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package logcluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+// machine is a log node across its restarts.
+type machine struct {
+	*cluster
+	name     string
+	endpoint int
+	// node is nil while the machine is down.
+	node *logNode
+	// volume is what the next start finds. detached is the real volume while it is not mounted.
+	volume, detached *volume
+	// losesSyncs makes the next start find an earlier state of the volume.
+	losesSyncs bool
+	// loss is nil unless the node runs on an old disk that has passed the check.
+	loss *unannouncedLoss
+	// startCount invalidates the scheduled start, if there is one.
+	startCount int
+
+	// registered and registeredCounter are in the metadata store.
+	registered        *metapb.LogDisk
+	registeredCounter uint64
+}
+
+func (m *machine) scheduleStart(delay time.Duration) {
+	m.startCount++
+	startCount := m.startCount
+	m.ScheduleEvent(delay, func() {
+		if startCount == m.startCount {
+			m.start()
+		}
+	})
+}
+
+// restart crashes the node, if it runs, and starts it again after downtime.
+func (m *machine) restart(downtime time.Duration) {
+	m.scheduleStart(downtime)
+	n := m.node
+	if n == nil {
+		return
+	}
+	if m.loss != nil {
+		panic(errUndetectable)
+	}
+	m.TraceEvent("%s: crash", m.name)
+	n.isCrashed, m.node = true, nil
+	n.wal.crash()
+	// The kernel closes the connections of a killed process. A power loss leaves them silent.
+	maxDelay := harness.DrawChoice(m.Random, m.parameters.maxLatency, maxBreakDelay)
+	for _, c := range n.connections {
+		c.breakAfter(m.DrawDuration(maxDelay))
+	}
+}
+
+// listWitnesses returns the peers that answer the disk check.
+func (m *machine) listWitnesses() (witnesses []*logNode) {
+	for _, other := range m.machines {
+		if n := other.node; n != nil && n.resumeTime <= m.Now && !m.isCut(m.endpoint, other.endpoint) {
+			witnesses = append(witnesses, n)
+		}
+	}
+	return witnesses
+}
+
+// start follows the order of the real node's openVerifiedStore.
+func (m *machine) start() {
+	if m.losesSyncs {
+		m.losesSyncs = false
+		m.rollBackVolume()
+	}
+	check := &diskcheck.Check{Registered: m.registered, SyncCounter: m.registeredCounter, PlacedIDs: []uint64{collectionID}}
+	n := m.openNode()
+	if err := m.checkDisk(check, n.store.GetIdentity()); err != nil {
+		m.TraceEvent("%s: quarantine: %v", m.name, err)
+		check.RejectStore(n.store.GetIdentity())
+		m.volume = m.createVolume()
+		n = m.openNode()
+	}
+	if disk := check.DescribeDisk(n.store); disk != m.registered {
+		m.RecordBranchIf(disk.Generation <= disk.HighestEarlierGeneration, branchReinstatedDisk)
+		m.registered, m.registeredCounter = disk, n.store.GetIdentity().SyncCounter
+	}
+	m.TraceEvent("%s: start on store %d, generation %d", m.name, m.volume.storeID, m.registered.Generation)
+	m.volume.clusterID, m.node = clusterID, n
+	n.start()
+}
+
+func (m *machine) checkDisk(check *diskcheck.Check, identity logstore.Identity) error {
+	if needsWitnesses, err := check.CompareRegistration(identity); !needsWitnesses {
+		m.RecordBranchIf(err != nil, branchOldByMetadata)
+		return err
+	}
+	for _, witness := range m.listWitnesses() {
+		if err := check.CompareWitness(identity, witness.machine.name, witness.counters.Get(m.name)); err != nil {
+			m.RecordBranchIf(identity.StoreID == m.registered.StoreId, branchOldByWitness)
+			m.RecordBranchIf(identity.StoreID != m.registered.StoreId, branchRefusedReinstatement)
+			return err
+		}
+	}
+	return nil
+}
+
+// getGroup returns nil unless the machine runs a replica of the group.
+func (m *machine) getGroup(groupIndex uint32) *group.Group {
+	if m.node == nil {
+		return nil
+	}
+	return m.node.host.Catalog.GetCollection(collectionID).GetGroup(groupIndex)
+}
+
+// describeReplica returns nil unless the machine runs a replica of the group.
+func (m *machine) describeReplica(groupIndex uint32) *peerpb.ReplicaDescription {
+	if g := m.getGroup(groupIndex); g != nil {
+		return group.DescribeReplica(g)
+	}
+	return nil
+}
+
+// drawLeader stands for a client's table of announcements. It returns any machine that believes that it leads
+// the group, or nil.
+func (c *cluster) drawLeader(groupIndex uint32) *machine {
+	var leaders []*machine
+	for _, m := range c.machines {
+		isOfGroup := func(leadership *logpb.Leadership) bool { return leadership.Group == groupIndex }
+		if m.node != nil && slices.ContainsFunc(group.ListLeaderships(&m.node.host.Catalog), isOfGroup) {
+			leaders = append(leaders, m)
+		}
+	}
+	if len(leaders) == 0 {
+		return nil
+	}
+	c.RecordBranchIf(len(leaders) > 1, branchTwoLeaders)
+	return harness.DrawChoice(c.Random, leaders...)
+}

@@ -1,0 +1,210 @@
+package logcluster
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/diskcheck"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+const (
+	maxEndpointCount = 16
+	// maxBreakDelay is the time in which the ends of a connection notice that it carries nothing.
+	maxBreakDelay = 600 * time.Millisecond
+)
+
+// process is one incarnation of a node or a client. It can be paused, and it can crash.
+type process struct {
+	*cluster
+	endpoint   int
+	isCrashed  bool
+	resumeTime time.Duration
+}
+
+func (c *cluster) addEndpoint() int {
+	c.endpointCount++
+	return c.endpointCount - 1
+}
+
+// scheduleHandler runs handle after delay and after any pause, unless the process has crashed.
+func (p *process) scheduleHandler(delay time.Duration, handle func()) {
+	p.ScheduleEvent(delay, func() {
+		switch {
+		case p.isCrashed:
+		case p.Now < p.resumeTime:
+			p.scheduleHandler(p.resumeTime-p.Now, handle)
+		default:
+			handle()
+		}
+	})
+}
+
+// repeatHandler runs handle once per interval until the process crashes.
+func (p *process) repeatHandler(interval time.Duration, handle func()) {
+	var repeat func()
+	repeat = func() {
+		handle()
+		p.scheduleHandler(interval, repeat)
+	}
+	p.scheduleHandler(p.DrawDuration(interval), repeat)
+}
+
+func (c *cluster) isCut(client, server int) bool { return c.Now < c.cutUntil[client][server] }
+
+func (c *cluster) drawLatency() time.Duration {
+	if c.DrawFault(c.parameters.slowMessageRate) {
+		return c.DrawDuration(maxFaultDuration)
+	}
+	return c.DrawDuration(c.parameters.maxLatency)
+}
+
+// connection delivers messages in order, in each direction, until one is lost. Messages that were sent before
+// still arrive, even after the client has opened another connection.
+type connection struct {
+	client *process
+	// server is nil if its machine was down.
+	server *logNode
+	// requestTime and responseTime are when the last message in each direction arrives.
+	requestTime, responseTime time.Duration
+	// isClosed means that the client handles nothing more, and isBroken that nothing more is sent.
+	isClosed, isBroken bool
+	// onBreak runs on the client, unless that has closed the connection.
+	onBreak func()
+}
+
+func (p *process) connect(m *machine, onBreak func()) *connection {
+	c := &connection{client: p, server: m.node, onBreak: onBreak}
+	if m.node == nil {
+		c.breakAfter(p.DrawDuration(maxBreakDelay))
+	} else {
+		m.node.connections = append(m.node.connections, c)
+	}
+	return c
+}
+
+func (c *connection) breakAfter(delay time.Duration) {
+	if c.isBroken {
+		return
+	}
+	c.isBroken = true
+	c.client.scheduleHandler(delay, func() {
+		if !c.isClosed {
+			c.close()
+			c.onBreak()
+		}
+	})
+}
+
+func (c *connection) close() { c.isClosed, c.isBroken = true, true }
+
+// transmit reports whether a message is delivered, and then advances arrivalTime.
+func (c *connection) transmit(arrivalTime *time.Duration) bool {
+	p := c.client
+	if !c.isBroken && (p.isCrashed || p.isCut(p.endpoint, c.server.endpoint) || p.DrawFault(p.parameters.lossRate)) {
+		c.breakAfter(p.DrawDuration(maxBreakDelay))
+	}
+	if !c.isBroken {
+		*arrivalTime = max(*arrivalTime, p.Now+p.drawLatency())
+	}
+	return !c.isBroken
+}
+
+// sendRequest runs handle on the server.
+func (c *connection) sendRequest(handle func(*logNode)) {
+	if c.transmit(&c.requestTime) {
+		c.server.scheduleHandler(c.requestTime-c.client.Now, func() { handle(c.server) })
+	}
+}
+
+// sendResponse runs handle on the client.
+func (c *connection) sendResponse(handle func()) {
+	if c.transmit(&c.responseTime) {
+		c.client.scheduleHandler(c.responseTime-c.client.Now, func() {
+			if !c.isClosed {
+				handle()
+			}
+		})
+	}
+}
+
+// link implements group.Link as package peer does, with one connection for messages and one for probes.
+type link struct {
+	node *logNode
+	peer *group.Peer
+	// replication and probes are nil until their next use.
+	replication, probes *connection
+	// outstanding holds the queries of each unanswered probe, in order.
+	outstanding     [][]*group.TermQuery
+	silentTickCount int
+}
+
+// probeTimeoutTicks is the default failure timeout.
+const probeTimeoutTicks = 5
+
+var errProbeFailed = errors.New("the probe stream has broken or timed out")
+
+func (l *link) SendMessages(messages []group.Message) {
+	n := l.node
+	if l.replication == nil {
+		l.replication = n.connect(n.getMachine(l.peer.GetName()), l.ResetReplication)
+	}
+	messages = slices.Clone(messages)
+	counter, v := diskcheck.GetOwnCounter(n.store), n.wal.volume
+	v.announcedCounter = max(v.announcedCounter, counter.Value)
+	for _, message := range messages {
+		// The recipient's Raft may keep and extend the slice.
+		message.Raft.Entries = slices.Clone(message.Raft.Entries)
+		v.hasLed = v.hasLed || len(message.Raft.Entries) > 0
+	}
+	l.replication.sendRequest(func(recipient *logNode) { recipient.receiveMessages(n.machine.name, counter, messages) })
+}
+
+func (l *link) ResetReplication() {
+	if l.replication != nil {
+		l.replication.close()
+		l.replication = nil
+	}
+}
+
+func (l *link) SendQuery(query *group.TermQuery) { l.sendProbe([]*group.TermQuery{query}) }
+
+func (l *link) tick() {
+	if l.silentTickCount++; l.silentTickCount > probeTimeoutTicks {
+		l.failProbes()
+	}
+	l.sendProbe(nil)
+}
+
+func (l *link) sendProbe(queries []*group.TermQuery) {
+	n, isFirst := l.node, l.probes == nil
+	if isFirst {
+		l.probes = n.connect(n.getMachine(l.peer.GetName()), l.failProbes)
+	}
+	l.outstanding = append(l.outstanding, queries)
+	probes, request := l.probes, group.BuildProbe(n.machine.name, queries)
+	probes.sendRequest(func(server *logNode) {
+		response, err := server.host.AnswerProbe(request, isFirst)
+		harness.CheckNoError(err)
+		probes.sendResponse(func() {
+			group.CompleteQueries(queries, response.Terms)
+			l.outstanding, l.silentTickCount = slices.Delete(l.outstanding, 0, 1), 0
+			l.peer.HandleProbeResponse(response)
+			n.serveCalls()
+		})
+	})
+}
+
+func (l *link) failProbes() {
+	if l.probes != nil {
+		l.probes.close()
+	}
+	for _, queries := range l.outstanding {
+		group.CompleteQueries(queries, nil)
+	}
+	l.probes, l.outstanding, l.silentTickCount = nil, nil, 0
+	l.peer.HandleProbeFailure(errProbeFailed)
+	l.node.serveCalls()
+}

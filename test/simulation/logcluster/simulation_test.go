@@ -1,0 +1,31 @@
+// A run is single-threaded, so the race detector would only slow it down.
+//go:build !race
+
+package logcluster
+
+import (
+	"flag"
+	"runtime/debug"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
+)
+
+var (
+	firstSeed     = flag.Uint64("seed", 1, "first seed of TestSimulation, and the seed of TestReplay")
+	scheduleCount = flag.Int("schedules", 2000, "number of seeds that TestSimulation runs")
+)
+
+func TestSimulation(t *testing.T) {
+	// The live heap is a few megabytes, so the default would collect continuously.
+	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	var total Result
+	require.NoError(t, harness.RunSeeds(*firstSeed, *scheduleCount, Run, total.Add), "to see the trace: go test ./test/simulation/logcluster -v -run TestReplay -seed SEED")
+	t.Logf("%d seeds from %d: %d faults, %d acknowledgements, %d confirmed heads; convergence took at most %s",
+		*scheduleCount, *firstSeed, total.FaultCount, total.AcknowledgedCount, total.HeadCount, total.MaxConvergenceTime)
+	total.BranchCounts.CheckAllReached(t)
+}
+
+func TestReplay(t *testing.T) { harness.CheckReplay(t, *firstSeed, Run) }
