@@ -75,7 +75,7 @@ func TestIndexed16BitCollectionsSurviveRestartAndRestore(t *testing.T) {
 			c.cluster.RestartNodes("query")
 			harness.WaitUntil(t, "the index answers searches", func() bool { return !c.isSearchExact() })
 			checkRows(c.Name)
-			require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, c.generator.FillQuery), minRecall)
+			require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 1000, c.generator.FillQuery), minRecall)
 		})
 	}
 }
