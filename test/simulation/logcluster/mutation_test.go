@@ -25,7 +25,7 @@ var mutations = []harness.Mutation{
 	harness.Mutate("head confirmed by any term", groupDirectory+"heads.go", "q.terms[index] == read.term", "q.terms[index] >= read.term"),
 	harness.Mutate("head published only when applied", groupDirectory+"proposals.go", "if proposed.index > g.commitIndex {", "if proposed.index > g.state.appliedIndex+1 || proposed.index > g.commitIndex {"),
 	harness.Mutate("head version unchanged by a commit", groupDirectory+"proposals.go", "g.collection.headVersion.Add(1)", ""),
-	harness.Mutate("retry answered before its write commits", groupDirectory+"proposals.go", "if position <= s.head {", "if true {"),
+	harness.Mutate("retry answered before its write commits", groupDirectory+"proposals.go", "isApplied := sender.position <= s.head", "isApplied := true"),
 	harness.Mutate("proposed write reported as not written", groupDirectory+"proposals.go", "writeFailure = failureUnknownOutcome", ""),
 	harness.Mutate("snapshot omits the retry table", groupDirectory+"snapshot.go", "s.retries.Encode(maxPosition)", "s.retries.Encode(maxPosition & 0)"),
 	harness.Mutate("late attempt taken as new", "lognode/retrytable/producers.go", "if header.Sequence < state.lowestPending {", "if false {"),
