@@ -1,0 +1,48 @@
+# One rule for overload
+
+## Problem
+
+The gateway's shedder had 24 constants in four detectors and a controller. Each was added for one observed failure
+([admission-control.md](admission-control.md), [overload-latency.md](overload-latency.md), [separate-machine-faults.md](separate-machine-faults.md)), and its 50 ms target had
+once held nine machines at two thirds of their capacity. The clients limited only resends, to a fixed 16 MiB.
+
+## The rule
+
+| Option | Result |
+|---|---|
+| Refuse while the oldest insert in flight is too old | Rejected on paper: one unavailable shard refuses the whole collection, and a failover of 1 s looks like overload |
+| CoDel on the latency of completed inserts | Rejected on paper: at three times the capacity, the queue is 1.8 s long when a completion first shows 600 ms |
+| Refuse when queued bytes / capacity exceed a delay | Chosen |
+
+The delay comes from the old tests. By calculation, their failovers and slowdowns leave backlogs of 230 to 530 ms of work and must cause no refusal, while a surge must stay below
+700 ms. One threshold of 600 ms separates them, so no detector has to tell them apart. Counting only the bytes admitted after the completing inserts excludes
+an unavailable shard in the same way.
+
+Two first versions failed:
+
+- With windows of 100 ms, a surge with bursty completions was limited after 450 ms instead of 400. Both 50 and 75 ms pass.
+- Without a probe, a base latency that rose gradually to 1 s caused refusals for good: 35,190 of 80,000 requests, 40 s later. We had expected the limit to fall until the
+  queue was short, but inserts passed in clumps at the full rate, which kept it up. A queue that stays full is now drained after 20 times its latency limit.
+
+## Result
+
+The limit has 8 constants. In the simulations of `queue_limit_test.go`:
+
+| Scenario | Shedder | Queue delay limit |
+|---|---|---|
+| Goodput at three times the capacity, base latency 5 ms to 2 s | Above 90% | 96 to 99% |
+| Goodput of a log that commits in batches | Above 70% | 93% |
+| Latency of accepted inserts under steady overload | **Below 100 ms** | **Below 620 ms** |
+| The same with the capacity varying by a third, base latency 5 ms | Below 1,515 ms | 1,054 ms |
+| Refusals in a failover, a partial outage or with an unavailable shard | 0 | 0 |
+
+The shedder's column holds the bounds of its tests. The third row is the price, and the only bound that changed: it was twice the shedder's target, and is now the new target plus 20 ms.
+
+## The clients' window
+
+A refusal halves the bytes in flight. Growth by acknowledgements alone would stop while the window is full of inserts for an unavailable shard, and growth by time alone would
+take seconds to refill an empty queue, so the window has both. A refused attempt keeps its share during its retry delay; otherwise a closed gateway would be sent the whole backlog
+at the speed of the network. An insert without retries cannot wait, so a full window refuses it unsent. The refusal latency of `veclog bench overload` includes those refusals.
+
+One run each, as a check of function only: the nodes had two CPUs of a shared, loaded machine, and 150,000 rows/s were offered for 8 s. Goodput was 78,000 rows/s without retries
+and 83,000 with them, with no election and no violation.
