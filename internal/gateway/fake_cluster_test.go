@@ -212,6 +212,9 @@ func (c *fakeCluster) readSelection(nodeName string, selection *querypb.Selectio
 	if selection.IsTentative && len(coverage.Shards) < len(selection.Shards) {
 		return &querypb.Coverage{}, nil
 	}
+	if len(coverage.Shards) == 0 && len(selection.Shards) > 0 {
+		coverage.OmissionCause = "injected omission"
+	}
 	maps.DeleteFunc(rows, func(_ string, row record.Row) bool { return row.Deleted })
 	return coverage, rows
 }

@@ -92,16 +92,19 @@ func TestReadsMoveToOtherReplicas(t *testing.T) {
 }
 
 func TestReadFailsInsteadOfOmittingShard(t *testing.T) {
-	gateway := startGateway(t, defaultMaxInFlightBytes)
-	gateway.setFaults(fakeFaults{isStale: func(_ string, shardIndex uint32) bool { return shardIndex == 0 }})
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	_, err := gateway.service.serveCall(ctx, "Count", &veclogv1.CountRequest{Collection: "items"})
-	detail := requireErrorDetail(t, err, codes.DeadlineExceeded)
-	require.True(t, detail.Retryable)
-	require.Contains(t, detail.Message, "shard 0")
-	gateway.postJSON("/items/get", `{"keys":["a"]}`, http.StatusOK)
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		fixture.setFaults(fakeFaults{isStale: func(_ string, shardIndex uint32) bool { return shardIndex == 0 }})
+		_, err := fixture.service.serveCall(t.Context(), "Count", &veclogv1.CountRequest{Collection: "items"})
+		detail := requireErrorDetail(t, err, codes.DeadlineExceeded)
+		require.True(t, detail.Retryable)
+		require.Regexp(t, "shard 0: .*injected omission", detail.Message)
+		_, err = fixture.service.serveCall(t.Context(), "Get", &veclogv1.GetRequest{Collection: "items", Keys: []string{"a"}})
+		require.NoError(t, err)
+	})
+}
 
+func TestReadIsRefusedIfAllReplicasRefuse(t *testing.T) {
+	gateway := startGateway(t, defaultMaxInFlightBytes)
 	gateway.setFaults(failNodes(status.Error(codes.ResourceExhausted, "queue limit"), "query-0", "query-1"))
 	require.Contains(t, gateway.postJSON("/items/count", "", http.StatusTooManyRequests)["message"], "queue limit")
 }

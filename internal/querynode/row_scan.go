@@ -71,7 +71,7 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 	if scan.filter, err = compileRowFilter(request.Filter); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "filter: %v", err)
 	}
-	response := &querypb.ScanResponse{Coverage: newCoverage(len(shards))}
+	response := &querypb.ScanResponse{Coverage: n.startCoverage(request.Selection, shards)}
 	slices.SortFunc(shards, func(left, right *servedShard) int { return cmp.Compare(left.id.Index, right.id.Index) })
 	for index, served := range shards {
 		page := &querypb.ShardPage{Next: &querypb.ScanCursor{Shard: served.id.Index}}

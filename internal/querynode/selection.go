@@ -2,6 +2,8 @@ package querynode
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
 // selectShards returns those selected shards whose every later view qualifies, in the order of the
@@ -56,6 +59,35 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 		shards = append(shards, loader.shard)
 	}
 	return collection, shards, nil
+}
+
+// startCoverage returns an empty coverage for shards, which selectShards has returned for selection.
+func (n *queryNode) startCoverage(selection *querypb.Selection, shards []*servedShard) *querypb.Coverage {
+	coverage := newCoverage(len(shards))
+	if len(shards) == 0 && len(selection.GetShards()) > 0 && !selection.IsTentative {
+		coverage.OmissionCause = fmt.Sprintf("shard %d %s", selection.Shards[0], n.describeOmission(selection))
+	}
+	return coverage
+}
+
+// describeOmission returns why the first shard of selection does not qualify.
+func (n *queryNode) describeOmission(selection *querypb.Selection) string {
+	collection := n.getAssignment()[selection.CollectionId]
+	if collection == nil || collection.getLoader(selection.Shards[0]) == nil {
+		return "is not assigned to the node"
+	}
+	served := collection.getLoader(selection.Shards[0]).shard
+	applied, freshTime, loadError := served.applied.Load(), served.getFreshTime(), served.loadError.Load()
+	switch {
+	case freshTime == replica.NeverFresh && loadError != nil:
+		return strings.ToValidUTF8(fmt.Sprintf("cannot be loaded: %v", *loadError), "?")
+	case freshTime == replica.NeverFresh:
+		return fmt.Sprintf("is loading or catching up, at position %d", applied)
+	case applied < selection.MinimumPositions[0]:
+		return fmt.Sprintf("has applied position %d, expected at least %d", applied, selection.MinimumPositions[0])
+	default:
+		return fmt.Sprintf("was last known to be current %s ago, expected at most %s", (n.readClock() - freshTime).Round(time.Millisecond), maxStaleness)
+	}
 }
 
 func newCoverage(capacity int) *querypb.Coverage {

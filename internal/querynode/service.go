@@ -57,7 +57,7 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 		return nil, err
 	}
 	if len(shards) == 0 {
-		return &querypb.SearchResponse{Coverage: newCoverage(0)}, nil
+		return &querypb.SearchResponse{Coverage: n.startCoverage(request.Selection, shards)}, nil
 	}
 	query, err := parseQuery(shards[0].space, request)
 	if err != nil {
@@ -82,7 +82,7 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	if err != nil {
 		return nil, err
 	}
-	response := &querypb.GetResponse{Coverage: newCoverage(len(shards))}
+	response := &querypb.GetResponse{Coverage: n.startCoverage(request.Selection, shards)}
 	if len(shards) == 0 {
 		return response, nil
 	}
@@ -151,7 +151,7 @@ func (n *queryNode) Count(ctx context.Context, request *querypb.CountRequest) (*
 	if request.Filter != "" && len(shards) > 0 {
 		return n.countMatches(ctx, shards, request.Filter)
 	}
-	response := &querypb.CountResponse{Coverage: newCoverage(len(shards))}
+	response := &querypb.CountResponse{Coverage: n.startCoverage(request.Selection, shards)}
 	for _, served := range shards {
 		if view, _, isReadable := served.acquireView(nil); isReadable {
 			addCoverage(response.Coverage, served, view.Applied())

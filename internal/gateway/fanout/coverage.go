@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -183,8 +184,11 @@ func (t *coverageTracker) acceptCoverage(call *replicaCall, coverage *querypb.Co
 	if len(shards) != len(positions) {
 		return nil, fmt.Errorf("response has %d shards and %d applied positions", len(shards), len(positions))
 	}
+	if cause := coverage.GetOmissionCause(); cause != "" {
+		return nil, errors.New(cause)
+	}
 	if len(shards) == 0 {
-		return nil, errNotFresh
+		return nil, errShardOmitted
 	}
 	for index, shardIndex := range shards {
 		// A complete response lists the shards in the order of the call.

@@ -30,8 +30,8 @@ const (
 )
 
 var (
-	errNoReplica = errors.New("no query node is assigned")
-	errNotFresh  = errors.New("the shard is not loaded, not fresh or behind the required position")
+	errNoReplica    = errors.New("no query node is assigned")
+	errShardOmitted = errors.New("the response omits a shard")
 )
 
 type queryResponse interface {
@@ -241,11 +241,11 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 		}
 	}
 	f.updateLatency(call, err)
-	if call.isTentative && errors.Is(err, errNotFresh) {
+	if call.isTentative && errors.Is(err, errShardOmitted) {
 		f.reader.Metrics.ReadRedirects.Inc()
 	} else if len(f.tracker.listUncovered(call.shards)) > 0 && ctx.Err() == nil {
 		f.reader.Metrics.ReadRetries.Inc()
-		f.lastFailure = fmt.Errorf("query node %q: %w", call.nodeName, cmp.Or(err, errNotFresh))
+		f.lastFailure = fmt.Errorf("query node %q: %w", call.nodeName, cmp.Or(err, errShardOmitted))
 		f.startTokenValidation(ctx)
 	}
 	return nil
@@ -259,7 +259,7 @@ func (f *fanOut[Response]) updateLatency(call *replicaCall, err error) {
 	switch load := f.reader.loads.getLoad(call.nodeName); {
 	case err == nil:
 		load.recordLatency(time.Since(call.startTime))
-	case call.isTentative && errors.Is(err, errNotFresh):
+	case call.isTentative && errors.Is(err, errShardOmitted):
 		load.multiplyLatency(redirectFactor)
 	default:
 		load.multiplyLatency(failureFactor)

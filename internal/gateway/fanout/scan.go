@@ -41,7 +41,9 @@ type Page struct {
 }
 
 // getMaxEncodedSize allows for a widened vector, and for a list of one-byte values, each of which takes 11 bytes in a Struct.
-func getMaxEncodedSize(row *querypb.Row) int { return 64 + row.SizeVT() + len(row.PackedVector) + 11*len(row.Attributes) }
+func getMaxEncodedSize(row *querypb.Row) int {
+	return 64 + row.SizeVT() + len(row.PackedVector) + 11*len(row.Attributes)
+}
 
 // ReadPage returns the rows after start. Each round reads a window of shards, and keeps the rows up to the first shard
 // that is incomplete. The window grows for as long as its shards complete.

@@ -116,8 +116,10 @@ type Coverage struct {
 	// applied_positions[i] is the applied position of the view of shards[i].
 	Shards           []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	AppliedPositions []uint64 `protobuf:"varint,2,rep,packed,name=applied_positions,json=appliedPositions,proto3" json:"applied_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If shards is empty and the selection is not tentative, why its first shard does not qualify.
+	OmissionCause string `protobuf:"bytes,3,opt,name=omission_cause,json=omissionCause,proto3" json:"omission_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Coverage) Reset() {
@@ -162,6 +164,13 @@ func (x *Coverage) GetAppliedPositions() []uint64 {
 		return x.AppliedPositions
 	}
 	return nil
+}
+
+func (x *Coverage) GetOmissionCause() string {
+	if x != nil {
+		return x.OmissionCause
+	}
+	return ""
 }
 
 type SearchRequest struct {
@@ -1692,10 +1701,11 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x11minimum_positions\x18\x03 \x03(\x04R\x10minimumPositions\x12&\n" +
 	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\x124\n" +
 	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\x12!\n" +
-	"\fis_tentative\x18\x06 \x01(\bR\visTentative\"O\n" +
+	"\fis_tentative\x18\x06 \x01(\bR\visTentative\"v\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
-	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\"\xff\x01\n" +
+	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\x12%\n" +
+	"\x0eomission_cause\x18\x03 \x01(\tR\romissionCause\"\xff\x01\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
