@@ -46,6 +46,15 @@ func TestBenchInjectsFaultsAndFindsNoViolation(t *testing.T) {
 	}
 }
 
+func TestUpdatesBenchCountsUpdatedRows(t *testing.T) {
+	t.Parallel()
+	harness.ReserveCores(t)
+	report, _, err := runBench(t, "updates --duration 1s --preload-rows 1000 --updates-per-s 400"+lightBenchLoad)
+	require.NoError(t, err)
+	require.Positive(t, report.UpdatedRowCount)
+	require.EqualValues(t, 202, report.Update.Count)
+}
+
 func TestProductionBenchMeasuresEachPhaseOnOnePreload(t *testing.T) {
 	t.Parallel()
 	harness.ReserveCores(t)

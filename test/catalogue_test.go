@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -349,4 +350,29 @@ func TestCatalogueCommands(t *testing.T) {
 	}
 	_, err := cluster.RunCommand("delete", "test", "--filter", "")
 	require.Error(t, err)
+}
+
+func TestCatalogueLoadUnderFaults(t *testing.T) {
+	t.Parallel()
+	config := buildIndexConfig(2)
+	config.LogNodeCount, config.GatewayCount = 3, 2
+	cluster := harness.StartCluster(t, config)
+	collection := cluster.CreateIndexedCollection(client.Collection{})
+	collection.InsertKeys(0, trainingRowCount+1000)
+	collection.WaitUntilIndexReady()
+	catalogue := cluster.CreateCollection(client.Collection{Name: "catalogue", Dimension: load.CatalogueDimension, ShardCount: 3})
+	background := collection.StartLoad(load.Config{KeyCount: 100, DeleteFraction: 0.2, CatalogueCollection: catalogue.Name})
+	waitForProgress := func() {
+		start := background.GetStatistics()
+		harness.WaitUntil(t, "catalogue requests succeed", func() bool {
+			current := background.GetStatistics()
+			return current.UpdateCount >= start.UpdateCount+20 && current.ScanCount >= start.ScanCount+2 && current.CatalogueStepCount >= start.CatalogueStepCount+40
+		})
+	}
+	for _, node := range []string{"log-0", "query-0", "gateway-0", "log-1", "log-2"} {
+		waitForProgress()
+		cluster.RestartNodes(node)
+	}
+	waitForProgress()
+	background.StopAndVerify()
 }

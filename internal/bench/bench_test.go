@@ -51,7 +51,7 @@ func TestKeyChooserMixAndBound(t *testing.T) {
 	for range 990 {
 		keys = append(keys, chooser.chooseInsertKeys(random, 100)...)
 	}
-	keys = append(keys, chooser.chooseDeleteKeys(random, 1000)...)
+	keys = append(keys, chooser.chooseUniformKeys(random, 1000)...)
 	require.InDelta(t, 89_000, chooser.sequentialCount.Load(), 500)
 	require.Equal(t, chooser.probeKeyCount, slices.Min(keys))
 	require.Equal(t, chooser.probeKeyCount+4999, slices.Max(keys))

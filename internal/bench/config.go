@@ -27,6 +27,7 @@ type Config struct {
 
 	Duration                                                      time.Duration
 	RowRate, SearchRate, ProbeRate                                float64
+	UpdateRate                                                    float64
 	FilteredOutFraction                                           float64
 	TargetedSearchFraction, FilteredSearchFraction, DriftFraction float64
 	TargetRecall                                                  float64
@@ -104,6 +105,7 @@ func (c *Config) registerCommonFlags(flags *pflag.FlagSet) {
 func (c *Config) registerTrialFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "total duration of the load")
 	flags.Float64Var(&c.RowRate, "rows-per-s", c.RowRate, "rows written per second")
+	flags.Float64Var(&c.UpdateRate, "updates-per-s", c.UpdateRate, "rows per second whose attributes are updated, with uniformly chosen keys")
 	flags.Float64Var(&c.SearchRate, "searches-per-s", c.SearchRate, "searches per second, besides the probes")
 	flags.Float64Var(&c.ProbeRate, "probes-per-s", c.ProbeRate, "findability probes per second")
 	flags.IntVar(&c.TopK, "top-k", c.TopK, "hits per search")
@@ -172,6 +174,7 @@ func (c *Config) validate() error {
 		checkRange("shard-count", c.ShardCount, 1, 4096),
 		checkRange("duration", c.Duration, 100*time.Millisecond, 1000*time.Hour),
 		checkRange("rows-per-s", c.RowRate, 0, maxRate),
+		checkRange("updates-per-s", c.UpdateRate, 0, maxRate),
 		checkRange("searches-per-s", c.SearchRate, 0, maxRate),
 		checkRange("probes-per-s", c.ProbeRate, 0, 10_000),
 		checkRange("batch-size", c.BatchSize, 1, 10_000),

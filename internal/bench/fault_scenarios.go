@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
@@ -67,8 +68,19 @@ func (r *faultRunner) findBusiestNode(ctx context.Context, role string) (devclus
 // runChaos runs one seeded sequence of faults per role. Faults of different roles overlap, and those of one role
 // do not, so that every quorum survives.
 func runChaos(ctx context.Context, r *faultRunner) error {
-	background := r.session.Start(ctx, load.Config{Seed: r.config.Seed, FirstKey: r.keys.probeKeyCount, DeleteFraction: 0.1, Interval: 20 * time.Millisecond})
-	defer background.Stop()
+	catalogue, err := r.client.CreateCollection(ctx, client.Collection{
+		Name: "catalogue", Dimension: load.CatalogueDimension, Metric: client.L2, ShardCount: 6, SealInterval: r.config.SealInterval,
+	})
+	if err != nil {
+		return fmt.Errorf("create the collection for conditional writes: %w", err)
+	}
+	background := r.session.Start(ctx, load.Config{
+		Seed: r.config.Seed, FirstKey: r.keys.probeKeyCount, DeleteFraction: 0.1, Interval: 20 * time.Millisecond, CatalogueCollection: catalogue.Name,
+	})
+	defer func() {
+		counts := background.Stop()
+		fmt.Fprintf(r.progress, "checked %d updates, %d scans and %d catalogue requests\n", counts.UpdateCount, counts.ScanCount, counts.CatalogueStepCount)
+	}()
 	group, ctx := errgroup.WithContext(ctx)
 	if r.config.HasIndex {
 		group.Go(func() error {

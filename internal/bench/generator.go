@@ -36,6 +36,9 @@ type Counts struct {
 	// UnsentRowCount counts the rows that were still queued in the generator at the end.
 	UnsentRowCount   int `json:"unsent_row_count"`
 	FailedWriteCount int `json:"failed_write_count"`
+	// UpdatedRowCount excludes skipped rows. FailedUpdateCount includes the requests that were never sent.
+	UpdatedRowCount   int `json:"updated_row_count"`
+	FailedUpdateCount int `json:"failed_update_count"`
 
 	CompletedSearchCount int `json:"completed_search_count"`
 	// FailedSearchCount includes the searches that were never sent.
@@ -51,6 +54,8 @@ func (c *Counts) add(other Counts) {
 	c.UnknownRowCount += other.UnknownRowCount
 	c.UnsentRowCount += other.UnsentRowCount
 	c.FailedWriteCount += other.FailedWriteCount
+	c.UpdatedRowCount += other.UpdatedRowCount
+	c.FailedUpdateCount += other.FailedUpdateCount
 	c.CompletedSearchCount += other.CompletedSearchCount
 	c.FailedSearchCount += other.FailedSearchCount
 	c.ApproximateSearchCount += other.ApproximateSearchCount
@@ -66,7 +71,7 @@ type generator struct {
 	keys         *keyChooser
 	writeOptions []client.WriteOption
 
-	ack, findable, search, refusal *latencyRecorder
+	ack, findable, search, refusal, update *latencyRecorder
 
 	tallies    striped[tally]
 	firstError atomic.Pointer[error]
@@ -84,7 +89,7 @@ type tally struct {
 func newGenerator(config Config, session *load.Session, keys *keyChooser) *generator {
 	g := &generator{
 		config: config, session: session, keys: keys,
-		ack: newLatencyRecorder(), findable: newLatencyRecorder(), search: newLatencyRecorder(), refusal: newLatencyRecorder(),
+		ack: newLatencyRecorder(), findable: newLatencyRecorder(), search: newLatencyRecorder(), refusal: newLatencyRecorder(), update: newLatencyRecorder(),
 	}
 	g.writeOptions = []client.WriteOption{client.WithFailureObserver(g.observeFailedAttempt)}
 	if !config.RetryWrites {
@@ -102,6 +107,8 @@ func (g *generator) run(ctx context.Context, start time.Time) {
 		g.newWriteStream(config.RowRate*(1-config.SingleRowFraction), config.BatchSize),
 		{rate: config.SearchRate, maxPending: maxSearches, send: g.sendSearch, skip: g.recordFailedSearch},
 		{rate: config.ProbeRate, maxPending: maxSearches, send: g.sendProbe, skip: g.recordMiss},
+		g.newUpdateStream(config.UpdateRate*config.SingleRowFraction, 1),
+		g.newUpdateStream(config.UpdateRate*(1-config.SingleRowFraction), config.BatchSize),
 	} {
 		s.seed = config.Seed<<2 + uint64(index)
 		group.Go(func() { s.run(ctx, start, config.Duration, start.Add(config.Duration+sendGracePeriod)) })
@@ -126,7 +133,7 @@ func (g *generator) newWriteStream(rowRate float64, rowCount int) stream {
 func (g *generator) sendWrite(ctx context.Context, scheduledAt time.Time, random *rand.Rand, rowCount int) {
 	send, chooseKeys := g.session.Insert, g.keys.chooseInsertKeys
 	if random.Float64() < g.config.DeleteFraction {
-		send, chooseKeys = g.session.Delete, g.keys.chooseDeleteKeys
+		send, chooseKeys = g.session.Delete, g.keys.chooseUniformKeys
 	}
 	result, err := send(ctx, chooseKeys(random, rowCount), g.writeOptions...)
 	now := time.Now()
@@ -147,6 +154,24 @@ func (g *generator) sendWrite(ctx context.Context, scheduledAt time.Time, random
 		}
 		counts.lastWriteAt = now
 	})
+}
+
+func (g *generator) newUpdateStream(rowRate float64, rowCount int) stream {
+	recordFailure := func(scheduledAt time.Time) {
+		g.recordFailure(g.update, scheduledAt)
+		g.updateCounts(nil, func(counts *tally) { counts.FailedUpdateCount++ })
+	}
+	send := func(ctx context.Context, scheduledAt time.Time, random *rand.Rand) {
+		skippedCount, err := g.session.Update(ctx, g.keys.chooseUniformKeys(random, rowCount), random.IntN(1000))
+		if err != nil {
+			g.recordError(err)
+			recordFailure(scheduledAt)
+			return
+		}
+		g.update.recordLatency(time.Since(scheduledAt))
+		g.updateCounts(nil, func(counts *tally) { counts.UpdatedRowCount += rowCount - skippedCount })
+	}
+	return stream{rate: rowRate / float64(rowCount), maxPending: g.config.MaxPendingRequests, send: send, skip: recordFailure}
 }
 
 func (g *generator) observeFailedAttempt(failure *client.Error) {

@@ -55,7 +55,7 @@ func (k *keyChooser) chooseInsertKeys(random *rand.Rand, rowCount int) []uint64 
 	return k.appendSequentialKeys(keys, uint64(rowCount-len(keys)))
 }
 
-func (k *keyChooser) chooseDeleteKeys(random *rand.Rand, rowCount int) []uint64 {
+func (k *keyChooser) chooseUniformKeys(random *rand.Rand, rowCount int) []uint64 {
 	keys, usedKeyCount := make([]uint64, rowCount), k.getUsedKeyCount()
 	for index := range keys {
 		keys[index] = k.probeKeyCount + random.Uint64N(usedKeyCount)

@@ -28,8 +28,10 @@ type Report struct {
 	SearchLatency
 	ApplyLatency
 	Recall
-	RowCount       uint64  `json:"row_count"`
-	PreloadSeconds float64 `json:"preload_s,omitempty"`
+	// Update is nil without --updates-per-s.
+	Update         *Latency `json:"update,omitempty"`
+	RowCount       uint64   `json:"row_count"`
+	PreloadSeconds float64  `json:"preload_s,omitempty"`
 	// Index is the state of the index at the end of the load.
 	Index               *client.Index `json:"index,omitempty"`
 	IndexWaitSeconds    float64       `json:"index_wait_s,omitempty"`
@@ -120,6 +122,9 @@ func (r *trial) buildReport() *Report {
 		Roles:           r.monitor.getRoleUsages(), Machine: r.samples[len(r.samples)-1].Machine, samples: r.samples,
 		RefusalP99Ms: summarizeHistogram(g.refusal.total).P99, FaultCount: len(r.faults), Faults: attributeDelays(r.faults, r.samples),
 	}
+	if config.UpdateRate > 0 {
+		report.Update = new(summarizeHistogram(g.update.total))
+	}
 	scheduledSeconds := min(config.Duration.Seconds(), report.DurationSeconds)
 	report.AcknowledgedRowsPerS = float64(sum.AcknowledgedRowCount) / max(scheduledSeconds, sum.lastWriteAt.Sub(r.start).Seconds())
 	report.SearchesPerS = float64(sum.CompletedSearchCount) / max(scheduledSeconds, sum.lastSearchAt.Sub(r.start).Seconds())
@@ -167,6 +172,10 @@ func (r *Report) WriteText(output io.Writer) error {
 		r.AcknowledgedRowsPerS, formatOfferedRate(r.OfferedRowsPerS), r.RefusedRowCount, r.UnknownRowCount, r.UnsentRowCount, r.FailedWriteCount)
 	fmt.Fprintf(table, "searches/s\t%.0f completed%s; failed %d; probes missed %d\n",
 		r.SearchesPerS, formatOfferedRate(r.OfferedSearchesPerS), r.FailedSearchCount, r.FindableMissCount)
+	if r.Update != nil {
+		fmt.Fprintf(table, "updates/s\t%.0f rows updated; requests failed %d\n", float64(r.UpdatedRowCount)/r.DurationSeconds, r.FailedUpdateCount)
+		writeLatency(table, "updated", *r.Update)
+	}
 	writeLatency(table, "acknowledged", Latency(r.AckLatency))
 	writeLatency(table, "commit to applied", Latency(r.ApplyLatency))
 	writeLatency(table, "findable", Latency(r.FindableLatency))

@@ -198,6 +198,7 @@ func (r *trial) takeSample(ctx context.Context) error {
 		Ack: g.ack.endInterval(), Findable: g.findable.endInterval(), Search: g.search.endInterval(), Refusal: g.refusal.endInterval(),
 		Machine: r.monitor.getMachineUsage(),
 	}
+	g.update.endInterval()
 	r.samples = append(r.samples, sample)
 	sample.Nodes = r.monitor.sampleNodes(ctx)
 	if r.timeSeries == nil {

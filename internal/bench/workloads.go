@@ -25,6 +25,9 @@ func ListWorkloads() []Workload {
 	peak768 := peak
 	peak768.Dimension, peak768.SearchRate = 768, 10
 
+	updates := peak
+	updates.UpdateRate, updates.PreloadRowCount, updates.HasAttributes = 20_000, 1_000_000, true
+
 	ceiling := peak
 	ceiling.RowRate, ceiling.SingleRowFraction, ceiling.RetryWrites = 0, 0, false
 	ceiling.Duration, ceiling.TrialCount, ceiling.LatencyLimit = capacitySearchDuration, 4, time.Second
@@ -73,6 +76,7 @@ func ListWorkloads() []Workload {
 	return []Workload{
 		{"peak", "40,000 rows/s at 64 dimensions, with searches and findability probes", peak, (*Config).registerLoadFlags, runFixedRate},
 		{"peak-768", "40,000 rows/s at 768 dimensions", peak768, (*Config).registerLoadFlags, runFixedRate},
+		{"updates", "peak beside 20,000 attribute updates/s", updates, (*Config).registerLoadFlags, runFixedRate},
 		{"production", "40,000 rows/s and 3,000 searches/s over 10 million indexed rows of 768 dimensions", production, (*Config).registerProductionFlags, runProduction},
 		{"ceiling", "Find the highest sustained rate of 100-row requests", ceiling, (*Config).registerCapacityFlags, writeCapacity.findRate},
 		{"search", "3,000 searches/s over 4 million rows during 40,000 overwrites/s", search, (*Config).registerLoadFlags, runFixedRate},

@@ -61,6 +61,7 @@ const (
 	WrongCount    Kind = "wrong count"
 	WrongPosition Kind = "wrong position"
 	InexactResult Kind = "inexact result"
+	WrongOutcome  Kind = "wrong outcome"
 )
 
 // Violation is an answer that no correct server could have given.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 )
 
@@ -28,6 +29,9 @@ type Config struct {
 	TopK int
 	// Interval is the delay between two requests of one worker (10 ms).
 	Interval time.Duration
+	// CatalogueCollection, if set, names a second collection with CatalogueDimension, on which workers run conditional
+	// writes and deletes by filter. It also adds updates, scans and counts by filter to the session's collection.
+	CatalogueCollection string
 	// WriteOptions apply to every write.
 	WriteOptions []client.WriteOption
 }
@@ -38,6 +42,8 @@ type Statistics struct {
 	ReadCount, FailedReadCount, FailedWriteCount           int
 	// ApproximateSearchCount counts the readers' searches that used an index.
 	ApproximateSearchCount int
+	// UpdateCount, ScanCount and CatalogueStepCount count what Config.CatalogueCollection adds.
+	UpdateCount, ScanCount, CatalogueStepCount int
 	// LastError is the most recent request error.
 	LastError error
 }
@@ -71,7 +77,67 @@ func (s *Session) Start(ctx context.Context, config Config) *Background {
 	for index := range cmp.Or(config.ReaderCount, 4) {
 		b.workers.Go(func() { b.runWorker(ctx, uint64(2*index+1), b.sendRead) })
 	}
+	if config.CatalogueCollection != "" {
+		b.startCatalogueWorkers(ctx)
+	}
 	return b
+}
+
+func (b *Background) startCatalogueWorkers(ctx context.Context) {
+	const firstStream, workerCount = 1 << 32, 4
+	b.workers.Go(func() { b.runWorker(ctx, firstStream-1, b.sendScan) })
+	for index := range uint64(workerCount) {
+		b.workers.Go(func() { b.runWorker(ctx, firstStream+2*index, b.sendUpdate) })
+		worker := b.session.newCatalogueWorker(b.config.CatalogueCollection)
+		b.workers.Go(func() {
+			b.runWorker(ctx, firstStream+2*index+1, func(ctx context.Context, random *rand.Rand) {
+				err := worker.runStep(ctx, random)
+				if err != nil && ctx.Err() == nil {
+					b.session.ReportViolation(checker.WrongOutcome, "a valid catalogue request failed permanently: %v", err)
+					worker = b.session.newCatalogueWorker(b.config.CatalogueCollection)
+				}
+				b.updateStatistics(ctx, err, func(statistics *Statistics) { statistics.CatalogueStepCount++ })
+			})
+		})
+	}
+}
+
+func (b *Background) chooseKeys(random *rand.Rand) []uint64 {
+	keys := make([]uint64, 1+random.IntN(b.config.MaxBatchSize))
+	for index := range keys {
+		keys[index] = b.config.FirstKey + uint64(random.IntN(b.config.KeyCount))
+	}
+	return keys
+}
+
+func (b *Background) sendUpdate(ctx context.Context, random *rand.Rand) {
+	_, err := b.session.Update(ctx, b.chooseKeys(random), random.IntN(1000), b.config.WriteOptions...)
+	b.updateStatistics(ctx, err, func(statistics *Statistics) {
+		if err != nil {
+			statistics.FailedWriteCount++
+		} else {
+			statistics.UpdateCount++
+		}
+	})
+}
+
+// sendScan runs one scan of several pages and one count by filter, and then pauses for as long as they took.
+func (b *Background) sendScan(ctx context.Context, random *rand.Rand) {
+	startTime, consistency := time.Now(), chooseConsistency(random)
+	var filter checker.Filter
+	if b.session.HasAttributes() && random.IntN(4) > 0 {
+		filter = checker.NewFilter(random, filterSelectivities[random.IntN(len(filterSelectivities))], false)
+	}
+	limit := 1 + int(filter.GetSelectivity()*float64(b.session.GetKeyCount()))/(2+random.IntN(20))
+	err := cmp.Or(b.session.Scan(ctx, filter, min(limit, client.MaxRowCount), consistency), b.session.CountByFilter(ctx, filter, consistency))
+	if b.recordRead(ctx, err); err == nil {
+		b.updateStatistics(ctx, nil, func(statistics *Statistics) { statistics.ScanCount++ })
+		_ = wait.Sleep(ctx, min(time.Since(startTime), time.Second)) // runWorker notices the end of ctx.
+	}
+}
+
+func chooseConsistency(random *rand.Rand) Consistency {
+	return []Consistency{Bounded, SessionPositions, Strong}[random.IntN(3)]
 }
 
 // Stop cancels the pending requests, which are not counted, and waits for the workers.
@@ -102,10 +168,7 @@ func (b *Background) runWorker(ctx context.Context, stream uint64, sendRequest f
 
 // sendWrite sends one write and, one time in four, reads it back with its token.
 func (b *Background) sendWrite(ctx context.Context, random *rand.Rand) {
-	keys := make([]uint64, 1+random.IntN(b.config.MaxBatchSize))
-	for index := range keys {
-		keys[index] = b.config.FirstKey + uint64(random.IntN(b.config.KeyCount))
-	}
+	keys := b.chooseKeys(random)
 	send := b.session.Insert
 	if random.Float64() < b.config.DeleteFraction {
 		send = b.session.Delete
@@ -134,7 +197,7 @@ func (b *Background) sendWrite(ctx context.Context, random *rand.Rand) {
 
 func (b *Background) sendRead(ctx context.Context, random *rand.Rand) {
 	const keysPerGet = 100
-	consistency := []Consistency{Bounded, SessionPositions, Strong}[random.IntN(3)]
+	consistency := chooseConsistency(random)
 	switch random.IntN(4) {
 	case 0:
 		b.recordRead(ctx, b.session.Count(ctx, consistency))
