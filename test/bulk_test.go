@@ -39,6 +39,19 @@ func TestExportRoundTripsThroughEveryFormat(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, expected, slices.Sorted(strings.SplitSeq(strings.TrimSpace(string(content)), "\n")))
+
+	parts := filepath.Join(directory, "parts") + "/"
+	output, err := cluster.RunCommand("export", "jsonl", parts, "--filter", `key >= "photo-09000"`, "--part-size", "16KiB", "--format", "jsonl.gz")
+	require.NoError(t, err)
+	require.Contains(t, output, "Exported 3,000 rows")
+	cluster.CreateCollection(client.Collection{Name: "filtered", Dimension: 2})
+	_, err = cluster.RunCommand("import", "filtered", parts+"part-*.gz")
+	require.NoError(t, err)
+	_, err = cluster.RunCommand("export", "filtered", path)
+	require.NoError(t, err)
+	content, err = os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected[9001:], slices.Sorted(strings.SplitSeq(strings.TrimSpace(string(content)), "\n")))
 }
 
 func TestExportReadsOneViewOfShard(t *testing.T) {

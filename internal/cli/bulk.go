@@ -72,6 +72,7 @@ func newExportCommand() *cobra.Command {
 	}
 	var options bulk.ExportOptions
 	command.Flags().StringVar(&options.Format, "format", "", "`extension` that selects the format (default: that of the file, or parquet for part files)")
+	command.Flags().StringVar(&options.Filter, "filter", "", "CEL `expression` that selects the rows")
 	partSizeText := command.Flags().String("part-size", "256MiB", "`size` of the keys and vectors in one part file")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
 		partSize, err := humanize.ParseBytes(*partSizeText)

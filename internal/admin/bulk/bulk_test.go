@@ -119,11 +119,12 @@ func TestUnknownOutcomeStopsImport(t *testing.T) {
 // fakeExporter sends one row that names the shard and the call, and then fails the calls in failingCalls.
 // Only the calls for shard 1 are counted.
 type fakeExporter struct {
+	ShardExporter
 	callCount    int
 	failingCalls []int
 }
 
-func (*fakeExporter) Count(context.Context, string, ...client.ReadOption) (client.CountResult, error) {
+func (*fakeExporter) CountByFilter(context.Context, string, string, ...client.ReadOption) (client.CountResult, error) {
 	return client.CountResult{}, nil
 }
 

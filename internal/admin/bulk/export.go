@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/gunnarsen-visual/veclog/client"
 )
@@ -17,7 +18,8 @@ const (
 
 // ShardExporter is implemented by *client.Client.
 type ShardExporter interface {
-	Count(ctx context.Context, collection string, options ...client.ReadOption) (client.CountResult, error)
+	ScanPages(ctx context.Context, collection string, query client.ScanQuery, options ...client.ReadOption) iter.Seq2[client.ScanResult, error]
+	CountByFilter(ctx context.Context, collection, filter string, options ...client.ReadOption) (client.CountResult, error)
 	ExportShard(ctx context.Context, collection string, shardIndex int, handleRows func([]client.Row) error, options ...client.ReadOption) error
 }
 
@@ -26,7 +28,9 @@ type ExportOptions struct {
 	// Format is an extension without its first dot. It defaults to that of a file, and to Parquet in a directory.
 	Format string
 	// MaxPartSize is the number of bytes of keys and vectors after which a part file in a directory ends.
-	MaxPartSize    int64
+	MaxPartSize int64
+	// Filter is a CEL expression that selects the rows. With one, the export is a scan instead of a view of each shard.
+	Filter         string
 	ReportProgress func(Progress)
 	// ReportRetry receives the error after which a shard is read again. It is called concurrently.
 	ReportRetry func(error)
@@ -47,13 +51,19 @@ func Export(ctx context.Context, source ShardExporter, collection client.Collect
 		return 0, fmt.Errorf("%w; for part files, end the destination with a slash and select their format with --format", err)
 	}
 	// The position also holds the collection ID, so the export fails if the name passes to a new collection.
-	start, err := source.Count(ctx, collection.Name, client.WithStrongConsistency())
+	start, err := source.CountByFilter(ctx, collection.Name, options.Filter, client.WithStrongConsistency())
 	if err != nil {
 		return 0, err
 	}
 	reader := shardReader{source, collection, start.Position, output.spoolDirectory, options.ReportRetry}
+	readRows := reader.readAllShards
+	if options.Filter != "" {
+		readRows = func(ctx context.Context, handleRows rowsHandler) error {
+			return reader.scanRows(ctx, options.Filter, handleRows)
+		}
+	}
 	err = output.writeRows(ctx, func(ctx context.Context, handleRows rowsHandler) error {
-		return reader.readAllShards(ctx, func(rows []client.Row) error {
+		return readRows(ctx, func(rows []client.Row) error {
 			rowCount += int64(len(rows))
 			options.ReportProgress(Progress{rowCount, float64(rowCount) / float64(max(1, start.RowCount))})
 			return handleRows(rows)
@@ -70,6 +80,18 @@ type shardReader struct {
 	position       string
 	spoolDirectory string
 	reportRetry    func(error)
+}
+
+func (r shardReader) scanRows(ctx context.Context, filter string, handleRows rowsHandler) error {
+	for page, err := range r.source.ScanPages(ctx, r.collection.Name, client.ScanQuery{Filter: filter, IncludeVector: true}, client.WithPositions(r.position)) {
+		if err == nil && len(page.Rows) > 0 {
+			err = handleRows(page.Rows)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pendingShard is a shard that is being read. Its spool belongs to the reading goroutine until done is closed.
