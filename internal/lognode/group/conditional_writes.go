@@ -24,7 +24,7 @@ func (l *leader) trackRecord(s *shardLog, r record.Record) (tracker *conflict.Tr
 		return nil, nil
 	}
 	worker.keyHashes = worker.keyHashes[:0]
-	for _, row := range r.Rows() {
+	for _, row := range r.RowsWithoutVectors() {
 		worker.keyHashes = append(worker.keyHashes, record.HashKey(row.Key))
 	}
 	return tracker, worker.keyHashes
