@@ -40,6 +40,7 @@ func TestHTTPResponsesHaveEveryField(t *testing.T) {
 	requireJSON(t, `[{"key":"a","distance":0,"attributes":{}}]`, gateway.postJSON("/items/search", `{"key":"a","top_k":1}`, http.StatusOK)["hits"])
 	requireJSON(t, `[{"key":"b","vector":[2.1,0],"attributes":{"n":4000,"tags":["<x>"]}},{"key":"a","vector":[0.1,0],"attributes":{}}]`,
 		gateway.postJSON("/items/get", `{"keys":["b","missing","a","b"]}`, http.StatusOK)["rows"])
+	require.Equal(t, true, gateway.postJSON("/items/search", `{"vector":[0,0],"target_recall":0.5,"exact":true}`, http.StatusOK)["exact"])
 	gateway.postJSON("/items/delete", `{"keys":["a"]}`, http.StatusOK)
 	require.Equal(t, "1", gateway.postJSON("/items/count", `{"consistency":"strong"}`, http.StatusOK)["row_count"])
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 )
 
 // These are the values of package fanout.
@@ -47,6 +48,16 @@ func (f hedgeFixture) measureCount() time.Duration {
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, 100, response.(*veclogv1.CountResponse).RowCount)
 	return time.Since(startTime)
+}
+
+func (f hedgeFixture) searchRows(request *veclogv1.SearchRequest) *veclogv1.SearchResponse {
+	rows, err := f.service.serveCall(f.t.Context(), "Search", request)
+	require.NoError(f.t, err)
+	data, err := rows.(*encode.Rows).MarshalVT()
+	require.NoError(f.t, err)
+	response := &veclogv1.SearchResponse{}
+	require.NoError(f.t, response.UnmarshalVT(data))
+	return response
 }
 
 func delayCalls(getDelay func(nodeName string, isProbe bool) time.Duration) fakeFaults {

@@ -1,15 +1,20 @@
 package gateway
 
 import (
-	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 )
 
 func TestSearchIsExactUnlessANodeUsedItsIndex(t *testing.T) {
-	gateway := startGateway(t, defaultMaxInFlightBytes)
-	for options, isExact := range map[string]bool{`"exact": false`: true, `"target_recall": 0.5`: false, `"target_recall": 0.5, "exact": true`: true} {
-		require.Equal(t, isExact, gateway.postJSON("/items/search", `{"vector": [0, 0], `+options+`}`, http.StatusOK)["exact"], options)
-	}
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		isExact := func(targetRecall *float64, requestsExact bool) bool {
+			return fixture.searchRows(&veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TargetRecall: targetRecall, Exact: requestsExact}).Exact
+		}
+		require.True(t, isExact(nil, false))
+		require.False(t, isExact(new(0.5), false))
+		require.True(t, isExact(new(0.5), true))
+	})
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 )
 
 // searchRecorder counts the search calls of a collection with a codebook, by node.
@@ -54,9 +53,8 @@ func (r *searchRecorder) runSearches(clientCount int, isExact bool) time.Duratio
 		clients.Go(func() {
 			for range 200 {
 				startTime := time.Now()
-				response, err := r.service.serveCall(r.t.Context(), "Search", &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1), Exact: isExact})
-				require.NoError(r.t, err)
-				require.Positive(r.t, response.(*encode.Rows).MemorySize, "the response has a hit")
+				response := r.searchRows(&veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(1), Exact: isExact})
+				require.Len(r.t, response.Hits, 1)
 				durations[index] = max(durations[index], time.Since(startTime))
 			}
 		})

@@ -39,31 +39,33 @@ func (g *testGateway) requireAllRows(rowCount int) {
 func TestSearchAsksNodesForTheirShareOfTopKAndRepeatsIfNeeded(t *testing.T) {
 	const topK = 100
 	for _, isSkewed := range []bool{false, true} {
-		gateway, request := startGateway(t, defaultMaxInFlightBytes), buildInsertRequest(2000)
-		if isSkewed {
-			slices.SortStableFunc(request.Rows, func(left, right *veclogv1.Row) int {
-				return cmp.Compare(shard.RouteKey(left.Key, testShardCount), shard.RouteKey(right.Key, testShardCount))
-			})
-		}
-		for index, row := range request.Rows {
-			row.Vector = []float32{float32(index), 0}
-		}
-		_, err := gateway.client.Insert(t.Context(), request)
-		require.NoError(t, err)
-		var isRepeated atomic.Bool
-		gateway.setFaults(fakeFaults{interceptCall: func(_ context.Context, _ string, request any) error {
-			if search, isSearch := request.(*querypb.SearchRequest); isSearch && search.TopK == topK {
-				isRepeated.Store(true)
+		// On a real clock, a hedge could send all shards to one node.
+		runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+			request := buildInsertRequest(2000)
+			if isSkewed {
+				slices.SortStableFunc(request.Rows, func(left, right *veclogv1.Row) int {
+					return cmp.Compare(shard.RouteKey(left.Key, testShardCount), shard.RouteKey(right.Key, testShardCount))
+				})
 			}
-			return nil
-		}})
-		response, err := gateway.client.Search(t.Context(), &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(topK)})
-		require.NoError(t, err)
-		require.Len(t, response.Hits, topK)
-		for index, hit := range response.Hits {
-			require.Equal(t, request.Rows[index].Key, hit.Key)
-		}
-		require.Equal(t, isSkewed, isRepeated.Load())
+			for index, row := range request.Rows {
+				row.Vector = []float32{float32(index), 0}
+			}
+			_, err := fixture.service.serveCall(t.Context(), "Insert", request)
+			require.NoError(t, err)
+			var isRepeated atomic.Bool
+			fixture.setFaults(fakeFaults{interceptCall: func(_ context.Context, _ string, request any) error {
+				if search, isSearch := request.(*querypb.SearchRequest); isSearch && search.TopK == topK {
+					isRepeated.Store(true)
+				}
+				return nil
+			}})
+			response := fixture.searchRows(&veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}, TopK: proto.Uint32(topK)})
+			require.Len(t, response.Hits, topK)
+			for index, hit := range response.Hits {
+				require.Equal(t, request.Rows[index].Key, hit.Key)
+			}
+			require.Equal(t, isSkewed, isRepeated.Load())
+		})
 	}
 }
 
