@@ -31,6 +31,7 @@ func (heapAllocator) Free([]byte)              {}
 type corpus struct {
 	space    vector.Space
 	set      vectorSet
+	codebook *ivf.Codebook
 	lists    *postings.Lists
 	views    []replica.View
 	slots    postings.Views
@@ -51,13 +52,13 @@ func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount,
 	var keys []attributeindex.SummaryKey
 	keys = append(keys, compileFilter(t, "attributes.random < 0.5 && attributes.component < 0.5").GetSelector().NewSummaryFilter().Keys()...)
 	const shardCount = 16
-	c := &corpus{space: space, set: set, lists: postings.New(codebook, keys), views: make([]replica.View, shardCount)}
+	c := &corpus{space: space, set: set, codebook: codebook, lists: postings.New(codebook, keys), views: make([]replica.View, shardCount)}
 	t.Cleanup(c.lists.Close)
 	var loaders sync.WaitGroup
 	for shardIndex := range shardCount {
 		slot, err := c.lists.AllocateSlot()
 		require.NoError(t, err)
-		loaders.Go(func() { c.views[shardIndex] = c.loadShard(codebook, slot, shardIndex, rowCount) })
+		loaders.Go(func() { c.views[shardIndex] = c.loadShard(slot, shardIndex, rowCount) })
 	}
 	loaders.Wait()
 	for shardIndex := range c.views {
@@ -68,9 +69,9 @@ func newCorpus(t testing.TB, set vectorSet, space vector.Space, trainedRowCount,
 	return c
 }
 
-func (c *corpus) loadShard(codebook *ivf.Codebook, slot postings.Slot, firstRow, rowCount int) replica.View {
+func (c *corpus) loadShard(slot postings.Slot, firstRow, rowCount int) replica.View {
 	target := replica.New(replica.Config{Space: c.space, Allocator: heapAllocator{}, HashKey: xxhash.Sum64, MinChunkSize: 1 << 20, MaxChunkSize: 8 << 20})
-	encoder, entry, values := codebook.NewEncoder(), make([]byte, codebook.EntrySize()), make([]float32, c.space.Dimension)
+	encoder, entry, values := c.codebook.NewEncoder(), make([]byte, c.codebook.EntrySize()), make([]float32, c.space.Dimension)
 	for index := firstRow; index < rowCount; index += len(c.views) {
 		c.set.FillRow(values, uint64(index))
 		key := fmt.Appendf(nil, "key-%d", index)

@@ -40,7 +40,7 @@ func (c *candidateSelector) takeCandidates(estimates []float32, count int, limit
 	for start := 0; start < len(estimates); start += selectionStepSize {
 		step, previousCount := estimates[start:min(start+selectionStepSize, len(estimates))], len(c.indexes)
 		threshold = ivf.FindThreshold(step, count, threshold)
-		c.indexes = ivf.AppendIndexesInRange(c.indexes, step, -infinity, threshold)
+		c.indexes = ivf.AppendIndexesAtMost(c.indexes, step, threshold)
 		for index := previousCount; index < len(c.indexes); index++ {
 			c.indexes[index] += uint32(start)
 			c.values = append(c.values, estimates[c.indexes[index]])

@@ -21,6 +21,8 @@ const (
 	// maxProbeGrowth bounds a step of the probe count, and is the step while there are too few matches.
 	maxProbeGrowth = 4
 	minProbeGrowth = 1.25
+	// maxMisfit bounds the growth of the probe factor for a query that is unlike the codebook's training rows.
+	maxMisfit = 3
 	// minRescoringStep is large enough to overlap the cache misses of the vectors.
 	minRescoringStep = 16
 	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.
@@ -58,6 +60,8 @@ type DistanceFunc func(query []float32, vectors [][]byte, distances []float32)
 type Searcher struct {
 	finder           matchFinder
 	computeDistances DistanceFunc
+	// probeFactor is that of the query, times its misfit.
+	probeFactor float64
 	// hits holds the rescored rows. It is sorted and cut to TopK after each step.
 	hits             []replica.Hit
 	rescoredRowCount int
@@ -80,6 +84,7 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 	finder.startQuery(views, query)
 	defer finder.finishQuery()
 	s.hits, s.rescoredRowCount = s.hits[:0], 0
+	s.probeFactor = query.ProbeFactor * min(finder.refiner.scanner.query.GetMisfit(), maxMisfit)
 	finder.scanLists(initialProbeCount)
 
 	// These rows are rescored whatever their number and estimates, so a row's own vector always finds it.
@@ -132,7 +137,7 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 		// The rows so far tell how many lists hold requiredCount matches.
 		neededCount := probeCount * float64(requiredCount+1) / float64(len(matches)+1)
 		if len(matches) == requiredCount {
-			neededCount = computeNeededProbeCount(matches[:sampleCount], finder.query.ProbeFactor)
+			neededCount = computeNeededProbeCount(matches[:sampleCount], s.probeFactor)
 		}
 		if neededCount <= probeCount {
 			return nil
@@ -179,7 +184,7 @@ func (s *Searcher) rescoreBestMatches(ctx context.Context, hitCount int) (isExha
 		} else if query.MaxDistance != nil {
 			bound = *query.MaxDistance
 		}
-		if float64(matches[count].estimate) > float64(bound)+getErrorMargin(query.ProbeFactor)*computeStandardError(matches[:count]) {
+		if float64(matches[count].estimate) > float64(bound)+getErrorMargin(s.probeFactor)*computeStandardError(matches[:count]) {
 			return false, nil
 		}
 		if err := ctx.Err(); err != nil {

@@ -13,6 +13,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
+// residualRatioLimit stands for a list that explains nothing.
+const residualRatioLimit = 64
+
 // objective is a score that a scorer minimizes.
 type objective int
 
@@ -46,6 +49,8 @@ type quantizer struct {
 	layout
 	transform
 	projection
+	// maxResidualRatio is a result of computeResidualRatio that few training rows exceed. It is positive.
+	maxResidualRatio float32
 }
 
 // Codebook is immutable, and safe for concurrent use.
@@ -146,6 +151,11 @@ func (c *Codebook) deriveChildren(parent uint32) {
 			c.PutEntry(c.childBlocks[objective][(children.firstBlock+child/BlockRowCount)*c.BlockSize():], child%BlockRowCount, entry)
 		}
 	}
+}
+
+// computeResidualRatio returns the ratio of the parts of a working vector's squared norm that its list does not and does explain.
+func computeResidualRatio(squaredResidual, squaredNorm float64) float64 {
+	return max(squaredResidual, minWorkingNorm) / max(squaredNorm-squaredResidual, squaredResidual/residualRatioLimit, minWorkingNorm)
 }
 
 // saturateFloat32 rounds value to a finite float32.

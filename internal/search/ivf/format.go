@@ -31,6 +31,7 @@ type fileHeader struct {
 	Unit                                              float32
 	// HeadCount and HeadBitCount are 0 without a projection.
 	HeadCount, HeadBitCount uint16
+	MaxResidualRatio        float32
 	Tails                   tailStatistics
 }
 
@@ -41,7 +42,7 @@ type storedNode struct{ scale, radius float32 }
 func (c *Codebook) Encode() []byte {
 	header := fileHeader{
 		[4]byte([]byte(formatMagic)), formatVersion, uint32(c.space.Dimension), uint32(c.space.Metric),
-		uint32(len(c.children) - 1), uint32(c.ListCount()), c.seed, c.unit, uint16(len(c.scales)), 0, c.tailStatistics,
+		uint32(len(c.children) - 1), uint32(c.ListCount()), c.seed, c.unit, uint16(len(c.scales)), 0, c.maxResidualRatio, c.tailStatistics,
 	}
 	if len(c.basis) > 0 {
 		header.HeadBitCount = uint16(c.bitCount)
@@ -125,7 +126,7 @@ func decodeCodebook(data []byte) (*Codebook, error) {
 		nodes = append(nodes, node{scale: item.scale, radius: item.radius})
 	}
 	space := vector.Space{Dimension: int(header.Dimension), Metric: vector.Metric(header.Metric)}
-	quantizer := quantizer{layout, newTransform(space, header.Seed, center, header.Unit), newProjection(basis, len(center), header.Tails)}
+	quantizer := quantizer{layout, newTransform(space, header.Seed, center, header.Unit), newProjection(basis, len(center), header.Tails), header.MaxResidualRatio}
 	return newCodebook(quantizer, nodes, offsets, childCounts), nil
 }
 
@@ -145,6 +146,8 @@ func decodeHeader(data []byte) (header fileHeader, body []byte, err error) {
 		return header, nil, fmt.Errorf("metric is %d, expected %d to %d", header.Metric, vector.L2, vector.Dot)
 	case !(min(header.Tails.MaxCosine, header.Tails.MaxShare) >= 0 && max(header.Tails.MaxCosine, header.Tails.MaxShare) <= 1):
 		return header, nil, fmt.Errorf("the tails have cosine %g and share %g, expected 0 to 1", header.Tails.MaxCosine, header.Tails.MaxShare)
+	case !(header.MaxResidualRatio > 0):
+		return header, nil, fmt.Errorf("residual ratio is %g, expected a positive number", header.MaxResidualRatio)
 	case header.ListCount == 0:
 		return header, nil, errors.New("list count is 0, expected at least 1")
 	case header.getFileSize() != int64(len(data)):

@@ -38,9 +38,11 @@ type kernel struct {
 	// tableSizePerByte is the size of a table for each byte of a code.
 	tableSizePerByte int
 	scanBlocks       func(estimates []float32, blocks, table []byte, terms *scanTerms)
-	// countAtMost takes a multiple of BlockRowCount values, and appendIndexesInRange any number.
-	countAtMost          func(values []float32, limit float32) int
-	appendIndexesInRange func(indexes []uint32, values []float32, low, high float32) []uint32
+	// sumDifferences adds the elements of levels.differences that the bits of sketch select.
+	sumDifferences func(sketch []byte, levels *sketchLevels) int
+	// countAtMost takes a multiple of BlockRowCount values, and appendIndexesAtMost any number.
+	countAtMost         func(values []float32, limit float32) int
+	appendIndexesAtMost func(indexes []uint32, values []float32, limit float32) []uint32
 }
 
 // supportedKernels lists the kernels that this build and CPU can run, fastest first.

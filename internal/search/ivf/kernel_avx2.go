@@ -24,14 +24,16 @@ func detectSIMDKernels() []*kernel {
 		name: "avx2", combine: combineAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
 		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanBlocks: scanBlocksAVX2,
-		addWeightedRows: addWeightedRowsAVX2, countAtMost: countAtMostAVX2, appendIndexesInRange: appendIndexesInRangeAVX2,
+		addWeightedRows: addWeightedRowsAVX2, sumDifferences: sumDifferencesPortable,
+		countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
 	}
 	if !archsimd.X86.AVX512() {
 		return []*kernel{&avx2}
 	}
 	avx512 := avx2
 	avx512.name, avx512.computeOffsetDot, avx512.scanBlocks = "avx512", computeOffsetDotAVX512, scanBlocksAVX512
-	avx512.countAtMost, avx512.appendIndexesInRange = countAtMostAVX512, appendIndexesInRangeAVX512
+	avx512.countAtMost, avx512.appendIndexesAtMost = countAtMostAVX512, appendIndexesAtMostAVX512
+	avx512.sumDifferences = sumDifferencesAVX512
 	return []*kernel{&avx512, &avx2}
 }
 
@@ -273,20 +275,21 @@ func countAtMostAVX2(values []float32, limit float32) int {
 	return int(count)
 }
 
-func appendSetBits(indexes []uint32, mask uint32, start int) []uint32 {
+func appendSetBits(indexes []uint32, mask uint64, start int) []uint32 {
 	for ; mask != 0; mask &= mask - 1 {
-		indexes = append(indexes, uint32(start+bits.TrailingZeros32(mask)))
+		indexes = append(indexes, uint32(start+bits.TrailingZeros64(mask)))
 	}
 	return indexes
 }
 
-func appendIndexesInRangeAVX2(indexes []uint32, values []float32, low, high float32) []uint32 {
-	pairs, lows, highs := cast.Slice[[2]octet](values), archsimd.BroadcastFloat32x8(low), archsimd.BroadcastFloat32x8(high)
-	for index := range pairs {
-		first, second := archsimd.LoadFloat32x8(&pairs[index][0]), archsimd.LoadFloat32x8(&pairs[index][1])
-		mask := uint32(first.Greater(lows).ToBits()&first.LessEqual(highs).ToBits()) | uint32(second.Greater(lows).ToBits()&second.LessEqual(highs).ToBits())<<8
-		indexes = appendSetBits(indexes, mask, 16*index)
+func appendIndexesAtMostAVX2(indexes []uint32, values []float32, limit float32) []uint32 {
+	groups, limits := cast.Slice[[4]octet](values), archsimd.BroadcastFloat32x8(limit)
+	for index := range groups {
+		group := &groups[index]
+		low := uint64(archsimd.LoadFloat32x8(&group[0]).LessEqual(limits).ToBits()) | uint64(archsimd.LoadFloat32x8(&group[1]).LessEqual(limits).ToBits())<<8
+		high := uint64(archsimd.LoadFloat32x8(&group[2]).LessEqual(limits).ToBits()) | uint64(archsimd.LoadFloat32x8(&group[3]).LessEqual(limits).ToBits())<<8
+		indexes = appendSetBits(indexes, low|high<<16, 32*index)
 	}
 	archsimd.ClearAVXUpperBits()
-	return appendIndexesFrom(indexes, values, 16*len(pairs), low, high)
+	return appendIndexesFrom(indexes, values, 32*len(groups), limit)
 }

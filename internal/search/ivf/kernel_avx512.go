@@ -4,7 +4,6 @@ package ivf
 
 import (
 	"math"
-	"math/bits"
 	"simd/archsimd"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
@@ -57,21 +56,39 @@ func scanBlocksAVX512(estimates []float32, blocks, table []byte, terms *scanTerm
 	archsimd.ClearAVXUpperBits()
 }
 
+// sumDifferencesAVX512 adds in bytes, which suffice for the longest sketch.
+func sumDifferencesAVX512(sketch []byte, levels *sketchLevels) int {
+	words := cast.Slice[uint64](sketch)[:len(levels.differences)]
+	var sums archsimd.Uint8x64
+	for index, word := range words {
+		differences := &levels.differences[index]
+		sums = sums.Add(archsimd.LoadUint8x64(&differences[1]).Merge(archsimd.LoadUint8x64(&differences[0]), archsimd.Mask8x64FromBits(word)))
+	}
+	octetSums := sums.SumAbsDiff(archsimd.Uint8x64{}).AsInt32x16()
+	sum := addIntegerLanes(octetSums.GetLo().Add(octetSums.GetHi()))
+	archsimd.ClearAVXUpperBits()
+	return int(sum)
+}
+
 func countAtMostAVX512(values []float32, limit float32) (count int) {
 	rows, limits := cast.Slice[[16]float32](values), archsimd.BroadcastFloat32x16(limit)
+	var counts archsimd.Int32x16
 	for index := range rows {
-		count += bits.OnesCount16(archsimd.LoadFloat32x16(&rows[index]).LessEqual(limits).ToBits())
+		counts = counts.Sub(archsimd.LoadFloat32x16(&rows[index]).LessEqual(limits).ToInt32x16())
 	}
+	count = int(addIntegerLanes(counts.GetLo().Add(counts.GetHi())))
 	archsimd.ClearAVXUpperBits()
 	return count
 }
 
-func appendIndexesInRangeAVX512(indexes []uint32, values []float32, low, high float32) []uint32 {
-	rows, lows, highs := cast.Slice[[16]float32](values), archsimd.BroadcastFloat32x16(low), archsimd.BroadcastFloat32x16(high)
-	for index := range rows {
-		row := archsimd.LoadFloat32x16(&rows[index])
-		indexes = appendSetBits(indexes, uint32(row.Greater(lows).ToBits()&row.LessEqual(highs).ToBits()), 16*index)
+func appendIndexesAtMostAVX512(indexes []uint32, values []float32, limit float32) []uint32 {
+	groups, limits := cast.Slice[[4][16]float32](values), archsimd.BroadcastFloat32x16(limit)
+	for index := range groups {
+		group := &groups[index]
+		low := uint64(archsimd.LoadFloat32x16(&group[0]).LessEqual(limits).ToBits()) | uint64(archsimd.LoadFloat32x16(&group[1]).LessEqual(limits).ToBits())<<16
+		high := uint64(archsimd.LoadFloat32x16(&group[2]).LessEqual(limits).ToBits()) | uint64(archsimd.LoadFloat32x16(&group[3]).LessEqual(limits).ToBits())<<16
+		indexes = appendSetBits(indexes, low|high<<32, 64*index)
 	}
 	archsimd.ClearAVXUpperBits()
-	return appendIndexesFrom(indexes, values, 16*len(rows), low, high)
+	return appendIndexesFrom(indexes, values, 64*len(groups), limit)
 }

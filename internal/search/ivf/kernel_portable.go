@@ -2,6 +2,7 @@ package ivf
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
@@ -10,7 +11,7 @@ var portableKernel = kernel{
 	name: "portable", combine: combinePortable, computeDot: computeDotPortable, applyButterflies: applyButterfliesPortable,
 	roundValues: roundValuesPortable, addOffset: addScaledPortable[int8], addFixedPoint: addScaledPortable[int16], computeOffsetDot: computeOffsetDotPortable,
 	addWeightedRows: addWeightedRowsPortable, encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanBlocks: scanBlocksPortable,
-	countAtMost: countAtMostPortable, appendIndexesInRange: appendIndexesInRangePortable,
+	sumDifferences: sumDifferencesPortable, countAtMost: countAtMostPortable, appendIndexesAtMost: appendIndexesAtMostPortable,
 }
 
 func combinePortable(output, left, right []float32, leftWeight, rightWeight float32) {
@@ -155,6 +156,19 @@ func scanBlocksPortable(estimates []float32, blocks, table []byte, terms *scanTe
 	}
 }
 
+func sumDifferencesPortable(sketch []byte, levels *sketchLevels) (sum int) {
+	words := cast.Slice[uint64](sketch)
+	for plane := range sketchPlaneCount {
+		planeWords := levels.planes[plane*len(words):][:len(words)]
+		count := bits.OnesCount64((words[0] ^ planeWords[0]) >> normBitCount)
+		for index := 1; index < len(words); index++ {
+			count += bits.OnesCount64(words[index] ^ planeWords[index])
+		}
+		sum += count << plane
+	}
+	return sum
+}
+
 func countAtMostPortable(values []float32, limit float32) (count int) {
 	for _, value := range values {
 		if value <= limit {
@@ -164,13 +178,13 @@ func countAtMostPortable(values []float32, limit float32) (count int) {
 	return count
 }
 
-func appendIndexesInRangePortable(indexes []uint32, values []float32, low, high float32) []uint32 {
-	return appendIndexesFrom(indexes, values, 0, low, high)
+func appendIndexesAtMostPortable(indexes []uint32, values []float32, limit float32) []uint32 {
+	return appendIndexesFrom(indexes, values, 0, limit)
 }
 
-func appendIndexesFrom(indexes []uint32, values []float32, start int, low, high float32) []uint32 {
+func appendIndexesFrom(indexes []uint32, values []float32, start int, limit float32) []uint32 {
 	for index := start; index < len(values); index++ {
-		if values[index] <= high && values[index] > low {
+		if values[index] <= limit {
 			indexes = append(indexes, uint32(index))
 		}
 	}

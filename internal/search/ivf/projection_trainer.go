@@ -135,7 +135,7 @@ func projectSample(ctx context.Context, workers parallel.Workers, p *projection,
 			p.computeHead(activeKernel, head, row.values, row.unit)
 			row.values = row.values[:len(head)]
 			row.unit, row.squaredNorm = activeKernel.roundToFixedPoint(row.values, head)
-			row.squaredDistance = row.squaredNorm
+			row.squaredDistance, row.tailSquaredNorm = row.squaredNorm, max(0, row.squaredDistance-row.squaredNorm)
 		}
 		return nil
 	})

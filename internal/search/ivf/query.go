@@ -1,5 +1,7 @@
 package ivf
 
+import "math"
+
 // Probe is a list, with the collection's distance from the query to its centroid.
 type Probe struct {
 	List     uint32
@@ -46,6 +48,13 @@ func (q *Query) Prepare(v []float32) {
 	q.probes, q.routedListCount, q.hasOwnEntry = q.probes[:0], 0, false
 }
 
+// GetMisfit returns how many times worse the vector's list describes it than the lists describe nearly all training
+// rows, and at least 1. The neighbors of such a vector are spread over more lists.
+func (q *Query) GetMisfit() float64 {
+	router := &q.encoder.router
+	return max(1, computeResidualRatio(router.getLists(1)[0].score, router.rootScore)/float64(q.book.maxResidualRatio))
+}
+
 // GetProbes returns the first count lists, or all lists, of an order that depends only on the vector and the codebook.
 // The first is the list that EncodeRow gives the vector, and the others follow approximately best first. The result
 // is valid until the next call of Prepare, and must not be modified.
@@ -82,7 +91,10 @@ func (q *Query) RefineEstimate(estimate float32, sketch []byte) float32 {
 	if len(sketch) == 0 {
 		return estimate
 	}
-	return saturateFloat32(float64(estimate) + float64(q.tail.computeCorrection(sketch)*q.router.distanceUnit))
+	if refined := float64(estimate) + float64(q.tail.computeCorrection(q.book.kernel, sketch)*q.router.distanceUnit); refined < math.MaxFloat32 {
+		return float32(refined)
+	}
+	return math.MaxFloat32
 }
 
 // MatchOwnEntry returns a mask of the rows of block whose entry is the one that EncodeRow gives the vector. The bits

@@ -128,7 +128,7 @@ func (r *router) scoreUncertainGroups() {
 	f := &r.groups
 	if count := min(r.round.groupCount-len(f.accepted), len(f.waiting)); count > 0 {
 		limit := float64(GetSortKeyValue(uint32(f.waiting[count-1]>>32))) + 2*f.errorSum/float64(len(f.scored))
-		r.indexes = r.book.kernel.appendIndexesInRange(r.indexes[:0], f.estimates, negativeInfinity, float32(limit))
+		r.indexes = r.book.kernel.appendIndexesAtMost(r.indexes[:0], f.estimates, float32(limit))
 		r.scoreNodes(f)
 	}
 }

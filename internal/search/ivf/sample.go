@@ -17,6 +17,8 @@ const chunkRowCount = 256
 type sampleRow struct {
 	values            []int16
 	unit, squaredNorm float64
+	// tailSquaredNorm is that of the part which a projection has removed.
+	tailSquaredNorm float64
 }
 
 // addTo adds weight times the row to sum.

@@ -1,6 +1,7 @@
 package ivf
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -10,9 +11,9 @@ const firstGallopStep = 1 << 21
 
 var negativeInfinity = float32(math.Inf(-1))
 
-// AppendIndexesInRange appends, in ascending order, the indexes i with low < values[i] <= high. NaN never matches.
-func AppendIndexesInRange(indexes []uint32, values []float32, low, high float32) []uint32 {
-	return activeKernel.appendIndexesInRange(indexes, values, low, high)
+// AppendIndexesAtMost appends, in ascending order, the indexes i with values[i] <= limit. NaN never matches.
+func AppendIndexesAtMost(indexes []uint32, values []float32, limit float32) []uint32 {
+	return activeKernel.appendIndexesAtMost(indexes, values, limit)
 }
 
 // GetSortKey maps float32 values to integers of the same order.
@@ -64,9 +65,10 @@ func (k *kernel) appendSmallest(indexes []uint32, values []float32, count int) [
 	}
 	threshold, isTied := k.findThreshold(values, count, math.MaxFloat32)
 	if !isTied {
-		return k.appendIndexesInRange(indexes, values, negativeInfinity, threshold)
+		return k.appendIndexesAtMost(indexes, values, threshold)
 	}
-	end, previous := len(indexes)+count, math.Nextafter32(threshold, negativeInfinity)
-	indexes = k.appendIndexesInRange(indexes, values, negativeInfinity, previous)
-	return k.appendIndexesInRange(indexes, values, previous, threshold)[:end]
+	start := len(indexes)
+	indexes = k.appendIndexesAtMost(indexes, values, threshold)
+	slices.SortStableFunc(indexes[start:], func(left, right uint32) int { return cmp.Compare(values[left], values[right]) })
+	return indexes[:start+count]
 }

@@ -11,18 +11,18 @@ import (
 
 var estimateGenerator = rapid.OneOf(rapid.Float32(), rapid.Float32Range(1, 2), rapid.SampledFrom([]float32{float32(math.NaN()), 0, 1, math.MaxFloat32, -math.MaxFloat32}))
 
-func TestAppendIndexesInRange(t *testing.T) {
+func TestAppendIndexesAtMost(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		values := rapid.SliceOfN(estimateGenerator, rapid.IntRange(0, 100).Draw(t, "minLength"), 100).Draw(t, "values")
-		low, high := estimateGenerator.Draw(t, "low"), estimateGenerator.Draw(t, "high")
+		values := rapid.SliceOfN(estimateGenerator, rapid.IntRange(0, 200).Draw(t, "minLength"), 200).Draw(t, "values")
+		limit := estimateGenerator.Draw(t, "limit")
 		expected := []uint32{7}
 		for index, value := range values {
-			if low < value && value <= high {
+			if value <= limit {
 				expected = append(expected, uint32(index))
 			}
 		}
 		for _, kernel := range supportedKernels {
-			require.Equal(t, expected, kernel.appendIndexesInRange([]uint32{7}, values, low, high), kernel.name)
+			require.Equal(t, expected, kernel.appendIndexesAtMost([]uint32{7}, values, limit), kernel.name)
 		}
 	})
 }

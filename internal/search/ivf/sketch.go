@@ -3,7 +3,6 @@ package ivf
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
@@ -13,6 +12,7 @@ const (
 	normBitCount = 16
 	// A query's tail is quantized with sketchPlaneCount bits, at the step with the least squared error.
 	sketchPlaneCount = 3
+	maxSketchLevel   = 1<<sketchPlaneCount - 1
 	sketchLevelStep  = 0.586
 	// meanSignedLevel is the expected product of a row's sign and a query's odd integer level, per unit of their cosine.
 	meanSignedLevel = 2.62
@@ -30,12 +30,26 @@ func (c *Codebook) encodeSketch(sketch []byte, v *splitVector) {
 type tailEstimator struct {
 	// weight times the norm of a row's tail is by how much parallel tails lower the score.
 	weight, maxCosine float64
-	planes            [][sketchPlaneCount]uint64
-	code              []byte
+	levels            sketchLevels
+	// cosineUnit is the cosine for which one level of agreement with a sketch stands.
+	cosineUnit, maxAgreement float64
+}
+
+// sketchLevels is the first components of a query's tail, quantized from 0 to maxSketchLevel, in two forms.
+type sketchLevels struct {
+	// planes holds the bit planes, each as long as a sketch.
+	planes []uint64
+	// differences[i][bit][j] is the difference of level 64*i+j from the extreme level for which a sketch's bit stands.
+	// It is 0 for the first normBitCount.
+	differences [][2][64]byte
 }
 
 func (c *Codebook) newTailEstimator() tailEstimator {
-	return tailEstimator{planes: make([][sketchPlaneCount]uint64, c.sketchSize/8), code: make([]byte, sketchPlaneCount*c.sketchSize)}
+	wordCount, signCount := c.sketchSize/8, float64(8*c.sketchSize-normBitCount)
+	return tailEstimator{
+		levels:     sketchLevels{make([]uint64, sketchPlaneCount*wordCount), make([][2][64]byte, wordCount)},
+		cosineUnit: 1 / (meanSignedLevel * signCount), maxAgreement: maxSketchLevel * signCount,
+	}
 }
 
 // setQuery overwrites the scratch of v.
@@ -52,22 +66,18 @@ func (t *tailEstimator) setQuery(book *Codebook, v *splitVector) {
 
 	count := 8 * book.sketchSize
 	step := sketchLevelStep * getDeviation(v.tailSquaredNorm, len(v.working))
-	book.kernel.encodeLevels(t.code, v.scratch[:count], v.working[:count], float32(1/step))
-	for index, word := range cast.Slice[uint64](t.code) {
-		t.planes[index%len(t.planes)][index/len(t.planes)] = word
+	book.kernel.encodeLevels(cast.Slice[byte](t.levels.planes), v.scratch[:count], v.working[:count], float32(1/step))
+	for index := normBitCount; index < count; index++ {
+		level, differences := byte(int32(v.scratch[index])+maxSketchLevel)/2, &t.levels.differences[index/64]
+		differences[0][index%64], differences[1][index%64] = level, maxSketchLevel-level
 	}
 }
 
 // computeCorrection returns what to add to the score that a scan has estimated. It is not negative.
-func (t *tailEstimator) computeCorrection(sketch []byte) float64 {
-	const maxLevel = 1<<sketchPlaneCount - 1
-	words, mask, differenceSum := cast.Slice[uint64](sketch)[:len(t.planes)], ^uint64(1<<normBitCount-1), 0
-	for index := range t.planes {
-		word, planes := words[index], &t.planes[index]
-		differenceSum += bits.OnesCount64((word^planes[0])&mask) + 2*bits.OnesCount64((word^planes[1])&mask) + 4*bits.OnesCount64((word^planes[2])&mask)
-		mask = math.MaxUint64
+func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
+	cosine := float64((t.maxAgreement - float64(2*k.sumDifferences(sketch, &t.levels))) * t.cosineUnit)
+	if cosine >= t.maxCosine {
+		return 0
 	}
-	signCount := 64*len(words) - normBitCount
-	cosine := float64(maxLevel*signCount-2*differenceSum) / float64(meanSignedLevel*float64(signCount))
-	return float64(t.weight*float64(expandBfloat16(uint16(words[0])))) * max(0, t.maxCosine-cosine)
+	return t.weight * float64(expandBfloat16(binary.LittleEndian.Uint16(sketch))) * (t.maxCosine - cosine)
 }

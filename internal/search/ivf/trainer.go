@@ -24,6 +24,8 @@ const (
 	// refinementCount is the number of final iterations in which a row may move to a list of another group.
 	refinementCount = 2
 	rowsPerGroup    = 128
+	// residualQuantile of the training rows have at most a codebook's maxResidualRatio.
+	residualQuantile = 0.99
 	// centerRowCount is the number of rows that determine the center and the unit.
 	centerRowCount = 1024
 	// minUnit keeps the reciprocal of a unit, times any fixed-point value, finite.
@@ -116,7 +118,20 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 			return nil, err
 		}
 	}
+	quantizer.maxResidualRatio = computeMaxResidualRatio(lists)
 	return assembleCodebook(quantizer, levels), nil
+}
+
+func computeMaxResidualRatio(lists []*clustering) float32 {
+	var ratios []float64
+	for _, children := range lists {
+		for _, list := range children.clusters {
+			for _, row := range list.members {
+				ratios = append(ratios, computeResidualRatio(row.squaredDistance+row.tailSquaredNorm, row.squaredNorm+row.tailSquaredNorm))
+			}
+		}
+	}
+	return float32(max(selectQuantile(ratios, residualQuantile), minWorkingNorm))
 }
 
 // refineLists runs one iteration of k-means across the borders of the groups. book is assembled from lists.
