@@ -66,7 +66,7 @@ type shardLoader struct {
 func newShardLoader(shared *dependencies, collection *assignedCollection, shardIndex uint32) *shardLoader {
 	schema := collection.schema
 	served := newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}, collection.space, shared.memory)
-	served.reclaimer = collection.reclaimer
+	served.readers = collection.readers
 	served.index = collection.index.AddShard(shardIndex, served.acquireReplicaView)
 	return &shardLoader{
 		dependencies:     shared,

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -21,11 +22,11 @@ type assignment map[uint64]*assignedCollection
 
 type assignedCollection struct {
 	schema *metapb.Collection
-	// space, with its center tracker, index, searcher and reclaimer last for as long as the node holds any shard of the collection.
-	space     vector.Space
-	index     *liveindex.Collection
-	searcher  Searcher
-	reclaimer *viewReclaimer
+	// space, with its center tracker, index, searcher and readers last for as long as the node holds any shard of the collection.
+	space    vector.Space
+	index    *liveindex.Collection
+	searcher Searcher
+	readers  *epoch.Readers
 	// shardIndexes lists the shards that the node holds, in ascending order.
 	shardIndexes []uint32
 	// loaders is indexed by shard, and nil for a shard of other nodes.
@@ -106,9 +107,9 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 	current, placements := n.getAssignment()[schema.Id], snapshot.Placements[schema.Id].GetShards()
 	next := &assignedCollection{schema: schema, loaders: make([]*shardLoader, len(placements)), isServing: make([]bool, len(placements))}
 	if current != nil {
-		next.space, next.index, next.searcher, next.reclaimer = current.space, current.index, current.searcher, current.reclaimer
+		next.space, next.index, next.searcher, next.readers = current.space, current.index, current.searcher, current.readers
 	} else {
-		next.space, next.reclaimer = newSpace(schema), &viewReclaimer{}
+		next.space, next.readers = newSpace(schema), &epoch.Readers{}
 	}
 	for index, placement := range placements {
 		shardIndex := uint32(index)

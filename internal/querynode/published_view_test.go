@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
@@ -41,13 +42,13 @@ func (a *erasingAllocator) Free(buffer []byte) {
 func TestPublishedViewsLastExactlyAsLongAsTheirReads(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		type read struct {
-			epoch *readEpoch
+			epoch *epoch.Epoch
 			views []*replica.View
 		}
 		var reads []*read
 		space, allocator := vector.Space{Dimension: 1, Metric: vector.L2}, &erasingAllocator{}
 		served := newServedShard(shard.ID{}, space, newMemoryBudget(1<<30, 0))
-		served.reclaimer = &viewReclaimer{}
+		served.readers = &epoch.Readers{}
 		replaceReplica := func(next *replica.Replica) {
 			if previous := served.swapReplica(next); previous != nil {
 				previous.Close()
@@ -74,7 +75,7 @@ func TestPublishedViewsLastExactlyAsLongAsTheirReads(t *testing.T) {
 					require.NoError(t, r.Apply(r.Applied()+1, record.Build(1, []record.Write{{Rows: []record.Row{row}}})))
 				})
 			},
-			"begin": func(*rapid.T) { reads = append(reads, &read{epoch: served.reclaimer.beginRead()}) },
+			"begin": func(*rapid.T) { reads = append(reads, &read{epoch: served.readers.BeginRead()}) },
 			"load": func(t *rapid.T) {
 				current := drawRead(t)
 				coverage := loadViews([]*servedShard{served}, func(_ *servedShard, view *replica.View) { current.views = append(current.views, view) })
@@ -91,14 +92,14 @@ func TestPublishedViewsLastExactlyAsLongAsTheirReads(t *testing.T) {
 						require.Equal(t, vector.AsBytes([]float32{float32(view.Applied())}), view.GetRow(view.Applied()).Vector)
 					}
 				}
-				served.reclaimer.endRead(current.epoch)
+				current.epoch.EndRead()
 				reads = slices.DeleteFunc(reads, func(other *read) bool { return other == current })
 			},
 		})
 		replaceReplica(nil)
-		served.reclaimer.beginRead() // A later read holds none of the memory.
+		served.readers.BeginRead() // A later read holds none of the memory.
 		for _, current := range reads {
-			served.reclaimer.endRead(current.epoch)
+			current.epoch.EndRead()
 		}
 		require.Zero(t, allocator.bufferCount)
 	})

@@ -64,7 +64,7 @@ func checkDamage[View interface{ GetDamage() error }](views []View) error {
 
 // acquireScanInput takes references, because a scan can take seconds and must not delay the release of later views.
 func acquireScanInput(shards []*servedShard) (input *scanInput, coverage *querypb.Coverage) {
-	defer shards[0].reclaimer.endRead(shards[0].reclaimer.beginRead())
+	defer shards[0].readers.BeginRead().EndRead()
 	input = scanInputPool.Get().(*scanInput)
 	coverage = loadViews(shards, func(_ *servedShard, view *replica.View) {
 		view.Retain()

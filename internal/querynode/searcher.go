@@ -61,7 +61,7 @@ func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, q
 		return nil, err
 	}
 	defer search.End()
-	defer shards[0].reclaimer.endRead(shards[0].reclaimer.beginRead())
+	defer shards[0].readers.BeginRead().EndRead()
 	views := viewBufferPool.Get().(*[]*replica.View)
 	defer func() {
 		clear(*views)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
@@ -20,8 +21,8 @@ type servedShard struct {
 	memory *memoryBudget
 	// space is that of the assignedCollection.
 	space vector.Space
-	// reclaimer is that of the assignedCollection.
-	reclaimer *viewReclaimer
+	// readers is that of the assignedCollection.
+	readers *epoch.Readers
 
 	// A search reads the fields from here to isDamaged of every shard, so they are adjacent.
 	index *liveindex.Shard

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
@@ -81,7 +82,7 @@ type Lists struct {
 	layout     pageLayout
 	lists      []list
 	arena      arena
-	readers    readerEpochs
+	readers    epoch.Readers
 	entryCount atomic.Int64
 	// summaryCount is the capacity of all summary columns.
 	summaryCount atomic.Int64
@@ -109,18 +110,18 @@ func EstimateByteCount(codebook *ivf.Codebook, rowCount int64) int64 {
 
 // Close waits for running searches and frees the memory. No call of Add may be running or follow.
 func (l *Lists) Close() {
-	l.readers.close()
+	l.readers.Close()
 	l.arena.close()
 }
 
 // BeginSearch keeps the entries of every row that is live in a view acquired after the call, until endSearch is
 // called. It fails after Close.
 func (l *Lists) BeginSearch() (endSearch func(), isOpen bool) {
-	readers := l.readers.beginRead()
+	readers := l.readers.BeginRead()
 	if readers == nil {
 		return nil, false
 	}
-	return readers.Done, true
+	return readers.EndRead, true
 }
 
 // GetByteCount returns the memory of the entries.

@@ -62,7 +62,7 @@ func (l *Lists) FillSummaries(key attributeindex.SummaryKey, views Views, worker
 		}
 	})
 	// A search that began earlier may hold a view in which a row is still live.
-	l.readers.waitForReaders()
+	l.readers.WaitForReaders()
 	workers.ForEach(len(l.lists), func(index int) {
 		previous := l.lists[index].state.Load()
 		rowCount := int(previous.rowCount.Load())

@@ -68,10 +68,10 @@ func (s *Sweep) RunStep(views Views, entryCount int, workers parallel.Workers) (
 		entryCount -= int(l.lists[s.nextList].state.Load().rowCount.Load())
 	}
 	// A search that began earlier may hold a view in which a row is still live.
-	l.readers.waitForReaders()
+	l.readers.WaitForReaders()
 	replacedPages := make([][]page, s.nextList-firstList)
 	workers.ForEach(len(replacedPages), func(index int) { replacedPages[index] = s.rewriteList(&l.lists[firstList+index], views) })
-	l.readers.waitForReaders()
+	l.readers.WaitForReaders()
 	l.arena.freeAll(slices.Concat(replacedPages...))
 	if s.nextList < len(l.lists) {
 		return false

@@ -1,0 +1,83 @@
+// Package epoch delays the reuse of memory until the reads that could have found it have ended, without delaying
+// later reads.
+package epoch
+
+import (
+	"slices"
+	"sync"
+)
+
+// Readers tracks running reads. The zero value is ready for use.
+type Readers struct {
+	mutex sync.Mutex
+	// epochs are in the order of their start. The first has a reader.
+	epochs   []*Epoch
+	isClosed bool
+}
+
+// Epoch is the reads that began between two calls of Defer, and the functions that were deferred before the next read began.
+type Epoch struct {
+	readers     *Readers
+	readerCount int
+	deferred    []func()
+}
+
+// BeginRead returns nil after Close. Otherwise the reader calls EndRead on the result.
+func (r *Readers) BeginRead() *Epoch {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return nil
+	}
+	if len(r.epochs) == 0 || len(r.epochs[len(r.epochs)-1].deferred) > 0 {
+		r.epochs = append(r.epochs, &Epoch{readers: r})
+	}
+	current := r.epochs[len(r.epochs)-1]
+	current.readerCount++
+	return current
+}
+
+// EndRead calls the deferred functions that were waiting only for this read.
+func (e *Epoch) EndRead() {
+	var due []func()
+	r := e.readers
+	r.mutex.Lock()
+	e.readerCount--
+	for len(r.epochs) > 0 && r.epochs[0].readerCount == 0 {
+		due = append(due, r.epochs[0].deferred...)
+		r.epochs = slices.Delete(r.epochs, 0, 1)
+	}
+	r.mutex.Unlock()
+	for _, function := range due {
+		function()
+	}
+}
+
+// Defer calls function once every read that began before the call has ended, which may be at once.
+func (r *Readers) Defer(function func()) {
+	r.mutex.Lock()
+	hasReaders := len(r.epochs) > 0
+	if hasReaders {
+		current := r.epochs[len(r.epochs)-1]
+		current.deferred = append(current.deferred, function)
+	}
+	r.mutex.Unlock()
+	if !hasReaders {
+		function()
+	}
+}
+
+// WaitForReaders returns once every read that began before the call has ended.
+func (r *Readers) WaitForReaders() {
+	ended := make(chan struct{})
+	r.Defer(func() { close(ended) })
+	<-ended
+}
+
+// Close refuses further reads, and waits for the running ones.
+func (r *Readers) Close() {
+	r.mutex.Lock()
+	r.isClosed = true
+	r.mutex.Unlock()
+	r.WaitForReaders()
+}
