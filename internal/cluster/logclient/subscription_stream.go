@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 )
@@ -90,8 +91,9 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 	table := &s.peer.client.subscriptions
 	var subscriptions []*Subscription
 	for {
-		response, err := stream.Recv()
-		if err != nil {
+		response := &logpb.SubscribeResponse{}
+		received := codec.Borrowed{Message: response}
+		if err := stream.RecvMsg(&received); err != nil {
 			return err
 		}
 		table.mutex.Lock()
@@ -110,6 +112,7 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 		for _, end := range response.Ends {
 			table.handleEnd(end)
 		}
+		received.Release()
 	}
 }
 

@@ -3,6 +3,8 @@ package codec
 
 import (
 	"bytes"
+	"slices"
+	"sync"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
@@ -16,6 +18,29 @@ type Codec struct{}
 
 // Encoded is a message that Codec sends as it is.
 type Encoded []byte
+
+// Borrowed receives Message without an allocation for its bytes. Its decoded bytes and strings are valid until Release.
+type Borrowed struct {
+	Message generatedMessage
+	buffer  *[]byte
+}
+
+var borrowedBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Release lets a later message overwrite the decoded bytes and strings.
+func (b *Borrowed) Release() {
+	if b.buffer != nil {
+		borrowedBuffers.Put(b.buffer)
+		b.buffer = nil
+	}
+}
+
+func (b *Borrowed) unmarshal(data mem.BufferSlice) error {
+	b.buffer = borrowedBuffers.Get().(*[]byte)
+	*b.buffer = slices.Grow((*b.buffer)[:0], data.Len())[:data.Len()]
+	data.CopyTo(*b.buffer)
+	return b.Message.UnmarshalVTUnsafe(*b.buffer)
+}
 
 type generatedMessage interface {
 	SizeVT() int
@@ -63,6 +88,9 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	if borrowed, ok := value.(*Borrowed); ok {
+		return borrowed.unmarshal(data)
+	}
 	if message, ok := value.(generatedMessage); ok {
 		return message.UnmarshalVTUnsafe(joinBuffers(data))
 	}
