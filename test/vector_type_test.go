@@ -36,6 +36,11 @@ func TestVectorsAreRoundedToTheVectorType(t *testing.T) {
 
 		require.Equal(t, []client.Row{{Key: "a", Vector: expected}}, getRows(t, cluster.Client, name, "a"))
 		api.requireResult("/"+name+"/get", `{"keys": ["a"], "consistency": "strong"}`, `{"rows": [{"key": "a", "vector": `+encodeJSON(t, expected)+`, "attributes": {}}]}`)
+		_, err = cluster.Client.Update(t.Context(), name, []client.RowUpdate{{Key: "a", Remove: []string{"absent"}}})
+		require.NoError(t, err)
+		page, err := cluster.Client.Scan(t.Context(), name, client.ScanQuery{IncludeVector: true})
+		require.NoError(t, err)
+		require.Equal(t, []client.Row{{Key: "a", Vector: expected}}, page.Rows)
 		for _, query := range []client.Query{{Vector: written}, {Key: "a"}} {
 			require.Equal(t, []client.Hit{{Key: "a"}}, searchHits(t, cluster.Client, name, query))
 		}

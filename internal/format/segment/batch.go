@@ -43,7 +43,7 @@ type Batch struct {
 // RowCount returns the number of rows, tombstones included.
 func (c *KeyColumns) RowCount() int { return len(c.Positions) }
 
-// GetKey returns the key of a row, or nil if damage to a mapped file has made its offsets invalid.
+// GetKey returns the key of a row, or nil if corruption of a mapped file has made its offsets invalid.
 func (c *KeyColumns) GetKey(row int) []byte { return c.keys.getValue(row) }
 
 // IsDeleted reports whether a row is a tombstone.

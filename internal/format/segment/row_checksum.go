@@ -7,7 +7,7 @@ import (
 )
 
 // ChecksumRows returns a checksum of every byte that describes the rows [start, end), except for their
-// vectors. It accepts damaged offsets.
+// vectors. It accepts corrupt offsets.
 func (b *Batch) ChecksumRows(table *crc32.Table, start, end int) (checksum uint32) {
 	checksum = crc32.Checksum(arrow.GetBytes(b.Positions[start:end]), table)
 	checksum = crc32.Update(checksum, table, b.deleted[start/8:(end+7)/8])
@@ -21,7 +21,7 @@ func (b *Batch) ChecksumRows(table *crc32.Table, start, end int) (checksum uint3
 }
 
 // PrefetchRow loads a byte of the row from each column that ChecksumRows reads, and returns their meaningless sum.
-// It accepts damaged offsets.
+// It accepts corrupt offsets.
 func (b *Batch) PrefetchRow(row int) byte {
 	return byte(b.Positions[row]) + b.deleted[row/8] + b.keys.loadFirstByte(row) + b.attributes.loadFirstByte(row)
 }

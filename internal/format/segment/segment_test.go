@@ -216,7 +216,7 @@ func TestDecodeAliasesBoundedBatches(t *testing.T) {
 	require.Zero(t, file.Batches[0].Vectors[4*768])
 }
 
-func TestKeyWithDamagedOffsetIsNil(t *testing.T) {
+func TestKeyWithCorruptOffsetIsNil(t *testing.T) {
 	file, err := Decode(encodeSample(t, feature.Latest, 2, 5, TargetBatchSize))
 	require.NoError(t, err)
 	batch := &file.Batches[0]

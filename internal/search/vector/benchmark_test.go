@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 type visibleRows struct{ keys []byte }
@@ -95,11 +97,11 @@ func BenchmarkSearch(b *testing.B) {
 
 func BenchmarkSearchWithoutCodes(b *testing.B) {
 	for _, dimension := range []int{64, 768} {
-		for _, omitsCodes := range []bool{false, true} {
-			space := Space{Dimension: dimension, Metric: Cosine, OmitsCodes: omitsCodes}
+		for _, space := range []Space{{}, {OmitsCodes: true}, {Type: vectortype.Float16}, {Type: vectortype.Float16, OmitsCodes: true}, {Type: vectortype.BFloat16, OmitsCodes: true}} {
+			space.Dimension, space.Metric = dimension, Cosine
 			sources, queryVectors := generateDataSet(space, "gaussian", 100_000_000/dimension, 64)
 			for _, batchSize := range []int{1, 3, 4, 16, 256} {
-				b.Run(fmt.Sprintf("dimension=%d/omits_codes=%t/batch=%d", dimension, omitsCodes, batchSize), func(b *testing.B) {
+				b.Run(fmt.Sprintf("dimension=%d/omits_codes=%t/batch=%d/%v", dimension, space.OmitsCodes, batchSize, space.Type), func(b *testing.B) {
 					runSearches(b, space, sources, queryVectors, batchSize, 10, 0)
 				})
 			}

@@ -29,6 +29,20 @@ func (l *pairList) getVectors(index int) (query, row []float32) {
 	return l.queries[l.pairs[index].query*dimension:][:dimension], l.rows[index][:dimension]
 }
 
+// loadRows sets the rows of the pairs, whose row numbers index the stored vectors in storage.
+func (l *pairList) loadRows(storage []byte) {
+	dimension, values := l.space.Dimension, AsFloats(storage)
+	if l.space.Type == vectortype.Float32 {
+		for index, pair := range l.pairs[:l.count] {
+			l.rows[index] = values[pair.row*dimension:][:dimension]
+		}
+		return
+	}
+	for index, pair := range l.pairs[:l.count] {
+		l.loadRow(index, storage[pair.row*l.space.GetVectorSize():])
+	}
+}
+
 // loadRow sets the row of the pair at index. Decoding it first gives all vector types the same kernels and the same bits.
 func (l *pairList) loadRow(index int, stored []byte) {
 	if l.space.Type == vectortype.Float32 {

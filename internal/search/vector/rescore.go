@@ -35,9 +35,7 @@ func (w *worker) rescoreCandidates() {
 	if pairs := w.candidates.pairs[:count]; count < maxCandidateCount || pairs[count-1].row != pairs[0].row+count-1 {
 		w.prefetchRows(pairs)
 	}
-	for index, candidate := range w.candidates.pairs[:count] {
-		w.candidates.loadRow(index, w.block.GetStoredVector(candidate.row))
-	}
+	w.candidates.loadRows(w.block.storage)
 	if w.skippedStages&estimateStage == 0 && !w.estimateBypass.shouldSkip() {
 		w.discardByEstimate()
 		w.estimateBypass.recordResult(w.candidates.count < count)
@@ -66,8 +64,8 @@ func (w *worker) discardByEstimate() {
 		collector := &w.collectors[candidate.query]
 		sum, squaredNorm := list.sums[index], list.squaredNorms[index]
 		maxError := w.space.boundTermMagnitudes(float32(collector.wideNorm), sum, squaredNorm)*margin + underflowMargin
-		list.pairs[remainingCount], list.rows[remainingCount] = candidate, list.rows[index]
 		if w.space.computeDistance(collector.orderedSquaredNorm, sum, squaredNorm)-maxError <= collector.getThreshold() {
+			list.pairs[remainingCount], list.rows[remainingCount] = candidate, list.rows[index]
 			remainingCount++
 		}
 	}

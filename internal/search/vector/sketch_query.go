@@ -85,7 +85,7 @@ func (w *worker) addSketchQuery(query int) bool {
 		return false
 	}
 	sketch, minCosine := w.boundResidualCosine(query)
-	// A damaged header can make minCosine NaN.
+	// A corrupt header can make minCosine NaN.
 	if isTight := minCosine >= minSketchCosine; !isTight {
 		return false
 	}
@@ -133,7 +133,7 @@ func (w *worker) boundResidualCosine(query int) (sketch *querySketch, minCosine 
 	}
 	centerIndex := int(w.summary.centerIndex)
 	rowCosine := computeMinCosine(w.space.Metric, collector.wideNorm, float64(cutoff), w.summary.norms)
-	// The range check also covers a damaged header.
+	// The range check also covers a corrupt header.
 	if rowCosine < minSketchCosine || centerIndex < 0 || uint(w.centers.getLatestIndex()-centerIndex) >= maxScannedCenters {
 		return nil, 0
 	}
