@@ -3,10 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -93,8 +93,8 @@ func (c *Client) DescribeCollection(ctx context.Context, name string) (Collectio
 	return decodeCollection(response), err
 }
 
-// DropCollection deletes a collection and all of its rows, or returns ErrNotFound. It first reads the
-// collection's ID, so that a retry cannot drop a successor of the same name.
+// DropCollection removes a collection, or returns ErrNotFound. UndropCollection can bring it back for 24 hours, unless the
+// gateways set another time. It first reads the collection's ID, so that a retry cannot drop a successor of the same name.
 func (c *Client) DropCollection(ctx context.Context, name string) error {
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
@@ -111,25 +111,30 @@ func (c *Client) DropCollectionWithID(ctx context.Context, name, expectedID stri
 	if expectedID == "" {
 		return newInvalidArgumentError("expected_id is empty, expected the ID of collection %q", name)
 	}
-	mayHaveCommitted := false
-	failure := c.runCall(ctx, call{
-		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
-			_, err := stub.DropCollection(ctx, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: expectedID})
+	return c.sendDrop(ctx, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: expectedID})
+}
+
+// PurgeCollection erases, beyond recovery, the collection of a name, the dropped ones that had the name, and all their snapshots.
+// It returns ErrNotFound if there is none of these, or if expectedID is neither empty nor the ID of the live collection.
+func (c *Client) PurgeCollection(ctx context.Context, name, expectedID string) error {
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	if expectedID == "" {
+		collection, err := c.DescribeCollection(ctx, name)
+		if err != nil && !errors.Is(err, ErrNotFound) {
 			return err
-		},
-		handleFailure: func(failure *Error) bool {
-			if failure.Code == codes.NotFound {
-				return mayHaveCommitted
-			}
-			mayHaveCommitted = true
-			return false
-		},
-	})
-	if failure != nil {
-		return failure
+		}
+		expectedID = collection.ID
 	}
-	c.session.removeCollection(name, expectedID)
-	c.collectionIDs.CompareAndDelete(name, resolvedName{collectionID: expectedID})
+	return c.sendDrop(ctx, &veclogv1.DropCollectionRequest{Name: name, ExpectedId: expectedID, Purge: true, KeepLive: expectedID == ""})
+}
+
+func (c *Client) sendDrop(ctx context.Context, request *veclogv1.DropCollectionRequest) error {
+	if err := invokeDeletion(ctx, c, veclogv1.VeclogClient.DropCollection, request); err != nil {
+		return err
+	}
+	c.session.removeCollection(request.Name, request.ExpectedId)
+	c.collectionIDs.CompareAndDelete(request.Name, resolvedName{collectionID: request.ExpectedId})
 	return nil
 }
 

@@ -99,3 +99,25 @@ func invokeMethod[Request, Response any](ctx context.Context, c *Client, method 
 	}
 	return response, nil
 }
+
+// invokeDeletion is invokeMethod for a method that returns NOT_FOUND when it is repeated after it has succeeded.
+func invokeDeletion[Request, Response any](ctx context.Context, c *Client, method unaryMethod[Request, Response], request Request) error {
+	mayHaveCommitted := false
+	failure := c.runCall(ctx, call{
+		send: func(ctx context.Context, stub veclogv1.VeclogClient) error {
+			_, err := method(stub, ctx, request)
+			return err
+		},
+		handleFailure: func(failure *Error) bool {
+			if failure.Code == codes.NotFound {
+				return mayHaveCommitted
+			}
+			mayHaveCommitted = true
+			return false
+		},
+	})
+	if failure != nil {
+		return failure
+	}
+	return nil
+}

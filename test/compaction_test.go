@@ -69,11 +69,11 @@ func TestDeletedRowsAndDroppedCollectionsLeaveTheObjectStore(t *testing.T) {
 	// One drop finds the flush nodes running, and the other finds them down.
 	other := cluster.CreateCollection(client.Collection{Name: "other"})
 	other.InsertKeys(0, 100)
-	require.NoError(t, cluster.Client.DropCollection(t.Context(), name))
+	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), name, ""))
 	harness.WaitUntil(t, "the first collection is removed", func() bool { return !isStored("retained-key") })
 	verifyFromObjectStore(cluster, other)
 	cluster.KillNodes("flush")
-	require.NoError(t, cluster.Client.DropCollection(t.Context(), other.Name))
+	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), other.Name, ""))
 	cluster.StartNodes("flush")
 	harness.WaitUntil(t, "only cluster.json, create-probe and an empty catalog remain", func() bool {
 		return len(listStoredObjects(t, cluster)) == 3 && isStored(`"collections": []`)

@@ -179,6 +179,6 @@ func TestPurgedRowsAndDroppedIndexesLeaveTheIndexObjects(t *testing.T) {
 	d.CreateIndex()
 	d.requestTraining(1900)
 	d.waitForFiles(d.waitForPromotion(), func(rowCount int) bool { return rowCount == 1900 })
-	require.NoError(t, d.cluster.Client.DropCollection(t.Context(), d.Name))
+	require.NoError(t, d.cluster.Client.PurgeCollection(t.Context(), d.Name, ""))
 	harness.WaitUntil(t, "the dropped collection has no index object", func() bool { return len(d.listIndexKeys()) == 0 })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -89,7 +90,7 @@ func TestRestoreRefusesEveryGapInACopyOfARunningCluster(t *testing.T) {
 	directory := filepath.Join(cluster.DataDirectory, "objects")
 	dropped := cluster.CreateCollection(client.Collection{Name: "dropped", Dimension: 2})
 	flushRandomWrites(t, cluster, dropped, random, map[string]client.Row{})
-	require.NoError(t, cluster.Client.DropCollection(t.Context(), dropped.Name))
+	require.NoError(t, cluster.Client.PurgeCollection(t.Context(), dropped.Name, ""))
 	harness.WaitUntil(t, "the dropped collection's objects are deleted", func() bool { return len(listMatches(t, directory, "*/"+dropped.ID)) == 0 })
 	collection := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 2, SealInterval: manualSealInterval})
 	for range 3 {
@@ -132,6 +133,21 @@ func TestRestoreRefusesEveryGapInACopyOfARunningCluster(t *testing.T) {
 	require.Nil(t, report.CompleteAsOf)
 	require.Contains(t, report.Warnings[0], "shard 1: positions 1 to")
 	require.InDelta(t, len(model)/2, report.Collections[0].RowCount, float64(len(model))/4)
+
+	// A lost segment before intact ones leaves a range without rows.
+	holeURL := copyStore(t, directory)
+	store, err := objectstore.Open(holeURL, nil)
+	require.NoError(t, err)
+	metadata, catalog := cluster.OpenMetadata()
+	objects := bucket.NewShard(store, catalog.Snapshot().CollectionsByName[collection.Name], 0)
+	committed, err := metadata.GetManifest(t.Context(), objects.ID)
+	require.NoError(t, err)
+	require.NoError(t, objects.WriteManifestCopy(t.Context(), committed))
+	require.NoError(t, store.Delete(t.Context(), committed.Segments[0].GetObjectKey(objects.ID)))
+	report, err = runRestore(t, cluster, holeURL, "--collection", collection.Name, "--as", "hole", "--accept-data-loss")
+	require.NoError(t, err)
+	require.Less(t, report.Collections[0].RowCount, uint64(len(model)))
+	require.Greater(t, report.Collections[0].RowCount, uint64(len(model)*2/3))
 }
 
 func TestRecordsFollowSealsAndThenStop(t *testing.T) {
@@ -179,7 +195,7 @@ func TestResumeContinuesOnlyItsOwnRestore(t *testing.T) {
 	cluster, random := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1}), rand.New(rand.NewPCG(5, 6))
 	directory, models := filepath.Join(cluster.DataDirectory, "objects"), map[string]map[string]client.Row{"a": {}, "b": {}}
 	for _, name := range []string{"a", "b"} {
-		flushRandomWrites(t, cluster, cluster.CreateCollection(client.Collection{Name: name, Dimension: 2, ShardCount: 4}), random, models[name])
+		flushRandomWrites(t, cluster, cluster.CreateCollection(client.Collection{Name: name, Dimension: 2, ShardCount: 4, SealInterval: manualSealInterval}), random, models[name])
 	}
 	backupURL := copyStore(t, directory)
 	deleteOneRow := func(name string) {
@@ -193,15 +209,15 @@ func TestResumeContinuesOnlyItsOwnRestore(t *testing.T) {
 		_, err := runRestore(t, cluster, backupURL, flags...)
 		require.ErrorContains(t, err, expected)
 	}
-	// interruptRestore cancels a restore after the first insert into its last collection.
-	interruptRestore := func(config restore.Config, precedingRowCount int) {
+	// interruptRestore cancels a restore of 4 shards with one segment each, when it has copied segmentCount segments.
+	interruptRestore := func(config restore.Config, segmentCount int) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		var err error
 		config.Source, err = objectstore.Open(backupURL, nil)
 		require.NoError(t, err)
-		config.Target, config.Concurrency, config.OnProgress = cluster.Client, 1, func(rowCount int) {
-			if precedingRowCount -= rowCount; precedingRowCount < 0 {
+		config.Target, config.Concurrency, config.OnProgress = cluster.Client, 1, func(int64) {
+			if segmentCount--; segmentCount == 0 {
 				cancel()
 			}
 		}
@@ -213,7 +229,7 @@ func TestResumeContinuesOnlyItsOwnRestore(t *testing.T) {
 	// Bringing back one dropped collection must not undo a takedown in another.
 	deleteOneRow("a")
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), "b"))
-	requireRefusal("which no restore began", "--resume")
+	requireRefusal("from writes that a restore would undo", "--resume")
 	requireRefusal("requires --collection", "--as", "c")
 	requireCollectionCount(t, cluster, 1)
 	_, err := runRestore(t, cluster, backupURL, "--collection", "b")
@@ -225,23 +241,32 @@ func TestResumeContinuesOnlyItsOwnRestore(t *testing.T) {
 		require.NoError(t, cluster.Client.DropCollection(t.Context(), name))
 	}
 	models["a"] = backupRows
-	interruptRestore(restore.Config{}, len(models["a"]))
+	interruptRestore(restore.Config{}, 4+3)
+	requireCollectionCount(t, cluster, 1)
 	deleteOneRow("a")
 	requireRefusal("pass --resume")
-	requireRefusal("a restore of other data", "--resume", "--collection", "a", "--as", "b")
+	requireRefusal("from writes that a restore would undo", "--resume", "--collection", "b", "--as", "a")
+	cluster.RestartNodes("flush", "gateway")
 	_, err = runRestore(t, cluster, backupURL, "--resume")
 	require.NoError(t, err)
 	requireRows(t, cluster, "a", models["a"])
 	requireRows(t, cluster, "b", models["b"])
-	shards, err := cluster.Client.ListShards(t.Context(), "b")
-	require.NoError(t, err)
-	require.EqualValues(t, len(models["b"]), shards[0].Head+shards[1].Head+shards[2].Head+shards[3].Head, "each key is written once")
 
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), "b"))
 	requireRefusal("--resume only continues a restore that has begun", "--resume")
-	interruptRestore(restore.Config{Collection: "b"}, 0)
-	deleteOneRow("b")
-	requireRefusal("rows were deleted or overwritten since its restore began", "--resume")
+
+	// The objects of an interrupted restore are deleted when another takes its name, here that of an empty collection.
+	_, catalog := cluster.OpenMetadata()
+	interruptRestore(restore.Config{Collection: "a", TargetName: "b"}, 2)
+	snapshot, err := catalog.Sync(t.Context())
+	require.NoError(t, err)
+	abandonedPattern := fmt.Sprintf("collections/%016x", snapshot.FindRestoreByName("b").GetSchema().GetId())
+	require.NotEmpty(t, listMatches(t, directory, abandonedPattern))
+	cluster.CreateCollection(client.Collection{Name: "b", Dimension: 2, ShardCount: 4})
+	_, err = runRestore(t, cluster, backupURL, "--collection", "b", "--target-store", cluster.GetObjectStoreURL())
+	require.NoError(t, err)
+	requireRows(t, cluster, "b", models["b"])
+	harness.WaitUntil(t, "the abandoned objects are deleted", func() bool { return len(listMatches(t, directory, abandonedPattern)) == 0 })
 }
 
 func TestRestoreOfAStoreOfTheFirstRelease(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,8 +18,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-// flushRandomWrites overwrites 200 keys, deletes 50 and flushes. It applies the same writes to model.
 func flushRandomWrites(t *testing.T, cluster *harness.Cluster, collection *harness.Collection, random *rand.Rand, model map[string]client.Row) {
+	sendRandomWrites(t, cluster, collection.Name, random, model)
+	collection.Flush()
+}
+
+// sendRandomWrites overwrites 200 keys and deletes 50. It applies the same writes to model.
+func sendRandomWrites(t *testing.T, cluster *harness.Cluster, name string, random *rand.Rand, model map[string]client.Row) {
 	rows, deletedKeys := make([]client.Row, 200), make([]string, 50)
 	for index := range rows {
 		rows[index] = client.Row{
@@ -31,11 +37,10 @@ func flushRandomWrites(t *testing.T, cluster *harness.Cluster, collection *harne
 		deletedKeys[index] = fmt.Sprint("key-", random.IntN(1000))
 		delete(model, deletedKeys[index])
 	}
-	_, err := cluster.Client.Insert(t.Context(), collection.Name, rows)
+	_, err := cluster.Client.Insert(t.Context(), name, rows)
 	require.NoError(t, err)
-	_, err = cluster.Client.Delete(t.Context(), collection.Name, deletedKeys)
+	_, err = cluster.Client.Delete(t.Context(), name, deletedKeys)
 	require.NoError(t, err)
-	collection.Flush()
 }
 
 func TestRestoreAfterLosingAllLogAndMetaDisks(t *testing.T) {
@@ -79,6 +84,14 @@ func TestRestoreAfterLosingAllLogAndMetaDisks(t *testing.T) {
 	require.NotEqual(t, original.ID, restored[1].ID)
 	original.ID = restored[1].ID
 	require.Equal(t, original, restored[1])
+
+	// The logs continue after the restored checkpoints, and no object of the source is needed.
+	require.NoError(t, os.RemoveAll(strings.TrimPrefix(storeURL, "file://")))
+	sendRandomWrites(t, cluster, original.Name, rand.New(rand.NewPCG(2, 3)), model)
+	cluster.KillNodes("query")
+	cluster.DeleteNodeData("query")
+	cluster.StartNodes("query")
+	requireRows(t, cluster, original.Name, model)
 }
 
 func TestPyArrowReadsSealedSegments(t *testing.T) {

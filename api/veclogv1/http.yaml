@@ -25,8 +25,14 @@ http:
     - {selector: veclog.v1.Veclog.DescribeIndex, get: "/v1/collections/{collection}/index"}
     - {selector: veclog.v1.Veclog.DropIndex, delete: "/v1/collections/{collection}/index"}
     - {selector: veclog.v1.Veclog.DrainNode, post: "/v1/nodes/{node}/drain", body: "*"}
-    - {selector: veclog.v1.Veclog.GetRestoreState, get: "/v1/restores/{collection_id}"}
-    - {selector: veclog.v1.Veclog.SetRestoreState, post: "/v1/restores/{collection_id}", body: "*"}
+    - {selector: veclog.v1.Veclog.UndropCollection, post: "/v1/collections/{name}/undrop", body: "*"}
+    - {selector: veclog.v1.Veclog.CreateSnapshot, post: "/v1/collections/{collection}/snapshots", body: "*"}
+    - selector: veclog.v1.Veclog.ListSnapshots
+      get: "/v1/collections/{collection}/snapshots"
+      additional_bindings: [{get: /v1/snapshots}]
+    - {selector: veclog.v1.Veclog.DeleteSnapshot, delete: "/v1/collections/{collection}/snapshots/{name}"}
+    - {selector: veclog.v1.Veclog.RestoreSnapshot, post: "/v1/collections/{collection}/snapshots/{name}/restore", body: "*"}
+    - {selector: veclog.v1.Veclog.SetSnapshotSchedule, post: "/v1/collections/{collection}/snapshot-schedule", body: "*"}
     - {selector: veclog.v1.Veclog.ListShards, get: "/v1/collections/{collection}/shards"}
     - {selector: veclog.v1.Veclog.Explain, post: "/v1/collections/{collection}/explain", body: "*"}
     - {selector: veclog.v1.Veclog.GetStatus, get: /v1/status}

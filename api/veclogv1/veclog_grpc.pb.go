@@ -19,33 +19,43 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Veclog_CreateCollection_FullMethodName   = "/veclog.v1.Veclog/CreateCollection"
-	Veclog_ListCollections_FullMethodName    = "/veclog.v1.Veclog/ListCollections"
-	Veclog_DescribeCollection_FullMethodName = "/veclog.v1.Veclog/DescribeCollection"
-	Veclog_DropCollection_FullMethodName     = "/veclog.v1.Veclog/DropCollection"
-	Veclog_SetAlias_FullMethodName           = "/veclog.v1.Veclog/SetAlias"
-	Veclog_ListAliases_FullMethodName        = "/veclog.v1.Veclog/ListAliases"
-	Veclog_DeleteAlias_FullMethodName        = "/veclog.v1.Veclog/DeleteAlias"
-	Veclog_Insert_FullMethodName             = "/veclog.v1.Veclog/Insert"
-	Veclog_Update_FullMethodName             = "/veclog.v1.Veclog/Update"
-	Veclog_Delete_FullMethodName             = "/veclog.v1.Veclog/Delete"
-	Veclog_WriteStream_FullMethodName        = "/veclog.v1.Veclog/WriteStream"
-	Veclog_CloseProducer_FullMethodName      = "/veclog.v1.Veclog/CloseProducer"
-	Veclog_Search_FullMethodName             = "/veclog.v1.Veclog/Search"
-	Veclog_Get_FullMethodName                = "/veclog.v1.Veclog/Get"
-	Veclog_Scan_FullMethodName               = "/veclog.v1.Veclog/Scan"
-	Veclog_Count_FullMethodName              = "/veclog.v1.Veclog/Count"
-	Veclog_ExportShard_FullMethodName        = "/veclog.v1.Veclog/ExportShard"
-	Veclog_Flush_FullMethodName              = "/veclog.v1.Veclog/Flush"
-	Veclog_CreateIndex_FullMethodName        = "/veclog.v1.Veclog/CreateIndex"
-	Veclog_DescribeIndex_FullMethodName      = "/veclog.v1.Veclog/DescribeIndex"
-	Veclog_DropIndex_FullMethodName          = "/veclog.v1.Veclog/DropIndex"
-	Veclog_ListShards_FullMethodName         = "/veclog.v1.Veclog/ListShards"
-	Veclog_Explain_FullMethodName            = "/veclog.v1.Veclog/Explain"
-	Veclog_GetStatus_FullMethodName          = "/veclog.v1.Veclog/GetStatus"
-	Veclog_DrainNode_FullMethodName          = "/veclog.v1.Veclog/DrainNode"
-	Veclog_GetRestoreState_FullMethodName    = "/veclog.v1.Veclog/GetRestoreState"
-	Veclog_SetRestoreState_FullMethodName    = "/veclog.v1.Veclog/SetRestoreState"
+	Veclog_CreateCollection_FullMethodName    = "/veclog.v1.Veclog/CreateCollection"
+	Veclog_ListCollections_FullMethodName     = "/veclog.v1.Veclog/ListCollections"
+	Veclog_DescribeCollection_FullMethodName  = "/veclog.v1.Veclog/DescribeCollection"
+	Veclog_DropCollection_FullMethodName      = "/veclog.v1.Veclog/DropCollection"
+	Veclog_SetAlias_FullMethodName            = "/veclog.v1.Veclog/SetAlias"
+	Veclog_ListAliases_FullMethodName         = "/veclog.v1.Veclog/ListAliases"
+	Veclog_DeleteAlias_FullMethodName         = "/veclog.v1.Veclog/DeleteAlias"
+	Veclog_Insert_FullMethodName              = "/veclog.v1.Veclog/Insert"
+	Veclog_Update_FullMethodName              = "/veclog.v1.Veclog/Update"
+	Veclog_Delete_FullMethodName              = "/veclog.v1.Veclog/Delete"
+	Veclog_WriteStream_FullMethodName         = "/veclog.v1.Veclog/WriteStream"
+	Veclog_CloseProducer_FullMethodName       = "/veclog.v1.Veclog/CloseProducer"
+	Veclog_Search_FullMethodName              = "/veclog.v1.Veclog/Search"
+	Veclog_Get_FullMethodName                 = "/veclog.v1.Veclog/Get"
+	Veclog_Scan_FullMethodName                = "/veclog.v1.Veclog/Scan"
+	Veclog_Count_FullMethodName               = "/veclog.v1.Veclog/Count"
+	Veclog_ExportShard_FullMethodName         = "/veclog.v1.Veclog/ExportShard"
+	Veclog_Flush_FullMethodName               = "/veclog.v1.Veclog/Flush"
+	Veclog_CreateIndex_FullMethodName         = "/veclog.v1.Veclog/CreateIndex"
+	Veclog_DescribeIndex_FullMethodName       = "/veclog.v1.Veclog/DescribeIndex"
+	Veclog_DropIndex_FullMethodName           = "/veclog.v1.Veclog/DropIndex"
+	Veclog_ListShards_FullMethodName          = "/veclog.v1.Veclog/ListShards"
+	Veclog_Explain_FullMethodName             = "/veclog.v1.Veclog/Explain"
+	Veclog_GetStatus_FullMethodName           = "/veclog.v1.Veclog/GetStatus"
+	Veclog_DrainNode_FullMethodName           = "/veclog.v1.Veclog/DrainNode"
+	Veclog_CreateSnapshot_FullMethodName      = "/veclog.v1.Veclog/CreateSnapshot"
+	Veclog_ListSnapshots_FullMethodName       = "/veclog.v1.Veclog/ListSnapshots"
+	Veclog_DeleteSnapshot_FullMethodName      = "/veclog.v1.Veclog/DeleteSnapshot"
+	Veclog_SetSnapshotSchedule_FullMethodName = "/veclog.v1.Veclog/SetSnapshotSchedule"
+	Veclog_RestoreSnapshot_FullMethodName     = "/veclog.v1.Veclog/RestoreSnapshot"
+	Veclog_UndropCollection_FullMethodName    = "/veclog.v1.Veclog/UndropCollection"
+	Veclog_ReadSnapshotObject_FullMethodName  = "/veclog.v1.Veclog/ReadSnapshotObject"
+	Veclog_GetRestoreState_FullMethodName     = "/veclog.v1.Veclog/GetRestoreState"
+	Veclog_BeginRestore_FullMethodName        = "/veclog.v1.Veclog/BeginRestore"
+	Veclog_WriteRestoreObject_FullMethodName  = "/veclog.v1.Veclog/WriteRestoreObject"
+	Veclog_CommitRestoreShard_FullMethodName  = "/veclog.v1.Veclog/CommitRestoreShard"
+	Veclog_CompleteRestore_FullMethodName     = "/veclog.v1.Veclog/CompleteRestore"
 )
 
 // VeclogClient is the client API for Veclog service.
@@ -60,7 +70,7 @@ type VeclogClient interface {
 	ListCollections(ctx context.Context, in *ListCollectionsRequest, opts ...grpc.CallOption) (*ListCollectionsResponse, error)
 	// Returns the schema of one collection.
 	DescribeCollection(ctx context.Context, in *DescribeCollectionRequest, opts ...grpc.CallOption) (*Collection, error)
-	// Deletes a collection and all of its rows.
+	// Removes a collection and frees its name. Unless purge is set, UndropCollection can bring it back for 24 hours.
 	DropCollection(ctx context.Context, in *DropCollectionRequest, opts ...grpc.CallOption) (*DropCollectionResponse, error)
 	// Creates an alias, or switches it to another collection.
 	SetAlias(ctx context.Context, in *SetAliasRequest, opts ...grpc.CallOption) (*Alias, error)
@@ -106,9 +116,24 @@ type VeclogClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// Starts moving everything off a node and returns at once. Repeat it until remaining_count is zero.
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
-	// `veclog restore` stores its progress with these two calls.
+	// Pins every write that was acknowledged before the call. It copies no data.
+	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
+	// Lists snapshots, oldest first, including those of dropped collections.
+	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
+	DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*DeleteSnapshotResponse, error)
+	// Replaces or removes a collection's snapshot schedule. Existing snapshots keep their expiry.
+	SetSnapshotSchedule(ctx context.Context, in *SetSnapshotScheduleRequest, opts ...grpc.CallOption) (*SetSnapshotScheduleResponse, error)
+	// Copies a snapshot into a new collection, in the background. Repeat it with the same request_id until is_complete is set.
+	RestoreSnapshot(ctx context.Context, in *RestoreSnapshotRequest, opts ...grpc.CallOption) (*RestoreProgress, error)
+	// Is RestoreSnapshot for the last state of a dropped collection.
+	UndropCollection(ctx context.Context, in *UndropCollectionRequest, opts ...grpc.CallOption) (*RestoreProgress, error)
+	// `veclog backup` and `veclog restore --from` transfer objects with the remaining calls, over gRPC only.
+	ReadSnapshotObject(ctx context.Context, in *ReadSnapshotObjectRequest, opts ...grpc.CallOption) (*ReadSnapshotObjectResponse, error)
 	GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
-	SetRestoreState(ctx context.Context, in *SetRestoreStateRequest, opts ...grpc.CallOption) (*SetRestoreStateResponse, error)
+	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error)
+	WriteRestoreObject(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteRestoreObjectRequest, WriteRestoreObjectResponse], error)
+	CommitRestoreShard(ctx context.Context, in *CommitRestoreShardRequest, opts ...grpc.CallOption) (*CommitRestoreShardResponse, error)
+	CompleteRestore(ctx context.Context, in *CompleteRestoreRequest, opts ...grpc.CallOption) (*CompleteRestoreResponse, error)
 }
 
 type veclogClient struct {
@@ -381,6 +406,76 @@ func (c *veclogClient) DrainNode(ctx context.Context, in *DrainNodeRequest, opts
 	return out, nil
 }
 
+func (c *veclogClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Snapshot)
+	err := c.cc.Invoke(ctx, Veclog_CreateSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSnapshotsResponse)
+	err := c.cc.Invoke(ctx, Veclog_ListSnapshots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*DeleteSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteSnapshotResponse)
+	err := c.cc.Invoke(ctx, Veclog_DeleteSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) SetSnapshotSchedule(ctx context.Context, in *SetSnapshotScheduleRequest, opts ...grpc.CallOption) (*SetSnapshotScheduleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetSnapshotScheduleResponse)
+	err := c.cc.Invoke(ctx, Veclog_SetSnapshotSchedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) RestoreSnapshot(ctx context.Context, in *RestoreSnapshotRequest, opts ...grpc.CallOption) (*RestoreProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreProgress)
+	err := c.cc.Invoke(ctx, Veclog_RestoreSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) UndropCollection(ctx context.Context, in *UndropCollectionRequest, opts ...grpc.CallOption) (*RestoreProgress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreProgress)
+	err := c.cc.Invoke(ctx, Veclog_UndropCollection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) ReadSnapshotObject(ctx context.Context, in *ReadSnapshotObjectRequest, opts ...grpc.CallOption) (*ReadSnapshotObjectResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadSnapshotObjectResponse)
+	err := c.cc.Invoke(ctx, Veclog_ReadSnapshotObject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *veclogClient) GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreState)
@@ -391,10 +486,43 @@ func (c *veclogClient) GetRestoreState(ctx context.Context, in *GetRestoreStateR
 	return out, nil
 }
 
-func (c *veclogClient) SetRestoreState(ctx context.Context, in *SetRestoreStateRequest, opts ...grpc.CallOption) (*SetRestoreStateResponse, error) {
+func (c *veclogClient) BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SetRestoreStateResponse)
-	err := c.cc.Invoke(ctx, Veclog_SetRestoreState_FullMethodName, in, out, cOpts...)
+	out := new(BeginRestoreResponse)
+	err := c.cc.Invoke(ctx, Veclog_BeginRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) WriteRestoreObject(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteRestoreObjectRequest, WriteRestoreObjectResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Veclog_ServiceDesc.Streams[2], Veclog_WriteRestoreObject_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WriteRestoreObjectRequest, WriteRestoreObjectResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Veclog_WriteRestoreObjectClient = grpc.ClientStreamingClient[WriteRestoreObjectRequest, WriteRestoreObjectResponse]
+
+func (c *veclogClient) CommitRestoreShard(ctx context.Context, in *CommitRestoreShardRequest, opts ...grpc.CallOption) (*CommitRestoreShardResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CommitRestoreShardResponse)
+	err := c.cc.Invoke(ctx, Veclog_CommitRestoreShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) CompleteRestore(ctx context.Context, in *CompleteRestoreRequest, opts ...grpc.CallOption) (*CompleteRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CompleteRestoreResponse)
+	err := c.cc.Invoke(ctx, Veclog_CompleteRestore_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -413,7 +541,7 @@ type VeclogServer interface {
 	ListCollections(context.Context, *ListCollectionsRequest) (*ListCollectionsResponse, error)
 	// Returns the schema of one collection.
 	DescribeCollection(context.Context, *DescribeCollectionRequest) (*Collection, error)
-	// Deletes a collection and all of its rows.
+	// Removes a collection and frees its name. Unless purge is set, UndropCollection can bring it back for 24 hours.
 	DropCollection(context.Context, *DropCollectionRequest) (*DropCollectionResponse, error)
 	// Creates an alias, or switches it to another collection.
 	SetAlias(context.Context, *SetAliasRequest) (*Alias, error)
@@ -459,9 +587,24 @@ type VeclogServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// Starts moving everything off a node and returns at once. Repeat it until remaining_count is zero.
 	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
-	// `veclog restore` stores its progress with these two calls.
+	// Pins every write that was acknowledged before the call. It copies no data.
+	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error)
+	// Lists snapshots, oldest first, including those of dropped collections.
+	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	// Replaces or removes a collection's snapshot schedule. Existing snapshots keep their expiry.
+	SetSnapshotSchedule(context.Context, *SetSnapshotScheduleRequest) (*SetSnapshotScheduleResponse, error)
+	// Copies a snapshot into a new collection, in the background. Repeat it with the same request_id until is_complete is set.
+	RestoreSnapshot(context.Context, *RestoreSnapshotRequest) (*RestoreProgress, error)
+	// Is RestoreSnapshot for the last state of a dropped collection.
+	UndropCollection(context.Context, *UndropCollectionRequest) (*RestoreProgress, error)
+	// `veclog backup` and `veclog restore --from` transfer objects with the remaining calls, over gRPC only.
+	ReadSnapshotObject(context.Context, *ReadSnapshotObjectRequest) (*ReadSnapshotObjectResponse, error)
 	GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
-	SetRestoreState(context.Context, *SetRestoreStateRequest) (*SetRestoreStateResponse, error)
+	BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error)
+	WriteRestoreObject(grpc.ClientStreamingServer[WriteRestoreObjectRequest, WriteRestoreObjectResponse]) error
+	CommitRestoreShard(context.Context, *CommitRestoreShardRequest) (*CommitRestoreShardResponse, error)
+	CompleteRestore(context.Context, *CompleteRestoreRequest) (*CompleteRestoreResponse, error)
 	mustEmbedUnimplementedVeclogServer()
 }
 
@@ -547,11 +690,41 @@ func (UnimplementedVeclogServer) GetStatus(context.Context, *GetStatusRequest) (
 func (UnimplementedVeclogServer) DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DrainNode not implemented")
 }
+func (UnimplementedVeclogServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
+}
+func (UnimplementedVeclogServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
+func (UnimplementedVeclogServer) DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteSnapshot not implemented")
+}
+func (UnimplementedVeclogServer) SetSnapshotSchedule(context.Context, *SetSnapshotScheduleRequest) (*SetSnapshotScheduleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetSnapshotSchedule not implemented")
+}
+func (UnimplementedVeclogServer) RestoreSnapshot(context.Context, *RestoreSnapshotRequest) (*RestoreProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestoreSnapshot not implemented")
+}
+func (UnimplementedVeclogServer) UndropCollection(context.Context, *UndropCollectionRequest) (*RestoreProgress, error) {
+	return nil, status.Error(codes.Unimplemented, "method UndropCollection not implemented")
+}
+func (UnimplementedVeclogServer) ReadSnapshotObject(context.Context, *ReadSnapshotObjectRequest) (*ReadSnapshotObjectResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadSnapshotObject not implemented")
+}
 func (UnimplementedVeclogServer) GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRestoreState not implemented")
 }
-func (UnimplementedVeclogServer) SetRestoreState(context.Context, *SetRestoreStateRequest) (*SetRestoreStateResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method SetRestoreState not implemented")
+func (UnimplementedVeclogServer) BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginRestore not implemented")
+}
+func (UnimplementedVeclogServer) WriteRestoreObject(grpc.ClientStreamingServer[WriteRestoreObjectRequest, WriteRestoreObjectResponse]) error {
+	return status.Error(codes.Unimplemented, "method WriteRestoreObject not implemented")
+}
+func (UnimplementedVeclogServer) CommitRestoreShard(context.Context, *CommitRestoreShardRequest) (*CommitRestoreShardResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitRestoreShard not implemented")
+}
+func (UnimplementedVeclogServer) CompleteRestore(context.Context, *CompleteRestoreRequest) (*CompleteRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompleteRestore not implemented")
 }
 func (UnimplementedVeclogServer) mustEmbedUnimplementedVeclogServer() {}
 func (UnimplementedVeclogServer) testEmbeddedByValue()                {}
@@ -1006,6 +1179,132 @@ func _Veclog_DrainNode_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Veclog_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).CreateSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_CreateSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).CreateSnapshot(ctx, req.(*CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSnapshotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).ListSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_ListSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).ListSnapshots(ctx, req.(*ListSnapshotsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_DeleteSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).DeleteSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_DeleteSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).DeleteSnapshot(ctx, req.(*DeleteSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_SetSnapshotSchedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetSnapshotScheduleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).SetSnapshotSchedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_SetSnapshotSchedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).SetSnapshotSchedule(ctx, req.(*SetSnapshotScheduleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_RestoreSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).RestoreSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_RestoreSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).RestoreSnapshot(ctx, req.(*RestoreSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_UndropCollection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UndropCollectionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).UndropCollection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_UndropCollection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).UndropCollection(ctx, req.(*UndropCollectionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_ReadSnapshotObject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadSnapshotObjectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).ReadSnapshotObject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_ReadSnapshotObject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).ReadSnapshotObject(ctx, req.(*ReadSnapshotObjectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Veclog_GetRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRestoreStateRequest)
 	if err := dec(in); err != nil {
@@ -1024,20 +1323,63 @@ func _Veclog_GetRestoreState_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Veclog_SetRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SetRestoreStateRequest)
+func _Veclog_BeginRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginRestoreRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(VeclogServer).SetRestoreState(ctx, in)
+		return srv.(VeclogServer).BeginRestore(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Veclog_SetRestoreState_FullMethodName,
+		FullMethod: Veclog_BeginRestore_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(VeclogServer).SetRestoreState(ctx, req.(*SetRestoreStateRequest))
+		return srv.(VeclogServer).BeginRestore(ctx, req.(*BeginRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_WriteRestoreObject_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(VeclogServer).WriteRestoreObject(&grpc.GenericServerStream[WriteRestoreObjectRequest, WriteRestoreObjectResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Veclog_WriteRestoreObjectServer = grpc.ClientStreamingServer[WriteRestoreObjectRequest, WriteRestoreObjectResponse]
+
+func _Veclog_CommitRestoreShard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CommitRestoreShardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).CommitRestoreShard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_CommitRestoreShard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).CommitRestoreShard(ctx, req.(*CommitRestoreShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_CompleteRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompleteRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).CompleteRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_CompleteRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).CompleteRestore(ctx, req.(*CompleteRestoreRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1142,12 +1484,48 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Veclog_DrainNode_Handler,
 		},
 		{
+			MethodName: "CreateSnapshot",
+			Handler:    _Veclog_CreateSnapshot_Handler,
+		},
+		{
+			MethodName: "ListSnapshots",
+			Handler:    _Veclog_ListSnapshots_Handler,
+		},
+		{
+			MethodName: "DeleteSnapshot",
+			Handler:    _Veclog_DeleteSnapshot_Handler,
+		},
+		{
+			MethodName: "SetSnapshotSchedule",
+			Handler:    _Veclog_SetSnapshotSchedule_Handler,
+		},
+		{
+			MethodName: "RestoreSnapshot",
+			Handler:    _Veclog_RestoreSnapshot_Handler,
+		},
+		{
+			MethodName: "UndropCollection",
+			Handler:    _Veclog_UndropCollection_Handler,
+		},
+		{
+			MethodName: "ReadSnapshotObject",
+			Handler:    _Veclog_ReadSnapshotObject_Handler,
+		},
+		{
 			MethodName: "GetRestoreState",
 			Handler:    _Veclog_GetRestoreState_Handler,
 		},
 		{
-			MethodName: "SetRestoreState",
-			Handler:    _Veclog_SetRestoreState_Handler,
+			MethodName: "BeginRestore",
+			Handler:    _Veclog_BeginRestore_Handler,
+		},
+		{
+			MethodName: "CommitRestoreShard",
+			Handler:    _Veclog_CommitRestoreShard_Handler,
+		},
+		{
+			MethodName: "CompleteRestore",
+			Handler:    _Veclog_CompleteRestore_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
@@ -1161,6 +1539,11 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "ExportShard",
 			Handler:       _Veclog_ExportShard_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "WriteRestoreObject",
+			Handler:       _Veclog_WriteRestoreObject_Handler,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "api/veclogv1/veclog.proto",

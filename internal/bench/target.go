@@ -56,7 +56,7 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 		return nil, fmt.Errorf("create collection: %w", err)
 	}
 	if t.cluster.local == nil && config.Collection == "" {
-		defer func() { err = errors.Join(err, t.client.DropCollection(context.WithoutCancel(ctx), t.collection)) }()
+		defer func() { err = errors.Join(err, t.client.PurgeCollection(context.WithoutCancel(ctx), t.collection, "")) }()
 	}
 	model := config.getModelConfig()
 	if config.Collection != "" {

@@ -13,7 +13,7 @@ import (
 
 func newCollectionCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "collection", Short: "Create, list, describe and drop collections", Args: cobra.NoArgs,
+		Use: "collection", Short: "Create, list, describe, drop and undrop collections", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(
@@ -21,6 +21,7 @@ func newCollectionCommand() *cobra.Command {
 		bindClientAction(&cobra.Command{Use: "list", Short: "List the collections", Args: requireArguments}, listCollections),
 		bindClientAction(&cobra.Command{Use: "describe NAME", Short: "Print the schema of a collection", Args: requireArguments}, describeCollection),
 		newDropCollectionCommand(),
+		newUndropCollectionCommand(),
 	)
 	return command
 }
@@ -76,27 +77,11 @@ func describeCollection(ctx context.Context, c *client.Client, output *printer, 
 	return output.printResult(getCollectionFields(collection), buildCollectionTable(collection)...)
 }
 
-func newDropCollectionCommand() *cobra.Command {
-	command := &cobra.Command{Use: "drop NAME", Short: "Delete a collection and all of its rows", Args: requireArguments}
-	expectedID := command.Flags().String("expected-id", "", "fail unless the collection has this ID, which makes the command safe to repeat")
-	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) (err error) {
-		if command.Flags().Changed("expected-id") {
-			err = c.DropCollectionWithID(ctx, arguments[0], *expectedID)
-		} else {
-			err = c.DropCollection(ctx, arguments[0])
-		}
-		if err != nil {
-			return err
-		}
-		return output.printMessage(struct{}{}, "Dropped collection %s.", arguments[0])
-	})
-}
-
 // getCollectionFields returns the JSON form of a collection in the HTTP API.
 func getCollectionFields(collection client.Collection) map[string]any {
 	return map[string]any{
 		"name": collection.Name, "dimension": collection.Dimension, "metric": collection.Metric, "shard_count": collection.ShardCount,
-		"seal_interval": formatJSON(collection.SealInterval.Seconds()) + "s", "log_group_count": collection.LogGroupCount, "id": collection.ID,
+		"seal_interval": formatJSONDuration(collection.SealInterval), "log_group_count": collection.LogGroupCount, "id": collection.ID,
 		"vector_type": collection.VectorType,
 	}
 }

@@ -75,10 +75,11 @@ func bindClientAction(command *cobra.Command, action clientAction) *cobra.Comman
 }
 
 // requireArguments accepts the positional arguments of the command's usage line, which it prints otherwise.
-// A last name that ends in "..." may repeat.
+// A last name that ends in "..." may repeat, and one in brackets may be omitted.
 func requireArguments(command *cobra.Command, arguments []string) error {
 	names := strings.Fields(command.Use)[1:]
-	if len(arguments) == len(names) || len(arguments) > len(names) && strings.HasSuffix(command.Use, "...") {
+	if len(arguments) == len(names) || len(arguments) > len(names) && strings.HasSuffix(command.Use, "...") ||
+		len(arguments) == len(names)-1 && strings.HasSuffix(command.Use, "]") {
 		return nil
 	}
 	return fmt.Errorf("received %d arguments; usage: %s", len(arguments), command.UseLine())

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 	"unicode"
 
 	"github.com/go-json-experiment/json"
@@ -68,6 +69,8 @@ func formatJSON(value any) string {
 	}
 	return "-"
 }
+
+func formatJSONDuration(duration time.Duration) string { return formatJSON(duration.Seconds()) + "s" }
 
 func encodeJSON(writer io.Writer, value any) error {
 	return json.MarshalEncode(jsontext.NewEncoder(writer, jsonOptions), value, jsonOptions)

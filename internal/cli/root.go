@@ -49,6 +49,8 @@ func newRootCommand() *cobra.Command {
 		newBootstrapCommand(),
 		newDrainCommand(),
 		newRecoverCommand(),
+		newSnapshotCommand(),
+		newBackupCommand(),
 		newRestoreCommand(),
 		newCollectionCommand(),
 		newAliasCommand(),

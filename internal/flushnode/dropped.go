@@ -7,7 +7,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
-// removeDroppedCollections deletes the objects of dropped collections, until ctx ends. Every flush node
+// removeDroppedCollections deletes the objects of dropped collections and the documents of deleted snapshots, until ctx ends. Every flush node
 // does so, and again once its own writers have ended, so the last writer removes the last object.
 // The periodic pass covers a writer that crashed in between.
 func (n *flushNode) removeDroppedCollections(ctx context.Context) {
@@ -25,6 +25,9 @@ func (n *flushNode) removeDroppedCollections(ctx context.Context) {
 }
 
 func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
+	if err := n.snapshots.DeleteUnusedDocuments(ctx); err != nil {
+		return err
+	}
 	snapshot := n.runtime.Catalog.Snapshot()
 	if len(snapshot.Dropped) == 0 {
 		return nil
@@ -38,7 +41,7 @@ func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
 	}
 	for _, id := range collectionIDs {
 		if snapshot.Dropped[id] {
-			if err := bucket.DeleteCollection(ctx, n.environment.Store, id); err != nil {
+			if err := n.snapshots.DeleteDroppedCollection(ctx, snapshot, id); err != nil {
 				return err
 			}
 		}

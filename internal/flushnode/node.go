@@ -22,6 +22,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
+	"github.com/gunnarsen-visual/veclog/internal/flushnode/snapshots"
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -52,6 +53,7 @@ type flushNode struct {
 	metrics           metrics
 	records           *recordKeeper
 	indexer           *indexer.Indexer
+	snapshots         *snapshots.Manager
 	compactionConfig  shardowner.CompactionConfig
 	dropCleanupNeeded wait.Signal
 	storage           *storageMonitor
@@ -98,10 +100,12 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	n.registerMetrics()
 	n.registerHealthReporters()
 	n.createIndexer()
+	n.createSnapshotManager()
 	if err := n.claimBucket(ctx); err != nil {
 		return fmt.Errorf("--object-store %s: %w", config.ObjectStore, err)
 	}
 	flushpb.RegisterFlushServer(runtime.Server, &flushService{node: n})
+	flushpb.RegisterRecoveryServer(runtime.Server, snapshots.NewService(n.snapshots))
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
@@ -114,7 +118,7 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	defer n.goroutines.Wait()
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWork()
-	for _, run := range []func(context.Context){n.followPlacement, n.relieveMemoryPressure, n.removeDroppedCollections, n.monitorStorage, n.records.deleteSupersededRecords} {
+	for _, run := range []func(context.Context){n.followPlacement, n.relieveMemoryPressure, n.removeDroppedCollections, n.monitorStorage, n.records.deleteSupersededRecords, n.snapshots.Run} {
 		n.goroutines.Go(func() { run(workContext) })
 	}
 	<-ctx.Done()

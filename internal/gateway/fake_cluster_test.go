@@ -140,6 +140,10 @@ func (c *fakeCluster) DropCollection(_ context.Context, name string, expectedID 
 	return nil
 }
 
+func (c *fakeCluster) CloseCollection(ctx context.Context, collectionID uint64, _ time.Duration) error {
+	return c.DropCollection(ctx, c.Snapshot().Collections[collectionID].Name, collectionID)
+}
+
 func (c *fakeCluster) ListManifests(context.Context, uint64) (map[uint32]manifest.Manifest, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

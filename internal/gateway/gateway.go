@@ -20,6 +20,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/goroutinepool"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -48,11 +49,12 @@ type Config struct {
 	HTTPAllowedHosts []string
 	// MaxInFlightBytes applies to each class of requests. Zero derives it from the memory limit.
 	MaxInFlightBytes node.ByteSize
+	DropRetention    time.Duration
 }
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401"}
+	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401", DropRetention: 24 * time.Hour}
 }
 
 // RegisterFlags binds every field to a flag.
@@ -61,12 +63,16 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.HTTPAddress, "http-address", c.HTTPAddress, "address of the public HTTP/JSON API")
 	flags.StringSliceVar(&c.HTTPAllowedHosts, "http-allowed-hosts", c.HTTPAllowedHosts,
 		"public DNS names to accept in the Host header without TLS; others are refused to prevent DNS rebinding")
+	flags.DurationVar(&c.DropRetention, "drop-retention", c.DropRetention, "time for which a collection that is dropped through this gateway can be brought back")
 	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
 		"limit on the bytes in flight for each class of requests, such as inserts or searches, besides one oversized request (default: 1/16 of --memory-limit, at most 512MiB)")
 }
 
 // Run serves until ctx ends, then finishes the requests in flight.
 func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
+	if config.DropRetention <= 0 {
+		return fmt.Errorf("--drop-retention is %s, expected a positive duration", config.DropRetention)
+	}
 	grpcListener, err := runtime.Security.ListenPublic(config.GRPCAddress, "h2")
 	if err != nil {
 		return fmt.Errorf("--grpc-address: %w", err)
@@ -87,6 +93,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	cluster := &backend.Cluster{
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Logger: runtime.Logger,
 		Collections: backend.NewCollectionCache(runtime.Catalog), Metrics: backend.NewMetrics(runtime.Metrics),
+		Recovery: metastore.Recovery{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
 			return searchStreams.WrapConnection(connection), err

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,7 +55,8 @@ func TestOpenAPIListsEveryCall(t *testing.T) {
 			operationIDs = append(operationIDs, operation.(map[string]any)["operationId"])
 		}
 	}
+	objectTransferMethods := []string{"ReadSnapshotObject", "GetRestoreState", "BeginRestore", "CommitRestoreShard", "CompleteRestore"}
 	for _, method := range veclogv1.Veclog_ServiceDesc.Methods {
-		require.Contains(t, operationIDs, method.MethodName)
+		require.Equal(t, !slices.Contains(objectTransferMethods, method.MethodName), slices.Contains(operationIDs, any(method.MethodName)), method.MethodName)
 	}
 }

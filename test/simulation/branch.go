@@ -27,6 +27,12 @@ var (
 	branchTruncatedOwner = harness.RegisterBranch("flush: log is truncated past a deposed owner")
 	branchRenamedSeal    = harness.RegisterBranch("flush: seal is renamed after a corrupt conflict")
 
+	branchAmbiguousSnapshot  = harness.RegisterBranch("snapshot: change lands although its caller times out")
+	branchIncompleteSnapshot = harness.RegisterBranch("snapshot: garbage collection meets an incomplete one")
+	branchPinnedSegment      = harness.RegisterBranch("snapshot: garbage is deleted beside a pinned, replaced segment")
+	branchDeleteAfterDrop    = harness.RegisterBranch("snapshot: an owner deletes an object after the drop")
+	branchPrunedCollection   = harness.RegisterBranch("snapshot: it outlasts the drop of its collection")
+
 	branchSkippedVersion     = harness.RegisterBranch("query: handoff skips a manifest version")
 	branchCompactedGrowing   = harness.RegisterBranch("query: growing rows are compacted before their handoff")
 	branchCheckpointAhead    = harness.RegisterBranch("query: manifest arrives before the log reaches its checkpoint")

@@ -52,13 +52,19 @@ func (c *cluster) checkManifest(next manifest.Manifest) {
 	c.checkSegmentsEqualLog(next)
 }
 
+func (c *cluster) checkSegmentsExist(m manifest.Manifest, subject string) {
+	for _, entry := range m.Segments {
+		_, err := c.objects.GetSize(context.Background(), entry.GetObjectKey(shardID))
+		harness.CheckCondition(err == nil, "%s names a deleted segment: %v", subject, err)
+	}
+}
+
 // checkSegmentsEqualLog requires that the segments of m exist, and that their replay equals the log's.
 func (c *cluster) checkSegmentsEqualLog(m manifest.Manifest) {
 	harness.CheckNoError(m.Validate())
+	c.checkSegmentsExist(m, "a manifest")
 	livePositions := make(map[string]uint64)
 	for _, entry := range m.Segments {
-		_, err := c.objects.GetSize(context.Background(), entry.GetObjectKey(shardID))
-		harness.CheckNoError(err)
 		for _, position := range c.uploadedPositions[entry.SegmentID] {
 			c.log.ReplayRow(livePositions, position)
 		}

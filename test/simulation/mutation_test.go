@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	replicaDirectory = "querynode/replica/"
-	listDirectory    = "querynode/postings/"
-	ownerDirectory   = "flushnode/shardowner/"
+	replicaDirectory  = "querynode/replica/"
+	listDirectory     = "querynode/postings/"
+	ownerDirectory    = "flushnode/shardowner/"
+	snapshotDirectory = "flushnode/snapshots/"
 )
 
 var mutations = []harness.Mutation{
@@ -35,6 +36,17 @@ var mutations = []harness.Mutation{
 	harness.Mutate("latest manifest copy collected", ownerDirectory+"garbage.go", "version < o.basis.manifest.Version", "version <= o.basis.manifest.Version"),
 	harness.Mutate("output of an earlier epoch never collected", ownerDirectory+"garbage.go", "id.Epoch < b.manifest.Epoch", "false"),
 	harness.Mutate("timed-out commit taken as confirmed", ownerDirectory+"machine.go", "case err == nil:", "case err == nil || action.Kind == Commit && !errors.Is(err, metastore.ErrFenced):"),
+	harness.Mutate("pinned segment collected", ownerDirectory+"garbage.go", "return pinned[id]", "return pinned[id] && false"),
+	harness.Mutate("incomplete snapshot ignored", ownerDirectory+"garbage.go", "o.isDeferred || err != nil", "err != nil"),
+	harness.Mutate("unreadable pins ignored", ownerDirectory+"garbage.go", "o.isDeferred || err != nil", "o.isDeferred && err == nil"),
+	harness.Mutate("manifests read before the snapshot is begun", snapshotDirectory+"pins.go", "record, err := p.metadata.BeginSnapshot(ctx, collectionID, requested)", `
+		early, err := p.metadata.ListManifests(ctx, collectionID)
+		if err != nil { return nil, err }
+		record, err := p.metadata.BeginSnapshot(ctx, collectionID, requested)
+		if err == nil { err = bucket.WriteSnapshot(ctx, p.store, bucket.GetSnapshotKey(record), bucket.Snapshot{Settings: record.Settings, Manifests: []manifest.Manifest{early[0]}}) }`),
+	harness.Mutate("retained drop pruned", snapshotDirectory+"cleanup.go", "record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_DROP", "record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED"),
+	harness.Mutate("snapshot deleted with its expired drop", snapshotDirectory+"cleanup.go", "len(kept) == 0", "true"),
+	harness.Mutate("expired drop never deleted", "storage/bucket/schema.go", "case !keptKeys[key]:", "case false:"),
 }
 
 // This needs no compilation, so every test run notices an edit that outdates a mutation.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/shardowner"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
@@ -28,6 +29,9 @@ func (c *cluster) startOwner() {
 	c.StartTask(func() {
 		var current manifest.Manifest
 		err := o.callServer(branchAmbiguousFence, func() error {
+			if c.hasTombstone {
+				return metastore.ErrFenced
+			}
 			current = c.fenceShard()
 			return nil
 		})
@@ -35,7 +39,7 @@ func (c *cluster) startOwner() {
 			o.crash()
 			return
 		}
-		o.environment.Store, o.environment.Committer = remoteStore{&o.process, current.Epoch}, o
+		o.environment.Store, o.environment.Committer, o.environment.Pins = remoteStore{&o.process, current.Epoch}, o, o.newPins(current.Epoch)
 		o.machine = shardowner.New(c.parameters.owner, current, c.GetTime())
 		o.advanceMachine()
 	})

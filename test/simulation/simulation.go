@@ -53,7 +53,7 @@ type parameters struct {
 	owner                                                        shardowner.Config
 	keyCount, maxAttributeSize                                   int
 	deleteRate, requestFailureRate, slowMessageRate, bitFlipRate float64
-	maxLatency, processFaultInterval                             time.Duration
+	maxLatency, processFaultInterval, snapshotInterval           time.Duration
 }
 
 // cluster is the whole state of a run.
@@ -72,6 +72,8 @@ type cluster struct {
 	// flushedPosition is the highest position for which an owner would have answered a flush call.
 	flushedPosition uint64
 
+	snapshotState
+
 	objects objectstore.Store
 	// uploadedPositions holds the positions of every segment that was ever stored.
 	uploadedPositions map[manifest.SegmentID][]uint64
@@ -87,6 +89,7 @@ func Run(seed uint64, trace func(line string)) (result Result, err error) {
 	c := &cluster{
 		World:             harness.NewWorld(seed, trace),
 		log:               replicatest.Log{ShardID: shardID, Dimension: space.Dimension},
+		snapshotState:     snapshotState{pinned: map[uint64]manifest.Manifest{}},
 		objects:           objectstore.NewMemory(),
 		uploadedPositions: make(map[manifest.SegmentID][]uint64),
 	}
@@ -125,6 +128,7 @@ func (c *cluster) drawParameters() parameters {
 		slowMessageRate:      harness.DrawChoice(c.Random, 0, 0.002, 0.02),
 		bitFlipRate:          harness.DrawChoice(c.Random, 0, 0, 0.03),
 		maxLatency:           harness.DrawChoice(c.Random, 10*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond),
+		snapshotInterval:     harness.DrawChoice(c.Random, time.Minute, 3*time.Minute, time.Hour),
 		processFaultInterval: harness.DrawChoice(c.Random, 20*time.Second, time.Minute, 5*time.Minute),
 	}
 }
@@ -138,6 +142,7 @@ func (c *cluster) runPhases() {
 	c.RepeatEvent(writeDuration, 6*sealInterval, c.requestFlush)
 	c.RepeatEvent(writeDuration, sealInterval, c.replaceMissingOwner)
 	c.RepeatEvent(faultPhaseDuration, c.parameters.processFaultInterval, c.injectProcessFault)
+	c.RepeatEvent(faultPhaseDuration, c.parameters.snapshotInterval, c.requestSnapshot)
 	c.AdvanceClock(faultPhaseDuration)
 
 	c.IsHealed = true
@@ -145,6 +150,9 @@ func (c *cluster) runPhases() {
 	c.AdvanceClock(healedPhaseDuration + idlePhaseDuration)
 	harness.CheckCondition(c.result.HandoffCount > handoffCount, "no handoff happened after the faults ended")
 	c.checkConvergence()
+	if c.Random.IntN(3) == 0 {
+		c.runDropPhase()
+	}
 
 	c.crashAllProcesses()
 	c.DrainEvents()
@@ -164,9 +172,15 @@ func (c *cluster) injectProcessFault() {
 	case choice == 3:
 		harness.DrawChoice(c.Random, c.owners...).crash()
 	default:
-		harness.DrawChoice(c.Random, c.owners...).resumeTime = c.Now + c.DrawDuration(maxFaultDuration)
-		c.startOwner()
+		c.deposeOwner()
 	}
+}
+
+func (c *cluster) deposeOwner() {
+	if len(c.owners) > 0 {
+		harness.DrawChoice(c.Random, c.owners...).resumeTime = c.Now + c.DrawDuration(maxFaultDuration)
+	}
+	c.startOwner()
 }
 
 func (c *cluster) crashAllProcesses() {
@@ -174,7 +188,9 @@ func (c *cluster) crashAllProcesses() {
 		o.crash()
 	}
 	for _, q := range c.queryNodes {
-		q.crash()
+		if !q.isCrashed {
+			q.crash()
+		}
 	}
 }
 

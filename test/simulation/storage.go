@@ -10,14 +10,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction/compactiontest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
-	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
 // remoteStore is the object store as one process sees it over the network. Every method suspends the
 // calling task, so the actions of different processes interleave between any two storage requests.
 type remoteStore struct {
 	*process
-	// ownerEpoch is zero for a query node.
+	// ownerEpoch is zero for a process that owns no shard.
 	ownerEpoch uint64
 }
 
@@ -50,16 +49,20 @@ func (s remoteStore) Create(ctx context.Context, key string, write func(io.Write
 func (s remoteStore) Delete(ctx context.Context, key string) error {
 	return s.callServer(branchAmbiguousDelete, func() error {
 		s.TraceEvent("storage: epoch %d deletes %s", s.ownerEpoch, key)
-		s.RecordBranchIf(s.ownerEpoch < s.epoch, branchDeposedDelete)
-		id, isSegment := parseSegmentKey(key)
-		harness.CheckCondition(!isSegment || !s.committed.Contains(id), "%s was deleted while the manifest names it", key)
-		err := s.objects.Delete(ctx, key)
-		s.checkBucketRestoresFlushedRows()
-		return err
+		s.RecordBranchIf(s.ownerEpoch != 0 && s.ownerEpoch < s.epoch, branchDeposedDelete)
+		s.RecordBranchIf(s.ownerEpoch != 0 && s.hasTombstone, branchDeleteAfterDrop)
+		defer s.checkDeletion()
+		return s.objects.Delete(ctx, key)
 	})
 }
 
-func (s remoteStore) DeleteAll(context.Context, string) error { return errors.ErrUnsupported }
+func (s remoteStore) DeleteAll(ctx context.Context, prefix string) error {
+	return s.callServer(branchAmbiguousDelete, func() error {
+		s.TraceEvent("storage: %s is deleted", prefix)
+		defer s.checkDeletion()
+		return s.objects.DeleteAll(ctx, prefix)
+	})
+}
 
 func (s remoteStore) readObject(ctx context.Context, key string) (data []byte, err error) {
 	err = s.readFromServer(func() (err error) {

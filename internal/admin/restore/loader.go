@@ -1,109 +1,82 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"time"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/admin/gatewaystore"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/format/record"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
-	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
-	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
-const (
-	insertSize    = 1 << 20
-	keyTableLimit = 64 << 20
-)
-
-// shardLoader inserts the live rows of one shard. It writes each key once, also across resumed runs, so
-// it cannot replace a newer version, and the target's write count shows whether another client has deleted a row.
-type shardLoader struct {
-	config    Config
-	target    *targetCollection
-	batch     []client.Row
-	batchSize int
-}
-
-// selectLiveRows reads only keys. A merge of all segments keeps exactly the live rows.
-func selectLiveRows(ctx context.Context, objects bucket.Shard, segments []manifest.Segment) (compaction.Selection, error) {
-	job := compaction.Job{Segments: segments, Window: compaction.Window{Limit: len(segments)}, MemoryLimit: keyTableLimit}
-	return job.SelectRows(ctx, compaction.NewStore(objects))
-}
-
-func (l *shardLoader) loadShard(ctx context.Context, objects bucket.Shard, segments []manifest.Segment) (rowCount int64, err error) {
-	selection, err := selectLiveRows(ctx, objects, segments)
-	if err != nil {
-		return 0, err
+// copyShards uploads and commits the shards that no earlier run has committed.
+func (t *targetCollection) copyShards(ctx context.Context, config Config) error {
+	transfer, source := config.Target.GetObjectTransfer(), t.source
+	copier := &shardcopy.Copier{
+		Source: config.Source, Settings: source.settings, TargetID: t.restore.CollectionId,
+		Target: gatewaystore.Store{Transfer: transfer, RestoreID: t.restore.CollectionId},
 	}
-	if l.target.state.IsComplete {
-		return selection.RowCount(), nil
+	if config.TargetStore != nil {
+		copier.Target = config.TargetStore
 	}
-	if err := selection.VisitRows(ctx, compaction.NewStore(objects), func(_ uint64, row record.Row) error { return l.addRow(ctx, row) }); err != nil {
-		return 0, err
+	if err := copier.CopyCodebook(ctx); err != nil {
+		return err
 	}
-	return selection.RowCount(), l.insertBatch(ctx)
-}
-
-func (l *shardLoader) addRow(ctx context.Context, stored record.Row) error {
-	row := client.Row{Key: string(stored.Key), Vector: make([]float32, len(stored.Vector)/4)}
-	copy(vector.AsBytes(row.Vector), stored.Vector)
-	if len(stored.Attributes) > 0 {
-		decoded, err := attributes.DecodeMap(stored.Attributes)
-		if err != nil {
-			return fmt.Errorf("key %q: %w", row.Key, err)
-		}
-		row.Attributes = decoded
-	}
-	l.batch = append(l.batch, row)
-	l.batchSize += len(stored.Key) + len(stored.Vector) + len(stored.Attributes)
-	if l.batchSize < insertSize && len(l.batch) < client.MaxRowCount {
-		return nil
-	}
-	return l.insertBatch(ctx)
-}
-
-// insertBatch waits out an overload of any length. The client paces the attempts.
-func (l *shardLoader) insertBatch(ctx context.Context) error {
-	rowCount, mayHoldRows := len(l.batch), l.target.writeCount > 0
-	for len(l.batch) > 0 {
-		err := l.insertRows(ctx, mayHoldRows)
-		if err == nil {
-			l.config.OnProgress(rowCount)
-			l.batch, l.batchSize = nil, 0
-		} else if !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {
-			return err
-		}
-		// A refused call may have written a part of the batch.
-		mayHoldRows = true
-	}
-	return nil
-}
-
-// insertRows writes the batch. With skipsExistingKeys it omits the keys that the target holds.
-func (l *shardLoader) insertRows(ctx context.Context, skipsExistingKeys bool) error {
-	schema := l.target.schema
-	if skipsExistingKeys {
-		keys := make([]string, len(l.batch))
-		for index, row := range l.batch {
-			keys[index] = row.Key
-		}
-		existing, err := l.config.Target.Get(ctx, schema.Name, keys, client.WithStrongConsistency())
-		if err != nil {
-			return err
-		}
-		existingKeys := map[string]bool{}
-		for _, row := range existing.Rows {
-			existingKeys[row.Key] = true
-		}
-		if l.batch = slices.DeleteFunc(l.batch, func(row client.Row) bool { return existingKeys[row.Key] }); len(l.batch) == 0 {
+	return runConcurrently(ctx, len(source.segments), config.Concurrency, func(ctx context.Context, index int) error {
+		if slices.Contains(t.restore.CommittedShards, uint32(index)) {
 			return nil
 		}
+		first, err := copier.CopyShard(ctx, uint32(index), manifest.Manifest{Segments: source.segments[index], Statistics: source.getStatistics(index)},
+			func(entry manifest.Segment) { config.OnProgress(entry.Size) })
+		if err != nil {
+			return err
+		}
+		return transfer.CommitRestoreShard(ctx, &veclogv1.CommitRestoreShardRequest{CollectionId: copier.TargetID, Shard: uint32(index), Manifest: first.Encode()})
+	})
+}
+
+// getStatistics assumes, without a snapshot, that the shard has unpurged deletes.
+func (c *sourceCollection) getStatistics(index int) manifest.Statistics {
+	if c.snapshot != nil {
+		return c.snapshot.Manifests[index].Statistics
 	}
-	_, err := l.config.Target.Insert(ctx, schema.Name, l.batch, client.WithExpectedID(schema.ID))
-	return err
+	if len(c.segments[index]) == 0 {
+		return manifest.Statistics{}
+	}
+	return manifest.Statistics{OldestDeleteUnixMillis: cmp.Or(c.record.CompleteUnixMillis, time.Now().UnixMilli())}
+}
+
+// publishCollection makes the copy visible, in place of an empty collection if there is one.
+func (t *targetCollection) publishCollection(ctx context.Context, config Config) error {
+	if t.existing.ID != "" {
+		if err := t.checkExistingIsEmpty(ctx, config, "which were written during the restore; "); err != nil {
+			return err
+		}
+		// A write that arrives after the check stays recoverable, like the rest of a dropped collection.
+		if err := config.Target.DropCollectionWithID(ctx, t.name, t.existing.ID); err != nil {
+			return err
+		}
+	}
+	return config.Target.GetObjectTransfer().CompleteRestore(ctx, t.restore.CollectionId)
+}
+
+// waitUntilUsable returns the number of rows once query nodes have loaded them, which can take longer than any call's timeout.
+func waitUntilUsable(ctx context.Context, target *client.Client, name string) (rowCount uint64, err error) {
+	for {
+		count, err := target.Count(ctx, name, client.WithStrongConsistency())
+		if err == nil {
+			return count.RowCount, nil
+		}
+		// GetStatus fails if the cause is that no gateway answers.
+		if failure, _ := errors.AsType[*client.Error](err); failure == nil || !failure.Retryable {
+			return 0, err
+		} else if _, statusErr := target.GetStatus(ctx); statusErr != nil {
+			return 0, err
+		}
+	}
 }

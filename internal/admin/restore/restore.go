@@ -1,5 +1,5 @@
-// Package restore loads the flushed rows of one cluster's object store into another cluster,
-// through the public API. It only reads the store, and verifies all of it before the first write.
+// Package restore copies the collections of a backup, or of a cluster's object store, into a running cluster. It only reads
+// the source, and verifies all of it before the first write. A collection appears when it is complete.
 package restore
 
 import (
@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
@@ -21,16 +21,20 @@ const maxReportedCount = 20
 type Config struct {
 	Source objectstore.Store
 	Target *client.Client
+	// TargetStore, if not nil, is the object store of Target, to which objects are then written directly.
+	TargetStore objectstore.Store
+	// Snapshot, if not empty, selects a snapshot or a backup instead of the newest state.
+	Snapshot string
 	// Collection, if not empty, selects one collection, which may be a dropped one. TargetName, if not empty, renames it.
 	Collection, TargetName string
-	// Resume continues the restores of the same data that an earlier run began, and skips those that it completed.
+	// Resume skips the collections that an earlier run completed from the same data. Its unfinished ones are always continued.
 	Resume bool
 	// AcceptDataLoss loads the intact segments of an incomplete source.
 	AcceptDataLoss bool
 	// Concurrency is the number of shards that load at once. It is positive.
 	Concurrency int
-	// OnProgress receives the number of rows of each acknowledged insert. Calls are concurrent.
-	OnProgress func(rowCount int)
+	// OnProgress receives the size of each copied segment. Calls are concurrent.
+	OnProgress func(size int64)
 }
 
 // Report is the outcome of a restore.
@@ -46,12 +50,12 @@ type Report struct {
 type Result struct {
 	Name     string `json:"name"`
 	ID       string `json:"id"`
-	RowCount int64  `json:"row_count"`
+	RowCount uint64 `json:"row_count"`
 	// Every write that the source acknowledged before CompleteAsOf is restored. It is nil if no time is proven.
 	CompleteAsOf *time.Time `json:"complete_as_of"`
 }
 
-// Run creates each selected collection of the source under a new ID, inserts its live rows and flushes them.
+// Run copies each selected collection of the source to a new ID.
 func Run(ctx context.Context, config Config) (Report, error) {
 	plan, err := inspectSource(ctx, config)
 	if err != nil {
@@ -69,14 +73,12 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		report.Warnings = append(report.Warnings, "Accepted loss: "+gap)
 	}
 	for _, target := range targets {
-		result := Result{Name: target.schema.Name, ID: target.schema.ID}
-		if result.RowCount, err = loadCollection(ctx, config, target); err != nil {
-			return Report{}, fmt.Errorf("collection %q is incomplete; after resolving this error, repeat the command with --resume: %w", result.Name, err)
+		result, err := loadCollection(ctx, config, target)
+		if err != nil {
+			return Report{}, fmt.Errorf("collection %q is incomplete; after resolving this error, repeat the command with --resume: %w", target.name, err)
 		}
-		if target.state.IsComplete {
+		if target.isComplete {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q was restored by an earlier run and is left unchanged.", result.Name))
-		} else {
-			report.Warnings = append(report.Warnings, restoreIndex(ctx, config, target)...)
 		}
 		if millis := target.source.record.CompleteUnixMillis; millis != 0 && len(plan.gaps) == 0 {
 			result.CompleteAsOf = new(time.UnixMilli(millis).UTC())
@@ -108,23 +110,40 @@ func findEarliestTime(results []Result) (earliest *time.Time) {
 	return earliest
 }
 
-// loadCollection returns the number of live rows of the source. It writes nothing to a completely restored target.
-func loadCollection(ctx context.Context, config Config, target *targetCollection) (int64, error) {
-	var totalRowCount atomic.Int64
-	err := runConcurrently(ctx, len(target.source.segments), config.Concurrency, func(ctx context.Context, index int) error {
-		objects := target.source.getShard(config.Source, index)
-		rowCount, err := (&shardLoader{config: config, target: target}).loadShard(ctx, objects, target.source.segments[index])
-		if err != nil {
-			return fmt.Errorf("shard %s: %w", objects.ID, err)
+// loadCollection writes nothing to a completely restored target.
+func loadCollection(ctx context.Context, config Config, target *targetCollection) (Result, error) {
+	id := target.existing.ID
+	if !target.isComplete {
+		id = shard.FormatCollectionID(target.restore.CollectionId)
+		if err := target.copyShards(ctx, config); err != nil {
+			return Result{}, err
 		}
-		totalRowCount.Add(rowCount)
-		return nil
-	})
-	if err != nil || target.state.IsComplete {
-		return totalRowCount.Load(), err
+		if err := target.publishCollection(ctx, config); err != nil {
+			return Result{}, err
+		}
 	}
-	if _, err := config.Target.Flush(ctx, target.schema.Name); err != nil {
-		return 0, err
+	rowCount, err := waitUntilUsable(ctx, config.Target, target.name)
+	if err == nil {
+		// This lists the collection in the catalog of the target's store.
+		_, err = config.Target.Flush(ctx, target.name)
 	}
-	return totalRowCount.Load(), config.Target.SetRestoreState(ctx, target.schema.ID, client.RestoreState{Source: target.source.getFingerprint(), IsComplete: true})
+	return Result{Name: target.name, ID: id, RowCount: rowCount}, err
+}
+
+// RestoreSnapshot makes the flush nodes of Config.Target copy one of its own snapshots. It ignores Config.Source.
+func RestoreSnapshot(ctx context.Context, config Config, options client.RestoreOptions) (Report, error) {
+	snapshots, err := config.Target.ListSnapshots(ctx, config.Collection)
+	if err != nil {
+		return Report{}, err
+	}
+	collection, err := config.Target.RestoreSnapshot(ctx, config.Collection, config.Snapshot, options)
+	if err != nil {
+		return Report{}, err
+	}
+	result := Result{Name: collection.Name, ID: collection.ID}
+	if index := slices.IndexFunc(snapshots, func(snapshot client.Snapshot) bool { return snapshot.Name == config.Snapshot }); index >= 0 {
+		result.CompleteAsOf = &snapshots[index].CreateTime
+	}
+	result.RowCount, err = waitUntilUsable(ctx, config.Target, collection.Name)
+	return Report{Collections: []Result{result}, CompleteAsOf: result.CompleteAsOf, Warnings: []string{}}, err
 }

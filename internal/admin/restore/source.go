@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,10 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
-	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
 // sourcePlan is what a restore loads, and what the source lacks.
@@ -32,6 +30,9 @@ type sourceCollection struct {
 	record bucket.CheckpointRecord
 	// segments holds the verified segments of each shard.
 	segments [][]manifest.Segment
+	settings *metapb.CollectionSettings
+	// snapshot is nil if the segments are the newest that a cluster's store has.
+	snapshot *bucket.Snapshot
 }
 
 // sourceInspector builds a sourcePlan.
@@ -43,28 +44,34 @@ type sourceInspector struct {
 	catalog *bucket.Catalog
 }
 
-// isDamage tells a fault of the source's content from a failure to read it.
-func isDamage(err error) bool {
-	return slices.ContainsFunc([]error{objectstore.ErrNotFound, bucket.ErrDamaged, segment.ErrCorrupt, manifest.ErrMalformed},
-		func(target error) bool { return errors.Is(err, target) })
-}
-
 // inspectSource reads every object that the restore needs. It reads the records first, because segments only gain rows.
 func inspectSource(ctx context.Context, config Config) (*sourcePlan, error) {
-	identity, err := bucket.ReadIdentity(ctx, config.Source)
+	s := &sourceInspector{config: config}
+	isBackupStore, err := bucket.IsBackupStore(ctx, config.Source)
 	if err != nil {
 		return nil, fmt.Errorf("the source is not a readable veclog object store: %w", err)
 	}
-	s := &sourceInspector{config: config}
-	if s.requiresRecords, err = identity.RequiresRecords(ctx, config.Source); err != nil {
-		return nil, err
+	steps := []func(context.Context) error{s.readIdentity, s.readCatalog, s.selectCollections, s.readRecords, s.verifyCollections, s.readSettings}
+	if isBackupStore {
+		steps = []func(context.Context) error{s.selectBackup, s.verifyCollections}
+	} else if config.Snapshot != "" {
+		steps = []func(context.Context) error{s.readIdentity, s.selectNamedSnapshots, s.verifyCollections}
 	}
-	for _, step := range []func(context.Context) error{s.readCatalog, s.selectCollections, s.readRecords, s.verifyCollections} {
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
 	}
 	return &s.sourcePlan, nil
+}
+
+func (s *sourceInspector) readIdentity(ctx context.Context) error {
+	identity, err := bucket.ReadIdentity(ctx, s.config.Source)
+	if err != nil {
+		return fmt.Errorf("the source is not a readable veclog object store: %w", err)
+	}
+	s.requiresRecords, err = identity.RequiresRecords(ctx, s.config.Source)
+	return err
 }
 
 func (s *sourcePlan) addGap(format string, arguments ...any) {
@@ -90,7 +97,7 @@ func (s *sourceInspector) readCatalog(ctx context.Context) error {
 	}
 	s.requiresRecords = true
 	catalog, err := bucket.ReadCatalog(ctx, s.config.Source, slices.Max(revisions))
-	if isDamage(err) {
+	if bucket.IsDamage(err) {
 		s.addGap("the list of collections is unreadable: %v", err)
 		return nil
 	}
@@ -136,7 +143,11 @@ func (s *sourceInspector) selectCollections(ctx context.Context) error {
 		case selected.schemaErr != nil:
 			s.addGap("collection %q has no readable schema: %v", name, selected.schemaErr)
 		default:
-			s.collections = append(s.collections, &sourceCollection{schema: selected.schema})
+			definition, err := selected.schema.GetCollection()
+			if err != nil {
+				return err
+			}
+			s.collections = append(s.collections, &sourceCollection{schema: selected.schema, settings: &metapb.CollectionSettings{Schema: definition}})
 		}
 	}
 	return nil
@@ -157,7 +168,7 @@ func (s *sourceInspector) listCandidates(ctx context.Context) (candidates []cand
 	slices.Sort(storedIDs)
 	for _, id := range slices.Compact(storedIDs) {
 		schema, err := bucket.ReadSchema(ctx, s.config.Source, id)
-		if isDamage(err) {
+		if bucket.IsDamage(err) {
 			schema = bucket.Schema{ID: id, Name: listedNames[id]}
 		} else if err != nil {
 			return nil, err
@@ -187,7 +198,7 @@ func (s *sourceInspector) reportNamelessCollection(ctx context.Context, nameless
 	case bounds.CatalogRevision > s.catalog.Revision:
 		s.addGap("collection ID %s has no readable schema, and %s is missing: %v", id, bucket.GetCatalogKey(bounds.CatalogRevision), nameless.schemaErr)
 	default:
-		s.addWarning("The objects of collection ID %s are skipped: it has no schema and the catalog omits it, as after a drop.", id)
+		s.addWarning("The objects of collection ID %s are skipped: it has no schema and the catalog omits it, as after a drop or during a restore.", id)
 	}
 	return nil
 }
@@ -220,7 +231,7 @@ func (s *sourceInspector) mergeRecords(ctx context.Context, collection *sourceCo
 	}
 	records, failures := make([]bucket.CheckpointRecord, len(keys)), make([]error, len(keys))
 	if err := runConcurrently(ctx, len(keys), s.config.Concurrency, func(ctx context.Context, index int) error {
-		if records[index], failures[index] = bucket.ReadCheckpointRecord(ctx, s.config.Source, keys[index]); isDamage(failures[index]) {
+		if records[index], failures[index] = bucket.ReadCheckpointRecord(ctx, s.config.Source, keys[index]); bucket.IsDamage(failures[index]) {
 			return nil
 		}
 		return failures[index]

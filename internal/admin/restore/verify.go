@@ -11,16 +11,19 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
-	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
 // minEmptyShardProbability is the probability below which shards without objects count as missing, in a source without records.
 const minEmptyShardProbability = 1e-12
 
+const keyTableLimit = 64 << 20
+
 func (c *sourceCollection) getShard(store objectstore.Store, index int) bucket.Shard {
-	return bucket.Shard{Store: store, ID: shard.ID{Collection: c.schema.ID, Index: uint32(index)}, Dimension: int(c.schema.Dimension)}
+	return bucket.NewShard(store, c.settings.Schema, uint32(index))
 }
 
 // getFingerprint returns a text that differs between collections, and between two states of one collection.
@@ -65,8 +68,13 @@ func (s *sourceInspector) verifyCollections(ctx context.Context) error {
 // verifyShard reads a shard's segments in full, stores the intact ones in c.segments, and compares their end with the record.
 func (c *sourceCollection) verifyShard(ctx context.Context, store objectstore.Store, index int) (gaps []string, err error) {
 	objects := c.getShard(store, index)
-	segments, err := objects.RecoverSegments(ctx)
-	if isDamage(err) {
+	var segments []manifest.Segment
+	if c.snapshot != nil {
+		segments = c.snapshot.Manifests[index].Segments
+	} else {
+		segments, err = objects.RecoverSegments(ctx)
+	}
+	if bucket.IsDamage(err) {
 		gaps = append(gaps, err.Error())
 	} else if err != nil {
 		return nil, err
@@ -74,14 +82,10 @@ func (c *sourceCollection) verifyShard(ctx context.Context, store objectstore.St
 	var end uint64
 	for _, entry := range segments {
 		end = entry.End
-		reader, err := objects.OpenSegment(ctx, entry)
-		if err == nil {
-			err = reader.VisitBatches(func(*segment.Batch) error { return nil })
-		}
-		switch {
+		switch err := shardcopy.VerifySegment(ctx, objects, entry); {
 		case err == nil:
 			c.segments[index] = append(c.segments[index], entry)
-		case isDamage(err):
+		case bucket.IsDamage(err):
 			gaps = append(gaps, fmt.Sprintf("%s is missing or corrupt: %v", entry.GetObjectKey(objects.ID), err))
 		default:
 			return nil, err
@@ -116,7 +120,9 @@ func (s *sourceInspector) checkEmptyShards(ctx context.Context, collection *sour
 	}
 	var keyCount atomic.Int64
 	if err := runConcurrently(ctx, len(collection.segments), s.config.Concurrency, func(ctx context.Context, index int) error {
-		selection, err := selectLiveRows(ctx, collection.getShard(s.config.Source, index), collection.segments[index])
+		// A merge of all segments keeps exactly the live rows. Its selection reads only keys.
+		job := compaction.Job{Segments: collection.segments[index], Window: compaction.Window{Limit: len(collection.segments[index])}, MemoryLimit: keyTableLimit}
+		selection, err := job.SelectRows(ctx, compaction.NewStore(collection.getShard(s.config.Source, index)))
 		if err == nil {
 			keyCount.Add(selection.RowCount())
 		}

@@ -14,6 +14,10 @@ const (
 	MaxTopK = 16_384
 	// MaxMessageSize is the limit on the bytes of a request and of a response.
 	MaxMessageSize = 64 << 20
+	// MaxSnapshotCount is the limit on the snapshots under one collection name. A schedule may keep half as many.
+	MaxSnapshotCount = 512
+	// MaxObjectReadSize is the limit on the bytes of one ReadSnapshotObject call.
+	MaxObjectReadSize = 4 << 20
 	// QueryShardBytes is the memory that an empty shard takes on a query node. It limits the shards of a cluster.
 	QueryShardBytes = 16 << 10
 

@@ -66,7 +66,8 @@ func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string
 		key := aliasPrefix + aliasName
 		response, err := c.store.commitTransaction(ctx, transaction{
 			conditions: []clientv3.Cmp{
-				requireNoWriteAfter(key, snapshot.Revision), requireNoWriteAfter(collectionPrefix+aliasName, snapshot.Revision), requireNotDropped(target.Id),
+				requireNoWriteAfter(key, snapshot.Revision), requireNoWriteAfter(collectionPrefix+aliasName, snapshot.Revision),
+				requireNotDropped(target.Id), requireNotClosed(target),
 			},
 			onSuccess: []clientv3.Op{clientv3.OpPut(key, string(value))},
 		})

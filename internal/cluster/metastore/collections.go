@@ -27,11 +27,11 @@ func (s *Store) CreateCollection(ctx context.Context, schema *metapb.Collection)
 		if err != nil || stored.Id == collection.Id {
 			return stored, err
 		}
-		tombstone, err := s.readRange(ctx, formatCollectionKey(tombstonePrefix, stored.Id))
+		dropCheck, err := s.commitTransaction(ctx, transaction{conditions: []clientv3.Cmp{requireNotDropped(stored.Id), requireNotClosed(stored)}})
 		if err != nil {
 			return nil, err
 		}
-		if tombstone.Count == 0 {
+		if dropCheck.Succeeded {
 			if err := checkSameSchema(stored, collection); err != nil {
 				return nil, err
 			}
@@ -74,6 +74,10 @@ func checkSameSchema(stored, requested *metapb.Collection) error {
 
 func requireNotDropped(collectionID uint64) clientv3.Cmp {
 	return requireAbsent(formatCollectionKey(tombstonePrefix, collectionID))
+}
+
+func requireNotClosed(collection *metapb.Collection) clientv3.Cmp {
+	return requireAbsent(formatSnapshotKey(collection.Name, collection.Id))
 }
 
 // AnyCollectionID makes DropCollection unconditional. No collection has this ID.
@@ -121,7 +125,7 @@ func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint
 // buildDropOperations returns the write of a tombstone and the deletions that accompany it.
 func buildDropOperations(collectionID uint64) []clientv3.Op {
 	operations := []clientv3.Op{clientv3.OpPut(formatCollectionKey(tombstonePrefix, collectionID), "")}
-	for _, prefix := range []string{manifestPrefix, fencePrefix, freezePrefix, indexPrefix, recordedPrefix, restorePrefix} {
+	for _, prefix := range []string{manifestPrefix, fencePrefix, freezePrefix, indexPrefix, recordedPrefix, schedulePrefix, restorePrefix, restoreSourcePrefix} {
 		operations = append(operations, clientv3.OpDelete(formatCollectionKey(prefix, collectionID), clientv3.WithPrefix()))
 	}
 	return operations

@@ -22,13 +22,25 @@ const (
 	indexPrefix      = catalogPrefix + "indexes/"
 	freezePrefix     = catalogPrefix + "frozen/"
 	tombstonePrefix  = catalogPrefix + "dropped/"
+	snapshotPrefix   = catalogPrefix + "snapshots/"
+	schedulePrefix   = catalogPrefix + "schedules/"
+	restorePrefix    = catalogPrefix + "restoring/"
+	// recoveryKey is written with every change of snapshots, schedules and restores, because etcd cannot compare with a deletion.
+	recoveryKey = catalogPrefix + "recovery"
 
 	manifestPrefix = "/veclog/manifests/"
 	fencePrefix    = "/veclog/fences/"
+	// These are outside the catalog, because only gateways read them, and only during a call.
+	recordedPrefix      = "/veclog/recorded/"
+	restoreSourcePrefix = "/veclog/restored/"
 )
 
 func formatCollectionKey(prefix string, collectionID uint64) string {
 	return prefix + shard.FormatCollectionID(collectionID)
+}
+
+func formatSnapshotKey(collectionName string, snapshotID uint64) string {
+	return formatCollectionKey(snapshotPrefix+collectionName+"/", snapshotID)
 }
 
 func parseCollectionID(text string) (uint64, error) {

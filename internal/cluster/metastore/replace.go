@@ -83,7 +83,7 @@ func (s *Store) publishCollection(ctx context.Context, collection, replaced *met
 	nameKey := collectionPrefix + collection.Name
 	txn := buildPutIfAbsent(nameKey, value)
 	// A collection holds its name until it has a tombstone.
-	txn.conditions = []clientv3.Cmp{requireNotDropped(replaced.Id), requireNotDropped(collection.Id)}
+	txn.conditions = []clientv3.Cmp{requireNotDropped(replaced.Id), requireNotClosed(replaced), requireNotDropped(collection.Id)}
 	txn.onSuccess = append(slices.Concat(txn.onSuccess, buildDropOperations(replaced.Id)), clientv3.OpDelete(formatCollectionKey(placementPrefix, replaced.Id)))
 	index, _, err := s.readIndex(ctx, replaced.Id)
 	if err != nil {
@@ -96,6 +96,13 @@ func (s *Store) publishCollection(ctx context.Context, collection, replaced *met
 			return err
 		}
 		txn.onSuccess = append(txn.onSuccess, put)
+	}
+	schedule, err := s.readRange(ctx, formatCollectionKey(schedulePrefix, replaced.Id))
+	if err != nil {
+		return err
+	}
+	for _, pair := range schedule.Kvs {
+		txn.onSuccess = append(txn.onSuccess, clientv3.OpPut(formatCollectionKey(schedulePrefix, collection.Id), string(pair.Value)))
 	}
 	response, err := s.commitTransaction(ctx, txn)
 	if err == nil && !response.Succeeded && !bytes.Equal(getFirstValue(response), value) {

@@ -3,77 +3,199 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
 
-// These keys are outside the catalog, because only gateways read them, and only during a call.
 const (
-	recordedPrefix = "/veclog/recorded/"
-	restorePrefix  = "/veclog/restores/"
+	// restoreLifetime is the time without a copied shard after which a restore is abandoned.
+	restoreLifetime = 24 * time.Hour
+	// restoreRenewalInterval limits the writes to the catalog, which every node watches.
+	restoreRenewalInterval = 10 * time.Minute
 )
 
-// PutRecordedCheckpoints notes that the bucket holds a record of checkpoints. It does nothing for a dropped collection.
-func (s *Store) PutRecordedCheckpoints(ctx context.Context, collectionID uint64, checkpoints []uint64) error {
-	value, err := (&metapb.RecordedCheckpoints{Checkpoints: checkpoints}).MarshalVT()
-	if err != nil {
-		return err
-	}
-	_, err = s.commitTransaction(ctx, transaction{
-		conditions: []clientv3.Cmp{requireNotDropped(collectionID)},
-		onSuccess:  []clientv3.Op{clientv3.OpPut(formatCollectionKey(recordedPrefix, collectionID), string(value))},
-	})
-	return err
-}
-
-// GetRecordedCheckpoints returns the last value of PutRecordedCheckpoints, or nil.
-func (s *Store) GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error) {
-	recorded := &metapb.RecordedCheckpoints{}
-	err := s.readMessage(ctx, formatCollectionKey(recordedPrefix, collectionID), recorded)
-	return recorded.Checkpoints, err
-}
-
-// GetRestoreState returns an empty message for a collection that no restore has begun.
-func (s *Store) GetRestoreState(ctx context.Context, collectionID uint64) (*metapb.RestoreState, error) {
-	state := &metapb.RestoreState{}
-	return state, s.readMessage(ctx, formatCollectionKey(restorePrefix, collectionID), state)
-}
-
-// PutRestoreState stores state unless the stored one is complete, which is final: a delayed request cannot reopen a
-// restore. It returns ErrConflict if the collection is dropped or if its restore has another source.
-func (s *Store) PutRestoreState(ctx context.Context, collectionID uint64, state *metapb.RestoreState) error {
-	key := formatCollectionKey(restorePrefix, collectionID)
-	value, err := state.MarshalVT()
-	if err != nil {
-		return err
-	}
-	txn := buildPutIfAbsent(key, value)
-	if state.IsComplete {
-		begun, err := (&metapb.RestoreState{Source: state.Source}).MarshalVT()
-		if err != nil {
-			return err
+func (s *Snapshot) findRestore(isSelected func(*metapb.Restore) bool) *metapb.Restore {
+	for _, restore := range s.Restores {
+		if isSelected(restore) {
+			return restore
 		}
-		txn.conditions = []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", string(begun))}
 	}
-	txn.conditions = append(txn.conditions, requireNotDropped(collectionID))
-	response, err := s.commitTransaction(ctx, txn)
-	if err != nil || response.Succeeded {
-		return err
-	}
-	stored := &metapb.RestoreState{}
-	if err := stored.UnmarshalVT(getFirstValue(response)); err != nil || stored.Source == state.Source {
-		return err
-	}
-	return fmt.Errorf("%w: the collection is dropped or has restore source %q, expected %q", ErrConflict, stored.Source, state.Source)
+	return nil
 }
 
-// readMessage leaves message unchanged if key is absent.
-func (s *Store) readMessage(ctx context.Context, key string, message interface{ UnmarshalVT([]byte) error }) error {
-	stored, err := s.readRange(ctx, key)
-	if err != nil || stored.Count == 0 {
+// FindRestoreByName returns the unfinished restore of a collection name, of which there is at most one, or nil.
+func (s *Snapshot) FindRestoreByName(name string) *metapb.Restore {
+	return s.findRestore(func(restore *metapb.Restore) bool { return restore.GetSchema().Name == name })
+}
+
+// CheckNameIsFree returns ErrConflict if a live collection or an alias has name.
+func (s *Snapshot) CheckNameIsFree(name string) error {
+	if s.CollectionsByName[name] != nil {
+		return fmt.Errorf("%w: collection %q exists; drop it or choose another name", ErrConflict, name)
+	}
+	if s.Aliases[name] != nil {
+		return fmt.Errorf("%w: %q is an alias; delete it or choose another name", ErrConflict, name)
+	}
+	return nil
+}
+
+func newRestoreNotFoundError(collectionID uint64) error {
+	return fmt.Errorf("the restore of collection ID %s has expired, or was replaced or purged: %w", shard.FormatCollectionID(collectionID), ErrNotFound)
+}
+
+// GetRestore returns an unfinished restore, or ErrNotFound.
+func (s *Snapshot) GetRestore(collectionID uint64) (*metapb.Restore, error) {
+	if restore := s.Restores[collectionID]; restore != nil {
+		return restore, nil
+	}
+	return nil, newRestoreNotFoundError(collectionID)
+}
+
+func (c *change) putRestore(restore *metapb.Restore) {
+	restore.ExpireUnixMs = time.Now().Add(restoreLifetime).UnixMilli()
+	c.putMessage(formatCollectionKey(restorePrefix, restore.GetSchema().Id), restore)
+}
+
+// BeginRestore stores requested under a new collection ID, and returns that. If an unfinished restore gives the same data the same name,
+// it returns the ID of that one. It abandons an unfinished upload of other data, and otherwise returns ErrConflict.
+func (r Recovery) BeginRestore(ctx context.Context, requested *metapb.Restore) (collectionID uint64, err error) {
+	err = r.applyChange(ctx, func(next *change) error {
+		restore := requested.CloneVT()
+		schema := restore.GetSchema()
+		schema.Id, schema.InitialPositions = NewCollectionID(), nil
+		if restore.SnapshotId != 0 {
+			if next.basis.CollectionSnapshots[restore.SnapshotId] == nil {
+				return fmt.Errorf("snapshot ID %s: %w", shard.FormatCollectionID(restore.SnapshotId), ErrNotFound)
+			}
+			if err := next.basis.CheckNameIsFree(schema.Name); err != nil {
+				return err
+			}
+		}
+		switch other := next.basis.FindRestoreByName(schema.Name); {
+		case other == nil:
+		case other.SnapshotId == restore.SnapshotId && other.Source == restore.Source:
+			collectionID = other.GetSchema().Id
+			return nil
+		case other.SnapshotId == restore.SnapshotId && restore.SnapshotId != 0:
+			restore = other.CloneVT()
+			restore.Source = requested.Source
+		case other.SnapshotId == 0 || other.Error != "":
+			next.writes = buildDropOperations(other.GetSchema().Id)
+		default:
+			return fmt.Errorf("%w: another snapshot is being restored as collection %q", ErrConflict, schema.Name)
+		}
+		collectionID = restore.GetSchema().Id
+		next.putRestore(restore)
+		return nil
+	})
+	return collectionID, err
+}
+
+// CommitRestoredShard stores the first manifest of a shard, which has version 1, unless it has one. It returns ErrNotFound if
+// the restore is abandoned, and also if it is published.
+func (r Recovery) CommitRestoredShard(ctx context.Context, id shard.ID, first manifest.Manifest) error {
+	restoreKey, fenceKey := formatCollectionKey(restorePrefix, id.Collection), fencePrefix+id.String()
+	response, err := r.store.commitTransaction(ctx, transaction{
+		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(restoreKey), ">", 0), requireAbsent(fenceKey)},
+		onSuccess: []clientv3.Op{
+			clientv3.OpPut(manifestPrefix+id.String(), string(first.Encode())),
+			clientv3.OpPut(fenceKey, fmt.Sprintf(fenceFormat, first.Epoch, first.Version)),
+		},
+		onFailure: []clientv3.Op{clientv3.OpGet(restoreKey)},
+	})
+	if err != nil {
 		return err
 	}
-	return message.UnmarshalVT(stored.Kvs[0].Value)
+	if !response.Succeeded && getFirstValue(response) == nil {
+		return newRestoreNotFoundError(id.Collection)
+	}
+	if time.Until(time.UnixMilli(r.Snapshot().Restores[id.Collection].GetExpireUnixMs())) > restoreLifetime-restoreRenewalInterval {
+		return nil
+	}
+	return r.updateRestore(ctx, id.Collection, func(*metapb.Restore) {})
+}
+
+// FailRestore records why flush nodes have stopped a restore.
+func (r Recovery) FailRestore(ctx context.Context, collectionID uint64, cause error) error {
+	return r.updateRestore(ctx, collectionID, func(restore *metapb.Restore) { restore.Error = cause.Error() })
+}
+
+func (r Recovery) updateRestore(ctx context.Context, collectionID uint64, update func(*metapb.Restore)) error {
+	return r.applyChange(ctx, func(next *change) error {
+		if restore := next.basis.Restores[collectionID].CloneVT(); restore != nil {
+			update(restore)
+			next.putRestore(restore)
+		}
+		return nil
+	})
+}
+
+// AbandonRestore writes the tombstone of a restore, if that is unfinished. Flush nodes then delete its objects.
+func (r Recovery) AbandonRestore(ctx context.Context, collectionID uint64) error {
+	return r.applyChange(ctx, func(next *change) error {
+		if next.basis.Restores[collectionID] != nil {
+			next.writes = buildDropOperations(collectionID)
+		}
+		return nil
+	})
+}
+
+// PublishRestore creates the collection of a restore whose shards are all committed. The restore of a drop deletes the
+// drop's snapshot. It returns ErrConflict if the name is taken, and ErrNotFound if the restore is abandoned.
+func (r Recovery) PublishRestore(ctx context.Context, settings *metapb.CollectionSettings) error {
+	schema := settings.Schema
+	return r.applyChange(ctx, func(next *change) error {
+		restore := next.basis.Restores[schema.Id]
+		source := next.basis.CollectionSnapshots[restore.GetSnapshotId()]
+		switch {
+		case next.basis.Collections[schema.Id] != nil:
+			return nil
+		case restore == nil || restore.SnapshotId != 0 && source == nil:
+			return newRestoreNotFoundError(schema.Id)
+		case next.basis.CheckNameIsFree(schema.Name) != nil:
+			return next.basis.CheckNameIsFree(schema.Name)
+		case next.basis.nameHolders[schema.Name] != 0:
+			return errNameReserved
+		}
+		next.putMessage(collectionPrefix+schema.Name, schema)
+		if settings.Index != nil {
+			next.putMessage(formatCollectionKey(indexPrefix, schema.Id), settings.Index)
+		}
+		if settings.Schedule != nil {
+			next.putMessage(formatCollectionKey(schedulePrefix, schema.Id), settings.Schedule)
+		}
+		next.deleteKey(formatCollectionKey(restorePrefix, schema.Id))
+		next.writes = append(next.writes, clientv3.OpPut(formatCollectionKey(restoreSourcePrefix, schema.Id), restore.Source))
+		if source.GetKind() == metapb.SnapshotKind_SNAPSHOT_KIND_DROP {
+			return r.removeSnapshot(ctx, next, source)
+		}
+		return nil
+	})
+}
+
+// GetRestoreSource returns the Source of the restore that created a live collection, or "" if none did.
+func (r Recovery) GetRestoreSource(ctx context.Context, collectionID uint64) (string, error) {
+	stored, err := r.store.readRange(ctx, formatCollectionKey(restoreSourcePrefix, collectionID))
+	if err != nil || stored.Count == 0 {
+		return "", err
+	}
+	return string(stored.Kvs[0].Value), nil
+}
+
+// ListManifests is Store.ListManifests, but returns ErrNotFound if a tombstone has deleted the manifests.
+func (r Recovery) ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error) {
+	manifests, err := r.store.ListManifests(ctx, collectionID)
+	if err != nil {
+		return nil, err
+	}
+	current, err := r.Sync(ctx)
+	if err == nil && current.Dropped[collectionID] {
+		err = fmt.Errorf("collection %s: %w", shard.FormatCollectionID(collectionID), ErrNotFound)
+	}
+	return manifests, err
 }

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -21,7 +22,7 @@ type Snapshot struct {
 	LiveNodes map[string]bool
 	// Draining holds the names that `veclog drain` marked, including nodes that are no longer registered.
 	Draining map[string]bool
-	// Collections, CollectionsByName and Placements exclude dropped collections.
+	// Collections, CollectionsByName and Placements exclude dropped collections. CollectionsByName also excludes Closed.
 	Collections       map[uint64]*metapb.Collection
 	CollectionsByName map[string]*metapb.Collection
 	// Aliases is keyed by their names.
@@ -38,8 +39,17 @@ type Snapshot struct {
 	Dropped map[uint64]bool
 	// PendingDrops holds the dropped collections whose name is not yet free.
 	PendingDrops map[uint64]PendingDrop
+	// Closed holds the dropped collections whose last rows are not yet in a snapshot. They have no tombstone and
+	// acknowledge no write, and their name may already belong to another collection.
+	Closed map[uint64]bool
+	// CollectionSnapshots is indexed by snapshot ID, and Schedules and Restores by collection ID.
+	CollectionSnapshots map[uint64]*metapb.CollectionSnapshot
+	Schedules           map[uint64]*metapb.SnapshotSchedule
+	Restores            map[uint64]*metapb.Restore
 
 	keyCount int64
+	// nameHolders holds the ID that each name is reserved for, also if that collection is closed or dropped.
+	nameHolders map[string]uint64
 	// dropRevisions holds the revision of each tombstone.
 	dropRevisions map[uint64]int64
 	changed       chan struct{}
@@ -57,10 +67,19 @@ func (s *Snapshot) Changed() <-chan struct{} {
 	return s.changed
 }
 
-// findOldestCompletedDrop returns zero if every drop is pending.
+// IsDropped reports whether clients must see the collection as dropped.
+func (s *Snapshot) IsDropped(collectionID uint64) bool {
+	return s.Dropped[collectionID] || s.Closed[collectionID]
+}
+
+// findOldestCompletedDrop returns zero if every drop is pending or has snapshots, whose deletion needs the tombstone.
 func (s *Snapshot) findOldestCompletedDrop() (oldestID uint64) {
+	hasSnapshots := map[uint64]bool{}
+	for _, record := range s.CollectionSnapshots {
+		hasSnapshots[record.GetSchema().GetId()] = true
+	}
 	for id, revision := range s.dropRevisions {
-		if _, isPending := s.PendingDrops[id]; !isPending && (oldestID == 0 || revision < s.dropRevisions[oldestID]) {
+		if _, isPending := s.PendingDrops[id]; !isPending && !hasSnapshots[id] && (oldestID == 0 || revision < s.dropRevisions[oldestID]) {
 			oldestID = id
 		}
 	}
@@ -75,33 +94,38 @@ func ignoreEntry(*Snapshot) {}
 
 func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 	snapshot := &Snapshot{
-		Revision:          revision,
-		Nodes:             map[string]*metapb.Node{},
-		LiveNodes:         map[string]bool{},
-		Draining:          map[string]bool{},
-		Collections:       map[uint64]*metapb.Collection{},
-		CollectionsByName: map[string]*metapb.Collection{},
-		Aliases:           map[string]*metapb.Alias{},
-		Placements:        map[uint64]*metapb.Placement{},
-		Indexes:           map[uint64]*metapb.Index{},
-		Frozen:            map[uint64]bool{},
-		Dropped:           map[uint64]bool{},
-		PendingDrops:      map[uint64]PendingDrop{},
-		dropRevisions:     map[uint64]int64{},
-		keyCount:          int64(len(entries)),
-		changed:           make(chan struct{}),
+		Revision:            revision,
+		Nodes:               map[string]*metapb.Node{},
+		LiveNodes:           map[string]bool{},
+		Draining:            map[string]bool{},
+		Collections:         map[uint64]*metapb.Collection{},
+		CollectionsByName:   map[string]*metapb.Collection{},
+		Aliases:             map[string]*metapb.Alias{},
+		Placements:          map[uint64]*metapb.Placement{},
+		Indexes:             map[uint64]*metapb.Index{},
+		Frozen:              map[uint64]bool{},
+		Dropped:             map[uint64]bool{},
+		PendingDrops:        map[uint64]PendingDrop{},
+		Closed:              map[uint64]bool{},
+		CollectionSnapshots: map[uint64]*metapb.CollectionSnapshot{},
+		Schedules:           map[uint64]*metapb.SnapshotSchedule{},
+		Restores:            map[uint64]*metapb.Restore{},
+		nameHolders:         map[string]uint64{},
+		dropRevisions:       map[uint64]int64{},
+		keyCount:            int64(len(entries)),
+		changed:             make(chan struct{}),
 	}
 	for _, addEntry := range entries {
 		addEntry(snapshot)
 	}
 	for id, collection := range snapshot.Collections {
-		if !snapshot.Dropped[id] {
+		if snapshot.Dropped[id] {
+			snapshot.PendingDrops[id] = PendingDrop{Collection: collection, Placement: snapshot.Placements[id]}
+			delete(snapshot.Collections, id)
+			delete(snapshot.Placements, id)
+		} else if !snapshot.Closed[id] {
 			snapshot.CollectionsByName[collection.Name] = collection
-			continue
 		}
-		snapshot.PendingDrops[id] = PendingDrop{Collection: collection, Placement: snapshot.Placements[id]}
-		delete(snapshot.Collections, id)
-		delete(snapshot.Placements, id)
 	}
 	return snapshot
 }
@@ -127,6 +151,7 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 		collection := &metapb.Collection{}
 		return func(s *Snapshot) {
 			s.Collections[collection.Id], s.CollectionsRevision = collection, max(s.CollectionsRevision, revision)
+			s.nameHolders[name] = collection.Id
 		}, collection.UnmarshalVT(value)
 	case aliasPrefix:
 		alias := &metapb.Alias{}
@@ -153,6 +178,20 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 		return func(s *Snapshot) {
 			s.Dropped[id], s.dropRevisions[id], s.CollectionsRevision = true, revision, max(s.CollectionsRevision, revision)
 		}, err
+	case snapshotPrefix:
+		record := &metapb.CollectionSnapshot{}
+		return func(s *Snapshot) {
+			if s.CollectionSnapshots[record.Id] = record; record.ClosesCollection() {
+				s.Collections[record.Id], s.Closed[record.Id], s.CollectionsRevision = record.GetSchema(), true, max(s.CollectionsRevision, revision)
+			}
+		}, record.UnmarshalVT(value)
+	case schedulePrefix:
+		id, err := parseCollectionID(name)
+		schedule := &metapb.SnapshotSchedule{}
+		return func(s *Snapshot) { s.Schedules[id] = schedule }, errors.Join(err, schedule.UnmarshalVT(value))
+	case restorePrefix:
+		restore := &metapb.Restore{}
+		return func(s *Snapshot) { s.Restores[restore.GetSchema().GetId()] = restore }, restore.UnmarshalVT(value)
 	}
 	return ignoreEntry, nil
 }

@@ -96,6 +96,9 @@ func (w *Writer) createCatalog(ctx context.Context, snapshot *metastore.Snapshot
 	var writes errgroup.Group
 	writes.SetLimit(describeConcurrency)
 	for id, collection := range snapshot.Collections {
+		if snapshot.Closed[id] {
+			continue
+		}
 		if !previous.Contains(id) {
 			writes.Go(func() error { return w.describeCollection(ctx, collection, snapshot.Revision) })
 		}

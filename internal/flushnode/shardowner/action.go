@@ -67,10 +67,18 @@ type Committer interface {
 	CommitManifest(ctx context.Context, id shard.ID, next manifest.Manifest) error
 }
 
+// PinReader finds the segments that snapshots need.
+type PinReader interface {
+	// ListPinnedSegments covers every snapshot that was begun before the call. If the segments of one are not yet known,
+	// isKnown is false.
+	ListPinnedSegments(ctx context.Context, id shard.ID) (pinned map[manifest.SegmentID]bool, isKnown bool, err error)
+}
+
 // Environment is what actions operate on. All shards of a node share one.
 type Environment struct {
 	Store     objectstore.Store
 	Committer Committer
+	Pins      PinReader
 	// Faults may be nil.
 	Faults *faults.Injector
 	// MaxOpenCount is that of compaction.Store.

@@ -44,7 +44,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, now: time.Unix(1000, 0), records: map[uint64]record.Record{}}
 	f.config = Config{Shard: shard.ID{Collection: 1, Index: 1}, ShardCount: 5, Dimension: 2, SealInterval: 10 * time.Second, SealSize: 1 << 20}
 	f.config.GetFeatureVersion = getLatestFeatureVersion
-	f.environment.Store, f.environment.Committer = objectstore.NewMemory(), f
+	f.environment.Store, f.environment.Committer, f.environment.Pins = objectstore.NewMemory(), f, f
 	return f
 }
 
@@ -182,4 +182,9 @@ func (f *fixture) corruptObject(key string) {
 	require.NoError(f, f.environment.Store.Delete(f.Context(), key))
 	clear(data[len(data)/4:])
 	require.NoError(f, objectstore.CreateFromBytes(f.Context(), f.environment.Store, key, data))
+}
+
+// ListPinnedSegments implements PinReader for a shard without snapshots. The simulation covers those.
+func (*fixture) ListPinnedSegments(context.Context, shard.ID) (map[manifest.SegmentID]bool, bool, error) {
+	return nil, true, nil
 }

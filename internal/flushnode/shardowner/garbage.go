@@ -3,8 +3,10 @@ package shardowner
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
@@ -31,7 +33,15 @@ type garbageState struct {
 	isContinuing bool
 	// startTime is zero, or the delayed start of a cycle that does not directly follow another.
 	startTime time.Time
+	// isRequested starts a cycle even if the manifest has not changed.
+	isRequested bool
 }
+
+// pinRetryDelay separates the deletions of a cycle that has met an incomplete snapshot.
+const pinRetryDelay = time.Second
+
+// RequestGarbageCollection starts another cycle, for the segments of a deleted snapshot.
+func (m *Machine) RequestGarbageCollection() { m.garbage.isRequested = true }
 
 // garbageBasis is a snapshot of the owner's state. What it classifies as garbage stays garbage, even
 // if the owner is deposed and its deletes are delayed without limit.
@@ -87,14 +97,14 @@ func (m *Machine) planGarbageCollection(now time.Time) {
 	basis := garbageBasis{m.manifest, m.getSettledSequence()}
 	isContinuing := g.isContinuing
 	g.isContinuing = false
-	if basis.manifest.Version == g.basis.manifest.Version && basis.settledSequence == g.basis.settledSequence && !m.isDue(now, g.dueTime) {
+	if basis.manifest.Version == g.basis.manifest.Version && basis.settledSequence == g.basis.settledSequence && !g.isRequested && !m.isDue(now, g.dueTime) {
 		return
 	}
 	if g.startTime.IsZero() {
 		g.startTime = now.Add(m.getGarbageOffset())
 	}
 	if isContinuing || basis.isFirstManifest() || m.isDue(now, g.startTime) {
-		g.basis, g.startTime = basis, time.Time{}
+		g.basis, g.startTime, g.isRequested = basis, time.Time{}, false
 		m.startAction(CopyManifest, &manifestCopy{manifest: basis.manifest})
 	}
 }
@@ -132,9 +142,12 @@ func (o *manifestCopy) applyResult(m *Machine, now time.Time) {
 	}
 }
 
-// collection deletes the garbage of one basis.
+// collection deletes the garbage of one basis that no snapshot pins. It reads the pins after the basis was taken, and a snapshot reads
+// its manifests after it was begun. One that it misses therefore has a manifest at or after the basis, which names no garbage.
 type collection struct {
 	basis garbageBasis
+	// isDeferred is set if an incomplete snapshot has prevented the deletions.
+	isDeferred bool
 }
 
 func (o *collection) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
@@ -151,10 +164,12 @@ func (o *collection) execute(ctx context.Context, environment *Environment, obje
 			keys = append(keys, manifest.GetCopyKey(objects.ID, version))
 		}
 	}
-	for _, id := range listing.Segments {
-		if o.basis.isGarbage(id) {
-			keys = append(keys, id.GetObjectKey(objects.ID))
-		}
+	garbage, err := o.selectUnpinnedGarbage(ctx, environment.Pins, objects.ID, listing.Segments)
+	if err != nil {
+		return err
+	}
+	for _, id := range garbage {
+		keys = append(keys, id.GetObjectKey(objects.ID))
 	}
 	for _, key := range keys {
 		if err := objects.Store.Delete(ctx, key); err != nil {
@@ -165,6 +180,22 @@ func (o *collection) execute(ctx context.Context, environment *Environment, obje
 	return nil
 }
 
+func (o *collection) selectUnpinnedGarbage(ctx context.Context, pins PinReader, shardID shard.ID, stored []manifest.SegmentID) ([]manifest.SegmentID, error) {
+	garbage := slices.DeleteFunc(stored, func(id manifest.SegmentID) bool { return !o.basis.isGarbage(id) })
+	if len(garbage) == 0 {
+		return nil, nil
+	}
+	pinned, isKnown, err := pins.ListPinnedSegments(ctx, shardID)
+	if o.isDeferred = !isKnown; o.isDeferred || err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(garbage, func(id manifest.SegmentID) bool { return pinned[id] }), nil
+}
+
 func (o *collection) applyResult(m *Machine, now time.Time) {
+	if o.isDeferred {
+		m.garbage.dueTime = now.Add(pinRetryDelay)
+		return
+	}
 	m.garbage.copied, m.garbage.isContinuing, m.garbage.dueTime = false, true, now.Add(m.config.Garbage.IdleInterval)
 }

@@ -4,6 +4,7 @@ package backend
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -18,6 +19,7 @@ import (
 type Catalog interface {
 	Snapshot() *metastore.Snapshot
 	Sync(ctx context.Context) (*metastore.Snapshot, error)
+	CloseCollection(ctx context.Context, collectionID uint64, retention time.Duration) error
 	DrainNode(ctx context.Context, name string) (assignmentCount int, err error)
 	CancelDrain(ctx context.Context, name string) error
 	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error
@@ -33,8 +35,6 @@ type Store interface {
 	DropCollection(ctx context.Context, name string, expectedID uint64) error
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
 	GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error)
-	GetRestoreState(ctx context.Context, collectionID uint64) (*metapb.RestoreState, error)
-	PutRestoreState(ctx context.Context, collectionID uint64, state *metapb.RestoreState) error
 }
 
 // Log is the client of the log nodes.
@@ -48,12 +48,15 @@ type Log interface {
 // Cluster holds the dependencies that all parts of one gateway share.
 type Cluster struct {
 	// NodeName is the name of this gateway.
-	NodeName    string
-	Catalog     Catalog
-	Store       Store
-	Log         Log
-	Connect     func(nodeName string) (grpc.ClientConnInterface, error)
-	Collections *CollectionCache
-	Metrics     Metrics
-	Logger      *slog.Logger
+	NodeName string
+	Catalog  Catalog
+	Store    Store
+	Recovery metastore.Recovery
+	// DropRetention is the time for which a dropped collection can be brought back.
+	DropRetention time.Duration
+	Log           Log
+	Connect       func(nodeName string) (grpc.ClientConnInterface, error)
+	Collections   *CollectionCache
+	Metrics       Metrics
+	Logger        *slog.Logger
 }

@@ -113,7 +113,7 @@ func (c *CollectionCache) ResolveExpectedID(ctx context.Context, name, expectedI
 		return c.ResolveName(ctx, name)
 	}
 	findSchema := func(snapshot *metastore.Snapshot) *metapb.Collection {
-		if snapshot.ResolveName(name).GetId() == id || snapshot.IsAliasTarget(name, id) {
+		if snapshot.ResolveName(name).GetId() == id || snapshot.IsAliasTarget(name, id) && !snapshot.Closed[id] {
 			return snapshot.Collections[id]
 		}
 		return nil
@@ -132,7 +132,7 @@ func (c *CollectionCache) ResolveExpectedID(ctx context.Context, name, expectedI
 
 // MayHaveNewerName reports whether name can refer to collectionID in a catalog that is newer than snapshot.
 func MayHaveNewerName(snapshot *metastore.Snapshot, name string, collectionID uint64) bool {
-	return !snapshot.Dropped[collectionID] && (snapshot.Collections[collectionID] == nil || snapshot.CollectionsByName[name] == nil)
+	return !snapshot.IsDropped(collectionID) && (snapshot.Collections[collectionID] == nil || snapshot.CollectionsByName[name] == nil)
 }
 
 // SyncCatalog returns a linearizable snapshot.
@@ -172,19 +172,23 @@ func (c *CollectionCache) evictDropped() {
 	}
 }
 
-// CheckNotFrozen returns an error once a recovery has begun to copy target, or has replaced it.
+// CheckNotFrozen returns an error once a recovery has begun to copy target, or has replaced it, and once a drop has begun to
+// keep its last state. Either may lack a write that commits afterwards.
 func (c *CollectionCache) CheckNotFrozen(target *Collection) error {
 	snapshot := c.catalog.Snapshot()
+	if snapshot.CollectionSnapshots[target.Schema.Id] != nil {
+		return apierror.NewCollectionIDNotFound(target.Schema.Name, target.Schema.Id)
+	}
 	if snapshot.Frozen[target.Schema.Id] || snapshot.Dropped[target.Schema.Id] && !c.IsNameDropped(target) {
 		return apierror.New(codes.Unavailable, "collection %q is frozen by veclog recover", target.Schema.Name)
 	}
 	return nil
 }
 
-// CheckNotDropped returns an error once the catalog holds the tombstone of target.
+// CheckNotDropped returns an error once the catalog shows that target is dropped or replaced.
 func (c *CollectionCache) CheckNotDropped(target *Collection) error {
 	switch {
-	case !c.catalog.Snapshot().Dropped[target.Schema.Id]:
+	case !c.catalog.Snapshot().IsDropped(target.Schema.Id):
 		return nil
 	case c.IsNameDropped(target):
 		return apierror.NewCollectionNotFound(target.Schema.Name)
@@ -197,7 +201,7 @@ func (c *CollectionCache) CheckNotDropped(target *Collection) error {
 // but it moves the name to a new ID atomically, so the name never stops existing.
 func (c *CollectionCache) IsNameDropped(target *Collection) bool {
 	snapshot := c.catalog.Snapshot()
-	return snapshot.Dropped[target.Schema.Id] && len(snapshot.CollectionsByName[target.Schema.Name].GetInitialPositions()) == 0
+	return snapshot.IsDropped(target.Schema.Id) && len(snapshot.CollectionsByName[target.Schema.Name].GetInitialPositions()) == 0
 }
 
 // DescribeSchema returns the public form of schema.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,7 +17,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
@@ -158,9 +156,8 @@ func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collecti
 		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
 	}
 	if snapshot.CollectionsByName[schema.Name] == nil {
-		cluster := placement.Inventory{Nodes: snapshot.Nodes, Draining: snapshot.Draining, Collections: snapshot.Collections, Placements: snapshot.Placements}
-		if err := cluster.CheckCapacity(schema); err != nil {
-			return nil, apierror.New(codes.FailedPrecondition, "collection %q does not fit: %v", schema.Name, err)
+		if err := checkCapacity(snapshot, schema); err != nil {
+			return nil, err
 		}
 	}
 	stored, err := a.Store.CreateCollection(ctx, schema)
@@ -171,6 +168,19 @@ func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collecti
 		return nil, fmt.Errorf("create collection %q: %w", schema.Name, err)
 	}
 	return stored, nil
+}
+
+// checkCapacity does not count closed collections, which are about to leave the nodes.
+func checkCapacity(snapshot *metastore.Snapshot, schema *metapb.Collection) error {
+	cluster := placement.Inventory{Nodes: snapshot.Nodes, Draining: snapshot.Draining, Collections: maps.Clone(snapshot.Collections), Placements: maps.Clone(snapshot.Placements)}
+	for id := range snapshot.Closed {
+		delete(cluster.Collections, id)
+		delete(cluster.Placements, id)
+	}
+	if err := cluster.CheckCapacity(schema); err != nil {
+		return apierror.New(codes.FailedPrecondition, "collection %q does not fit: %v", schema.Name, err)
+	}
+	return nil
 }
 
 func (a *administrator) listCollections(ctx context.Context, _ *veclogv1.ListCollectionsRequest) (*veclogv1.ListCollectionsResponse, error) {
@@ -197,52 +207,6 @@ func (a *administrator) describeCollection(ctx context.Context, request *veclogv
 		return nil, apierror.NewCollectionNotFound(request.Name)
 	}
 	return backend.DescribeSchema(schema), nil
-}
-
-func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.DropCollectionRequest) (*veclogv1.DropCollectionResponse, error) {
-	if !backend.CollectionNamePattern.MatchString(request.Name) {
-		return nil, apierror.NewCollectionNotFound(request.Name)
-	}
-	expectedID, err := backend.ParseExpectedID(request.ExpectedId)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkNoAliasUses(a.Collections.GetLatestSnapshot(ctx), request.Name, expectedID); err != nil {
-		return nil, err
-	}
-	switch err := a.Store.DropCollection(ctx, request.Name, expectedID); {
-	case errors.Is(err, metastore.ErrNotFound) && expectedID != metastore.AnyCollectionID:
-		return nil, apierror.NewCollectionIDNotFound(request.Name, expectedID)
-	case errors.Is(err, metastore.ErrNotFound):
-		return nil, apierror.NewCollectionNotFound(request.Name)
-	case err != nil:
-		return nil, fmt.Errorf("drop collection %q: %w", request.Name, err)
-	}
-	a.syncGateways(ctx, a.Collections.GetLatestSnapshot(ctx))
-	return &veclogv1.DropCollectionResponse{}, nil
-}
-
-// syncGateways makes every live gateway read the catalog. An unreachable gateway learns of a drop from
-// its watch, or from the log and query nodes, which stop serving the collection ID.
-func (a *administrator) syncGateways(ctx context.Context, snapshot *metastore.Snapshot) {
-	ctx, cancel := context.WithTimeout(ctx, backend.CatalogSyncTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for name := range snapshot.LiveNodes {
-		if snapshot.Nodes[name].GetRole() != metapb.RoleGateway {
-			continue
-		}
-		calls.Go(func() {
-			connection, err := a.Connect(name)
-			if err == nil {
-				_, err = gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
-			}
-			if err != nil {
-				a.Logger.Warn("gateway did not confirm a catalog change", "gateway", name, "error", err)
-			}
-		})
-	}
-	calls.Wait()
 }
 
 func (a *administrator) listShards(ctx context.Context, request *veclogv1.ListShardsRequest) (*veclogv1.ListShardsResponse, error) {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -26,6 +27,10 @@ func listAccessedNames(request decode.Request) (names []string, isScoped bool) {
 		return []string{request.Name}, true
 	case *veclogv1.DropCollectionRequest:
 		return []string{request.Name}, true
+	case *veclogv1.UndropCollectionRequest:
+		return []string{request.Name, cmp.Or(request.TargetName, request.Name)}, true
+	case *veclogv1.RestoreSnapshotRequest:
+		return []string{request.Collection, cmp.Or(request.TargetName, request.Collection)}, true
 	case *veclogv1.SetAliasRequest:
 		return []string{request.Alias, request.Collection}, true
 	case *veclogv1.DeleteAliasRequest:

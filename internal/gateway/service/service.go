@@ -23,8 +23,9 @@ import (
 // Service is the public API of one gateway.
 type Service struct {
 	// Methods is keyed by the names in veclog.proto.
-	Methods map[string]*Method
-	Writer  *Writer
+	Methods  map[string]*Method
+	Writer   *Writer
+	Recovery *Recovery
 }
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
@@ -39,6 +40,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 	conditionalWrites := newClass("conditional", maxWriteTimeout)
 	writer.conditionalPool = conditionalWrites.Pool
 	longControl := requestClass{control.Pool, longTimeout, maxTimeout}
+	recovery, objects := &Recovery{cluster, reader}, newClass("object", maxTimeout)
 
 	methods := map[string]*Method{
 		"Insert":        newMethod(security.Write, inserts, writer.insertRows),
@@ -69,14 +71,25 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"CreateIndex":      newMethod(security.Admin, control, admin.createIndex),
 		"DropIndex":        newMethod(security.Admin, control, admin.dropIndex),
 		"DrainNode":        newMethod(security.Admin, control, admin.drainNode),
-		"GetRestoreState":  newMethod(security.Admin, control, admin.getRestoreState),
-		"SetRestoreState":  newMethod(security.Admin, control, admin.setRestoreState),
+
+		"ListSnapshots":       newMethod(security.Read, control, recovery.listSnapshots),
+		"CreateSnapshot":      newMethod(security.Admin, longControl, recovery.createSnapshot),
+		"DeleteSnapshot":      newMethod(security.Admin, control, recovery.deleteSnapshot),
+		"SetSnapshotSchedule": newMethod(security.Admin, control, recovery.setSnapshotSchedule),
+		"RestoreSnapshot":     newMethod(security.Admin, longControl, recovery.restoreSnapshot),
+		"UndropCollection":    newMethod(security.Admin, longControl, recovery.undropCollection),
+		"ReadSnapshotObject":  newMethod(security.Admin, objects, recovery.readSnapshotObject),
+		"GetRestoreState":     newMethod(security.Admin, control, recovery.getRestoreState),
+		"BeginRestore":        newMethod(security.Admin, control, recovery.beginRestore),
+		"WriteRestoreObject":  {Permission: security.Admin, requestClass: objects},
+		"CommitRestoreShard":  newMethod(security.Admin, longControl, recovery.commitRestoreShard),
+		"CompleteRestore":     newMethod(security.Admin, longControl, recovery.completeRestore),
 	}
 	for name, method := range methods {
 		method.logger = cluster.Logger
 		method.name, method.metrics, method.duration = name, &cluster.Metrics, cluster.Metrics.RequestDuration.WithLabelValues(name)
 	}
-	return &Service{methods, writer}
+	return &Service{methods, writer, recovery}
 }
 
 // ReportOutcomes is a node.HealthReporter.

@@ -62,9 +62,9 @@ func (i *Inspector) GetStatus(ctx context.Context, _ *veclogv1.GetStatusRequest)
 func (i *Inspector) inspectCollections(ctx context.Context, snapshot *metastore.Snapshot, observations *health.Observations) map[uint64][]shardReport {
 	shardsByCollection := map[uint64][]shardReport{}
 	var calls sync.WaitGroup
-	for id, schema := range snapshot.Collections {
+	for _, schema := range snapshot.CollectionsByName {
 		reports := make([]shardReport, schema.ShardCount)
-		shardsByCollection[id] = reports
+		shardsByCollection[schema.Id] = reports
 		calls.Go(func() { copy(reports, i.inspectShards(ctx, schema, backend.ListIndexes(len(reports)))) })
 	}
 	syncContext, cancel := context.WithTimeout(ctx, inspectionTimeout)

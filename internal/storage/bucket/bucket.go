@@ -8,9 +8,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
@@ -26,6 +29,12 @@ var ErrUnusable = errors.New("object store is unusable")
 
 // ErrDamaged is wrapped by the errors for a corrupt document, and for a gap between segments.
 var ErrDamaged = errors.New("damaged object store")
+
+// IsDamage tells a missing or corrupt object from a failure to reach the store.
+func IsDamage(err error) bool {
+	return slices.ContainsFunc([]error{objectstore.ErrNotFound, ErrDamaged, segment.ErrCorrupt, manifest.ErrMalformed},
+		func(target error) bool { return errors.Is(err, target) })
+}
 
 // documentHeader is part of every JSON object in the bucket.
 type documentHeader struct {

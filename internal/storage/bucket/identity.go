@@ -117,7 +117,11 @@ func (i Identity) RequiresRecords(ctx context.Context, store objectstore.Store) 
 	if i.FormatVersion >= recordsFormatVersion {
 		return true, nil
 	}
-	_, err := store.GetSize(ctx, upgradedIdentityKey)
+	return hasObject(ctx, store, upgradedIdentityKey)
+}
+
+func hasObject(ctx context.Context, store objectstore.Store, key string) (bool, error) {
+	_, err := store.GetSize(ctx, key)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil
 	}

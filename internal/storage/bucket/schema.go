@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -58,12 +59,18 @@ func WriteSchema(ctx context.Context, store objectstore.Store, collection *metap
 	if err != nil {
 		return err
 	}
-	return createDocument(ctx, store, GetSchemaKey(collection.Id), Schema{
+	schema := DescribeCollection(collection)
+	schema.Revision, schema.Definition = revision, definition
+	return createDocument(ctx, store, GetSchemaKey(collection.Id), schema)
+}
+
+// DescribeCollection returns the schema of a collection, without Revision and Definition.
+func DescribeCollection(collection *metapb.Collection) Schema {
+	return Schema{
 		documentHeader: documentHeader{FormatVersion: formatVersion},
-		ID:             collection.Id, Name: collection.Name, Revision: revision, Definition: definition,
-		Dimension: collection.Dimension, Metric: collection.Metric.String(),
+		ID:             collection.Id, Name: collection.Name, Dimension: collection.Dimension, Metric: collection.Metric.String(),
 		ShardCount: collection.ShardCount, SealIntervalNanos: collection.SealIntervalNs, LogGroupCount: collection.LogGroupCount,
-	})
+	}
 }
 
 // ReadSchema returns objectstore.ErrNotFound for a collection whose deletion has begun.
@@ -102,4 +109,42 @@ func DeleteCollection(ctx context.Context, store objectstore.Store, collectionID
 		return err
 	}
 	return store.DeleteAll(ctx, GetCheckpointsPrefix(collectionID))
+}
+
+// PruneCollection is DeleteCollection, but keeps the segments of snapshots, which belong to the collection.
+func PruneCollection(ctx context.Context, store objectstore.Store, collectionID uint64, snapshots []Snapshot) error {
+	keptKeys := map[string]bool{}
+	for _, snapshot := range snapshots {
+		for index, pinned := range snapshot.Manifests {
+			for _, entry := range pinned.Segments {
+				id := shard.ID{Collection: collectionID, Index: uint32(index)}
+				keptKeys[entry.GetObjectKey(id)], keptKeys[manifest.GetShardPrefix(id)] = true, true
+			}
+		}
+	}
+	if err := store.Delete(ctx, GetSchemaKey(collectionID)); err != nil {
+		return err
+	}
+	if err := deleteOtherKeys(ctx, store, manifest.GetCollectionPrefix(collectionID), keptKeys); err != nil {
+		return err
+	}
+	return store.DeleteAll(ctx, GetCheckpointsPrefix(collectionID))
+}
+
+// deleteOtherKeys deletes the objects and prefixes under prefix that are not in keptKeys, and descends into the prefixes that are.
+func deleteOtherKeys(ctx context.Context, store objectstore.Store, prefix string, keptKeys map[string]bool) error {
+	keys, err := store.List(ctx, prefix)
+	for _, key := range keys {
+		switch isPrefix := strings.HasSuffix(key, "/"); {
+		case err != nil:
+			return err
+		case isPrefix && keptKeys[key]:
+			err = deleteOtherKeys(ctx, store, key, keptKeys)
+		case isPrefix:
+			err = store.DeleteAll(ctx, key)
+		case !keptKeys[key]:
+			err = store.Delete(ctx, key)
+		}
+	}
+	return err
 }

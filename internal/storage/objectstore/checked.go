@@ -58,7 +58,7 @@ func (s *checkedStore) runOperation(ctx context.Context, point, key string, vali
 }
 
 func (s *checkedStore) Create(ctx context.Context, key string, write func(io.Writer) error) error {
-	return s.runOperation(ctx, FaultPut, key, validateKey, func() error {
+	return s.runOperation(ctx, FaultPut, key, ValidateKey, func() error {
 		if err := s.backend.Create(ctx, key, write); err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (s *checkedStore) Create(ctx context.Context, key string, write func(io.Wri
 }
 
 func (s *checkedStore) Get(ctx context.Context, key string) (reader io.ReadCloser, err error) {
-	err = s.runOperation(ctx, FaultGet, key, validateKey, func() error {
+	err = s.runOperation(ctx, FaultGet, key, ValidateKey, func() error {
 		reader, err = s.backend.Get(ctx, key)
 		return err
 	})
@@ -75,11 +75,11 @@ func (s *checkedStore) Get(ctx context.Context, key string) (reader io.ReadClose
 }
 
 func (s *checkedStore) ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error {
-	return s.runOperation(ctx, FaultGet, key, validateKey, func() error { return s.backend.ReadAt(ctx, key, buffer, offset) })
+	return s.runOperation(ctx, FaultGet, key, ValidateKey, func() error { return s.backend.ReadAt(ctx, key, buffer, offset) })
 }
 
 func (s *checkedStore) GetSize(ctx context.Context, key string) (size int64, err error) {
-	err = s.runOperation(ctx, FaultGet, key, validateKey, func() error {
+	err = s.runOperation(ctx, FaultGet, key, ValidateKey, func() error {
 		size, err = s.backend.GetSize(ctx, key)
 		return err
 	})
@@ -95,7 +95,7 @@ func (s *checkedStore) List(ctx context.Context, prefix string) (keys []string, 
 }
 
 func (s *checkedStore) Delete(ctx context.Context, key string) error {
-	return s.runOperation(ctx, FaultDelete, key, validateKey, func() error { return s.backend.Delete(ctx, key) })
+	return s.runOperation(ctx, FaultDelete, key, ValidateKey, func() error { return s.backend.Delete(ctx, key) })
 }
 
 func (s *checkedStore) DeleteAll(ctx context.Context, prefix string) error {

@@ -96,7 +96,8 @@ func ReadAll(ctx context.Context, store Store, key string) ([]byte, error) {
 	return io.ReadAll(reader)
 }
 
-func validateKey(key string) error {
+// ValidateKey refuses a key that could name something outside the store.
+func ValidateKey(key string) error {
 	for element := range strings.SplitSeq(key, "/") {
 		if element == "" || element[0] == '.' {
 			return fmt.Errorf("key element %q is empty or starts with a dot", element)
@@ -110,7 +111,7 @@ func validatePrefix(prefix string) error {
 	if !found {
 		return errors.New("prefix does not end with a slash")
 	}
-	return validateKey(key)
+	return ValidateKey(key)
 }
 
 func validateOptionalPrefix(prefix string) error {

@@ -3,6 +3,7 @@
 import itertools
 import os
 import time
+import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
@@ -31,6 +32,8 @@ from ._types import (
     Metric,
     SearchResult,
     Shard,
+    Snapshot,
+    SnapshotSchedule,
     VectorType,
     WriteResult,
 )
@@ -118,28 +121,77 @@ class AsyncClient:
         """Return the schema of a collection."""
         return self._writer.record_schema(await self._fetch_collection(name, self._start_call()))
 
-    async def drop_collection(self, name: str, *, expected_id: str | None = None) -> None:
-        """Delete a collection and all of its rows, or raise NotFoundError if its ID is not expected_id.
+    async def drop_collection(self, name: str, *, expected_id: str | None = None, purge: bool = False) -> None:
+        """Remove a collection, or raise NotFoundError if its ID is not expected_id. It can be undropped for 24 hours.
 
         expected_id defaults to the current ID, so that a retry cannot drop a successor of the same name.
+        purge erases the collection now, with its snapshots and the earlier dropped collections of its name.
         """
         if expected_id == "":
             raise InvalidArgumentError(f"expected_id is empty, expected the ID of collection {name!r}")
-        deadline, attempt_indexes = self._start_call(), itertools.count()
-        expected_id = expected_id or (await self._fetch_collection(name, deadline)).id
-        request = api.DropCollectionRequest(name=name, expected_id=expected_id)
+        deadline = self._start_call()
+        try:
+            expected_id = expected_id or (await self._fetch_collection(name, deadline)).id
+        except NotFoundError:
+            if not purge:
+                raise
+        request = api.DropCollectionRequest(name=name, expected_id=expected_id, purge=purge, keep_live=not expected_id)
+        await self._call_deletion("DropCollection", request, api.DropCollectionResponse, deadline)
+        if expected_id:
+            self._session.remove_collections(name, {int(expected_id, 16)})
+            self._writer.discard_collection_id(name)
 
-        async def run_attempt() -> None:
-            may_have_committed = next(attempt_indexes) > 0
-            try:
-                await self._transport.send_request("DropCollection", request, api.DropCollectionResponse, deadline)
-            except NotFoundError:
-                if not may_have_committed:
-                    raise
+    async def undrop_collection(
+        self, name: str, *, dropped_id: str | None = None, target_name: str | None = None
+    ) -> Collection:
+        """Restore the collection that was dropped last under name, or that with dropped_id, like restore_snapshot."""
+        request = api.UndropCollectionRequest(name=name, id=dropped_id, target_name=target_name)
+        return await self._poll_restore("UndropCollection", request)
 
-        await self._transport.run_with_retries(run_attempt, deadline)
-        self._session.remove_collections(name, {int(request.expected_id, 16)})
-        self._writer.discard_collection_id(name)
+    async def create_snapshot(
+        self, collection: str, name: str | None = None, *, retention_seconds: float | None = None
+    ) -> Snapshot:
+        """Pin every write that was acknowledged before the call, without copying data. name defaults to the time."""
+        request = api.CreateSnapshotRequest(collection=collection, name=name, request_id=uuid.uuid4().hex)
+        if retention_seconds is not None:
+            request.retention.FromTimedelta(timedelta(seconds=retention_seconds))
+        return conversion.decode_snapshot(await self._call_method("CreateSnapshot", request, api.Snapshot))
+
+    async def list_snapshots(self, collection: str | None = None) -> list[Snapshot]:
+        """Return, oldest first, the snapshots of the live and the dropped collections of a name, or of all."""
+        request = api.ListSnapshotsRequest(collection=collection)
+        response = await self._call_method("ListSnapshots", request, api.ListSnapshotsResponse)
+        return [conversion.decode_snapshot(message) for message in response.snapshots]
+
+    async def delete_snapshot(self, collection: str, name: str) -> None:
+        """Delete a snapshot, or raise NotFoundError."""
+        request = api.DeleteSnapshotRequest(collection=collection, name=name)
+        await self._call_deletion("DeleteSnapshot", request, api.DeleteSnapshotResponse, self._start_call())
+
+    async def restore_snapshot(self, collection: str, name: str, *, target_name: str | None = None) -> Collection:
+        """Copy a snapshot into a new collection, and return once that answers reads, however long that takes.
+
+        target_name defaults to collection. If it is taken, the call raises ConflictError.
+        """
+        request = api.RestoreSnapshotRequest(collection=collection, name=name, target_name=target_name)
+        return await self._poll_restore("RestoreSnapshot", request)
+
+    async def get_snapshot_schedule(self, collection: str) -> SnapshotSchedule | None:
+        """Return the snapshot schedule of a collection, if it has one."""
+        request = api.ListSnapshotsRequest(collection=collection)
+        response = await self._call_method("ListSnapshots", request, api.ListSnapshotsResponse)
+        if not response.HasField("schedule"):
+            return None
+        interval, retention = response.schedule.interval, response.schedule.retention
+        return SnapshotSchedule(interval.ToTimedelta().total_seconds(), retention.ToTimedelta().total_seconds())
+
+    async def set_snapshot_schedule(self, collection: str, schedule: SnapshotSchedule | None) -> None:
+        """Replace the snapshot schedule of a collection, or remove it. Existing snapshots keep their expiry."""
+        request = api.SetSnapshotScheduleRequest(collection=collection)
+        if schedule is not None:
+            request.schedule.interval.FromTimedelta(timedelta(seconds=schedule.interval_seconds))
+            request.schedule.retention.FromTimedelta(timedelta(seconds=schedule.retention_seconds))
+        await self._call_method("SetSnapshotSchedule", request, api.SetSnapshotScheduleResponse)
 
     async def set_alias(self, alias: str, collection: str) -> Alias:
         """Create an alias or switch it to another collection. Calls that start after it returns use that collection."""
@@ -436,6 +488,30 @@ class AsyncClient:
 
     async def _call_method(self, method: str, request: Message, response_class: type[Response]) -> Response:
         return await self._transport.call_method(method, request, response_class, self._start_call())
+
+    async def _call_deletion(
+        self, method: str, request: Message, response_class: type[Response], deadline: float
+    ) -> None:
+        """Call a method that fails with NOT_FOUND when it is repeated after it has succeeded."""
+        attempt_indexes = itertools.count()
+
+        async def run_attempt() -> None:
+            may_have_committed = next(attempt_indexes) > 0
+            try:
+                await self._transport.send_request(method, request, response_class, deadline)
+            except NotFoundError:
+                if not may_have_committed:
+                    raise
+
+        await self._transport.run_with_retries(run_attempt, deadline)
+
+    async def _poll_restore(
+        self, method: str, request: api.RestoreSnapshotRequest | api.UndropCollectionRequest
+    ) -> Collection:
+        request.request_id = uuid.uuid4().hex
+        while not (progress := await self._call_method(method, request, api.RestoreProgress)).is_complete:
+            pass
+        return self._writer.record_schema(progress.collection)
 
     async def _fetch_collection(self, name: str, deadline: float) -> api.Collection:
         request = api.DescribeCollectionRequest(name=name)

@@ -2,6 +2,7 @@
 
 import reprlib
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC
 from typing import cast
 
 import numpy as np
@@ -11,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import veclog_pb2 as api
 from ._attributes import encode_attributes
 from ._errors import InvalidArgumentError
-from ._types import Collection, Index, IndexState, Metric, VectorType
+from ._types import Collection, Index, IndexState, Metric, Snapshot, SnapshotKind, VectorType
 from ._vectors import WIRE_FLOAT
 
 
@@ -118,6 +119,19 @@ def decode_collection(message: api.Collection) -> Collection:
         seal_interval_seconds=message.seal_interval.ToTimedelta().total_seconds(),
         id=message.id,
         vector_type=cast(VectorType, message.vector_type or "float32"),
+    )
+
+
+def decode_snapshot(message: api.Snapshot) -> Snapshot:
+    """Decode the description of a snapshot."""
+    return Snapshot(
+        collection=message.collection,
+        name=message.name,
+        kind=cast(SnapshotKind, message.kind),
+        create_time=message.create_time.ToDatetime(UTC),
+        expire_time=message.expire_time.ToDatetime(UTC) if message.HasField("expire_time") else None,
+        size_bytes=message.size_bytes,
+        collection_id=message.collection_id,
     )
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Literal, NamedTuple, Self
 
 import numpy as np
@@ -11,6 +12,7 @@ Metric = Literal["l2", "cosine", "dot"]
 VectorType = Literal["float32", "float16", "bfloat16"]
 Consistency = Literal["bounded", "strong"]
 IndexState = Literal["untrained", "building", "ready"]
+SnapshotKind = Literal["manual", "scheduled", "drop"]
 AttributeValue = str | float | bool | Sequence["AttributeValue"] | Mapping[str, "AttributeValue"]
 Attributes = dict[str, AttributeValue]
 
@@ -38,6 +40,28 @@ class Index:
     progress: float
     list_count: int
     error: str
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """A state of a collection that can be restored. It holds every write acknowledged before `create_time`."""
+
+    collection: str
+    name: str
+    kind: SnapshotKind
+    create_time: datetime
+    # None if the snapshot stays until it is deleted.
+    expire_time: datetime | None
+    size_bytes: int
+    collection_id: str
+
+
+@dataclass(frozen=True)
+class SnapshotSchedule:
+    """Takes a snapshot every `interval_seconds`, and keeps each for `retention_seconds`."""
+
+    interval_seconds: float
+    retention_seconds: float
 
 
 @dataclass(frozen=True)

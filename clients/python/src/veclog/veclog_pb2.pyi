@@ -1,5 +1,6 @@
 from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf import struct_pb2 as _struct_pb2
+from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -7,29 +8,207 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
-class RestoreState(_message.Message):
-    __slots__ = ("source", "is_complete")
-    SOURCE_FIELD_NUMBER: _ClassVar[int]
+class Snapshot(_message.Message):
+    __slots__ = ("collection", "name", "kind", "create_time", "expire_time", "size_bytes", "collection_id", "id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    CREATE_TIME_FIELD_NUMBER: _ClassVar[int]
+    EXPIRE_TIME_FIELD_NUMBER: _ClassVar[int]
+    SIZE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    name: str
+    kind: str
+    create_time: _timestamp_pb2.Timestamp
+    expire_time: _timestamp_pb2.Timestamp
+    size_bytes: int
+    collection_id: str
+    id: str
+    def __init__(self, collection: _Optional[str] = ..., name: _Optional[str] = ..., kind: _Optional[str] = ..., create_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expire_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., size_bytes: _Optional[int] = ..., collection_id: _Optional[str] = ..., id: _Optional[str] = ...) -> None: ...
+
+class CreateSnapshotRequest(_message.Message):
+    __slots__ = ("collection", "name", "retention", "request_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    RETENTION_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    name: str
+    retention: _duration_pb2.Duration
+    request_id: str
+    def __init__(self, collection: _Optional[str] = ..., name: _Optional[str] = ..., retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., request_id: _Optional[str] = ...) -> None: ...
+
+class SnapshotSchedule(_message.Message):
+    __slots__ = ("interval", "retention")
+    INTERVAL_FIELD_NUMBER: _ClassVar[int]
+    RETENTION_FIELD_NUMBER: _ClassVar[int]
+    interval: _duration_pb2.Duration
+    retention: _duration_pb2.Duration
+    def __init__(self, interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., retention: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class ListSnapshotsRequest(_message.Message):
+    __slots__ = ("collection",)
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    def __init__(self, collection: _Optional[str] = ...) -> None: ...
+
+class ListSnapshotsResponse(_message.Message):
+    __slots__ = ("snapshots", "schedule")
+    SNAPSHOTS_FIELD_NUMBER: _ClassVar[int]
+    SCHEDULE_FIELD_NUMBER: _ClassVar[int]
+    snapshots: _containers.RepeatedCompositeFieldContainer[Snapshot]
+    schedule: SnapshotSchedule
+    def __init__(self, snapshots: _Optional[_Iterable[_Union[Snapshot, _Mapping]]] = ..., schedule: _Optional[_Union[SnapshotSchedule, _Mapping]] = ...) -> None: ...
+
+class DeleteSnapshotRequest(_message.Message):
+    __slots__ = ("collection", "name")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    name: str
+    def __init__(self, collection: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
+
+class DeleteSnapshotResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class SetSnapshotScheduleRequest(_message.Message):
+    __slots__ = ("collection", "schedule")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    SCHEDULE_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    schedule: SnapshotSchedule
+    def __init__(self, collection: _Optional[str] = ..., schedule: _Optional[_Union[SnapshotSchedule, _Mapping]] = ...) -> None: ...
+
+class SetSnapshotScheduleResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class RestoreSnapshotRequest(_message.Message):
+    __slots__ = ("collection", "name", "target_name", "request_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    TARGET_NAME_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    name: str
+    target_name: str
+    request_id: str
+    def __init__(self, collection: _Optional[str] = ..., name: _Optional[str] = ..., target_name: _Optional[str] = ..., request_id: _Optional[str] = ...) -> None: ...
+
+class UndropCollectionRequest(_message.Message):
+    __slots__ = ("name", "id", "target_name", "request_id")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TARGET_NAME_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    id: str
+    target_name: str
+    request_id: str
+    def __init__(self, name: _Optional[str] = ..., id: _Optional[str] = ..., target_name: _Optional[str] = ..., request_id: _Optional[str] = ...) -> None: ...
+
+class RestoreProgress(_message.Message):
+    __slots__ = ("collection", "is_complete", "copied_shard_count")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
     IS_COMPLETE_FIELD_NUMBER: _ClassVar[int]
-    source: str
+    COPIED_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    collection: Collection
     is_complete: bool
-    def __init__(self, source: _Optional[str] = ..., is_complete: bool = ...) -> None: ...
+    copied_shard_count: int
+    def __init__(self, collection: _Optional[_Union[Collection, _Mapping]] = ..., is_complete: bool = ..., copied_shard_count: _Optional[int] = ...) -> None: ...
+
+class ReadSnapshotObjectRequest(_message.Message):
+    __slots__ = ("snapshot_id", "key", "offset", "size")
+    SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    SIZE_FIELD_NUMBER: _ClassVar[int]
+    snapshot_id: int
+    key: str
+    offset: int
+    size: int
+    def __init__(self, snapshot_id: _Optional[int] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., size: _Optional[int] = ...) -> None: ...
+
+class ReadSnapshotObjectResponse(_message.Message):
+    __slots__ = ("data", "object_size")
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    OBJECT_SIZE_FIELD_NUMBER: _ClassVar[int]
+    data: bytes
+    object_size: int
+    def __init__(self, data: _Optional[bytes] = ..., object_size: _Optional[int] = ...) -> None: ...
 
 class GetRestoreStateRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class RestoreState(_message.Message):
+    __slots__ = ("completed_source", "unfinished_source")
+    COMPLETED_SOURCE_FIELD_NUMBER: _ClassVar[int]
+    UNFINISHED_SOURCE_FIELD_NUMBER: _ClassVar[int]
+    completed_source: str
+    unfinished_source: str
+    def __init__(self, completed_source: _Optional[str] = ..., unfinished_source: _Optional[str] = ...) -> None: ...
+
+class BeginRestoreRequest(_message.Message):
+    __slots__ = ("settings", "source")
+    SETTINGS_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    settings: bytes
+    source: str
+    def __init__(self, settings: _Optional[bytes] = ..., source: _Optional[str] = ...) -> None: ...
+
+class BeginRestoreResponse(_message.Message):
+    __slots__ = ("collection_id", "committed_shards")
+    COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_SHARDS_FIELD_NUMBER: _ClassVar[int]
+    collection_id: int
+    committed_shards: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, collection_id: _Optional[int] = ..., committed_shards: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class WriteRestoreObjectRequest(_message.Message):
+    __slots__ = ("collection_id", "key", "data", "is_last", "checksum")
+    COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DATA_FIELD_NUMBER: _ClassVar[int]
+    IS_LAST_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    collection_id: int
+    key: str
+    data: bytes
+    is_last: bool
+    checksum: int
+    def __init__(self, collection_id: _Optional[int] = ..., key: _Optional[str] = ..., data: _Optional[bytes] = ..., is_last: bool = ..., checksum: _Optional[int] = ...) -> None: ...
+
+class WriteRestoreObjectResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class CommitRestoreShardRequest(_message.Message):
+    __slots__ = ("collection_id", "shard", "manifest")
+    COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    MANIFEST_FIELD_NUMBER: _ClassVar[int]
+    collection_id: int
+    shard: int
+    manifest: bytes
+    def __init__(self, collection_id: _Optional[int] = ..., shard: _Optional[int] = ..., manifest: _Optional[bytes] = ...) -> None: ...
+
+class CommitRestoreShardResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class CompleteRestoreRequest(_message.Message):
     __slots__ = ("collection_id",)
     COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
-    collection_id: str
-    def __init__(self, collection_id: _Optional[str] = ...) -> None: ...
+    collection_id: int
+    def __init__(self, collection_id: _Optional[int] = ...) -> None: ...
 
-class SetRestoreStateRequest(_message.Message):
-    __slots__ = ("collection_id", "state")
-    COLLECTION_ID_FIELD_NUMBER: _ClassVar[int]
-    STATE_FIELD_NUMBER: _ClassVar[int]
-    collection_id: str
-    state: RestoreState
-    def __init__(self, collection_id: _Optional[str] = ..., state: _Optional[_Union[RestoreState, _Mapping]] = ...) -> None: ...
-
-class SetRestoreStateResponse(_message.Message):
+class CompleteRestoreResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
@@ -104,12 +283,16 @@ class DescribeCollectionRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ..., allow_stale: bool = ...) -> None: ...
 
 class DropCollectionRequest(_message.Message):
-    __slots__ = ("name", "expected_id")
+    __slots__ = ("name", "expected_id", "purge", "keep_live")
     NAME_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    PURGE_FIELD_NUMBER: _ClassVar[int]
+    KEEP_LIVE_FIELD_NUMBER: _ClassVar[int]
     name: str
     expected_id: str
-    def __init__(self, name: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    purge: bool
+    keep_live: bool
+    def __init__(self, name: _Optional[str] = ..., expected_id: _Optional[str] = ..., purge: bool = ..., keep_live: bool = ...) -> None: ...
 
 class DropCollectionResponse(_message.Message):
     __slots__ = ()

@@ -316,7 +316,7 @@ type Collection struct {
 	LogGroupCount uint32     `protobuf:"varint,7,opt,name=log_group_count,json=logGroupCount,proto3" json:"log_group_count,omitempty"`
 	VectorType    VectorType `protobuf:"varint,12,opt,name=vector_type,json=vectorType,proto3,enum=veclog.meta.VectorType" json:"vector_type,omitempty"`
 	// The log of shard s starts after initial_positions[s]. It is empty unless the collection was
-	// recovered, in which case sealed segments hold the earlier positions.
+	// recovered or restored, in which case sealed segments hold the earlier positions.
 	InitialPositions []uint64 `protobuf:"varint,15,rep,packed,name=initial_positions,json=initialPositions,proto3" json:"initial_positions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -809,59 +809,6 @@ func (x *RecordedCheckpoints) GetCheckpoints() []uint64 {
 	return nil
 }
 
-// RestoreState tells `veclog restore --resume` what it may continue.
-type RestoreState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	IsComplete    bool                   `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestoreState) Reset() {
-	*x = RestoreState{}
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoreState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoreState) ProtoMessage() {}
-
-func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
-func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *RestoreState) GetSource() string {
-	if x != nil {
-		return x.Source
-	}
-	return ""
-}
-
-func (x *RestoreState) GetIsComplete() bool {
-	if x != nil {
-		return x.IsComplete
-	}
-	return false
-}
-
 var File_internal_cluster_rpc_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
@@ -920,11 +867,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\"7\n" +
 	"\x13RecordedCheckpoints\x12 \n" +
-	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints\"G\n" +
-	"\fRestoreState\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1f\n" +
-	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete*R\n" +
+	"\vcheckpoints\x18\x01 \x03(\x04R\vcheckpoints*R\n" +
 	"\x06Metric\x12\x16\n" +
 	"\x12METRIC_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMETRIC_L2\x10\x01\x12\x11\n" +
@@ -950,7 +893,7 @@ func file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_rpc_metapb_meta_proto_goTypes = []any{
 	(Metric)(0),                 // 0: veclog.meta.Metric
 	(VectorType)(0),             // 1: veclog.meta.VectorType
@@ -964,7 +907,6 @@ var file_internal_cluster_rpc_metapb_meta_proto_goTypes = []any{
 	(*ShardPlacement)(nil),      // 9: veclog.meta.ShardPlacement
 	(*Move)(nil),                // 10: veclog.meta.Move
 	(*RecordedCheckpoints)(nil), // 11: veclog.meta.RecordedCheckpoints
-	(*RestoreState)(nil),        // 12: veclog.meta.RestoreState
 }
 var file_internal_cluster_rpc_metapb_meta_proto_depIdxs = []int32{
 	0,  // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
@@ -993,7 +935,7 @@ func file_internal_cluster_rpc_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_meta_proto_rawDesc), len(file_internal_cluster_rpc_metapb_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

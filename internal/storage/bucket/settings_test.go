@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
@@ -17,16 +18,16 @@ func TestIndexSettingOfTheHighestRevisionWins(t *testing.T) {
 		expectedKeyCount int
 	}{{0, 5, 0, 0}, {0.9, 9, 0.9, 1}, {0.9, 10, 0.9, 1}, {0.99, 11, 0.99, 1}, {0.9, 10, 0.99, 1}, {0, 100, 0, 1}, {0.99, 11, 0, 1}} {
 		require.NoError(t, WriteIndexSetting(ctx, store, 7, step.targetRecall, step.revision))
-		keys, actualRecall, err := readIndexSettings(ctx, store, 7)
+		keys, actual, err := readSetting(ctx, store, manifest.GetCollectionPrefix(7)+indexSettingDirectory)
 		require.NoError(t, err)
-		require.Equal(t, step.expectedRecall, actualRecall, "%+v", step)
+		require.Equal(t, step.expectedRecall, actual.TargetRecall, "%+v", step)
 		require.Len(t, keys, step.expectedKeyCount, "%+v", step)
 	}
 }
 
 func TestCorruptIndexSettingIsReplaced(t *testing.T) {
 	ctx, store := t.Context(), objectstore.NewMemory()
-	require.NoError(t, objectstore.CreateFromBytes(ctx, store, getIndexSettingPrefix(7)+"0000000000000000003.json", []byte("{")))
+	require.NoError(t, objectstore.CreateFromBytes(ctx, store, manifest.GetCollectionPrefix(7)+indexSettingDirectory+"0000000000000000003.json", []byte("{")))
 	_, err := ReadIndexSetting(ctx, store, 7)
 	require.ErrorContains(t, err, "corrupt")
 	require.NoError(t, WriteIndexSetting(ctx, store, 7, 0.9, 4))

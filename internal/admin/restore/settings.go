@@ -1,0 +1,52 @@
+package restore
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// readSettings adds the index and the schedule that a cluster's store records for each collection. No row depends on them, so a
+// failure is only a warning.
+func (s *sourceInspector) readSettings(ctx context.Context) error {
+	for _, collection := range s.collections {
+		targetRecall, err := bucket.ReadIndexSetting(ctx, s.config.Source, collection.schema.ID)
+		if err != nil {
+			s.addWarning("Collection %q may lack its index; add it with `veclog index create`: %v", collection.schema.Name, err)
+		} else if targetRecall != 0 {
+			collection.settings.Index = &metapb.Index{TargetRecall: targetRecall, Codebook: collection.findCodebook(ctx, s.config.Source)}
+		}
+		if collection.settings.Schedule, err = bucket.ReadScheduleSetting(ctx, s.config.Source, collection.schema.ID); err != nil {
+			s.addWarning("Collection %q may lack its snapshot schedule; set it with `veclog snapshot schedule`: %v", collection.schema.Name, err)
+		}
+	}
+	return nil
+}
+
+// findCodebook returns nil, which makes the index train again, unless exactly one codebook has files and is intact.
+func (c *sourceCollection) findCodebook(ctx context.Context, store objectstore.Store) *metapb.Codebook {
+	_, ids, err := indexfile.ListCodebooks(ctx, store, c.schema.ID)
+	if err != nil || len(ids) != 1 {
+		return nil
+	}
+	data, err := objectstore.ReadAll(ctx, store, indexfile.GetCodebookKey(c.schema.ID, ids[0]))
+	if err != nil {
+		return nil
+	}
+	decoded, err := ivf.DecodeCodebook(data)
+	if err != nil {
+		return nil
+	}
+	codebook := &metapb.Codebook{Id: ids[0], Size: uint64(len(data)), Checksum: xxhash.Sum64(data), ListCount: uint32(decoded.ListCount())}
+	for _, segments := range c.segments {
+		codebook.RowCount += uint64(compaction.SumRowCounts(segments))
+	}
+	return codebook
+}

@@ -1,0 +1,156 @@
+package metastore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// incompleteSnapshotLifetime bounds the time for which a crashed writer stops the collection's garbage collection.
+const incompleteSnapshotLifetime = 2 * time.Minute
+
+// ListCollectionSnapshots returns the snapshots that satisfy isSelected, oldest first.
+func (s *Snapshot) ListCollectionSnapshots(isSelected func(*metapb.CollectionSnapshot) bool) (records []*metapb.CollectionSnapshot) {
+	for _, record := range s.CollectionSnapshots {
+		if isSelected(record) {
+			records = append(records, record)
+		}
+	}
+	slices.SortFunc(records, func(left, right *metapb.CollectionSnapshot) int {
+		return cmp.Or(cmp.Compare(left.CreateUnixMs, right.CreateUnixMs), cmp.Compare(left.Id, right.Id))
+	})
+	return records
+}
+
+// ListSnapshotsByName returns the snapshots of all collections that have had collectionName, oldest first.
+func (s *Snapshot) ListSnapshotsByName(collectionName string) []*metapb.CollectionSnapshot {
+	return s.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool { return record.GetSchema().Name == collectionName })
+}
+
+// ListSnapshotsByID returns the snapshots of one collection, oldest first.
+func (s *Snapshot) ListSnapshotsByID(collectionID uint64) []*metapb.CollectionSnapshot {
+	return s.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool { return record.GetSchema().Id == collectionID })
+}
+
+// FindCollectionSnapshot returns a complete snapshot or that of a closed collection, or else ErrNotFound.
+func (s *Snapshot) FindCollectionSnapshot(collectionName, name string) (*metapb.CollectionSnapshot, error) {
+	for _, record := range s.ListSnapshotsByName(collectionName) {
+		if record.Name == name && (record.IsComplete || record.ClosesCollection()) {
+			return record, nil
+		}
+	}
+	return nil, fmt.Errorf("snapshot %.80q of collection %.80q: %w", name, collectionName, ErrNotFound)
+}
+
+// ListSnapshots reads the snapshots of a collection linearizably.
+func (r Recovery) ListSnapshots(ctx context.Context, collectionID uint64) ([]*metapb.CollectionSnapshot, error) {
+	current, err := r.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return current.ListSnapshotsByID(collectionID), nil
+}
+
+func (c *change) putSnapshot(record *metapb.CollectionSnapshot) {
+	c.putMessage(formatSnapshotKey(record.GetSchema().Name, record.Id), record)
+}
+
+func (s *Snapshot) checkLive(collectionID uint64) error {
+	if s.Collections[collectionID] == nil || s.Closed[collectionID] {
+		return fmt.Errorf("collection %s: %w", shard.FormatCollectionID(collectionID), ErrNotFound)
+	}
+	return nil
+}
+
+// BeginSnapshot stores an incomplete snapshot with the name, kind, creation time and request ID of requested, and returns it. It
+// replaces an incomplete one with that name or request ID. If a complete one has the request ID, it returns that one.
+func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (record *metapb.CollectionSnapshot, err error) {
+	id := NewCollectionID()
+	err = r.applyChange(ctx, func(next *change) error {
+		if record = next.basis.CollectionSnapshots[id]; record != nil {
+			return nil
+		}
+		if err := next.basis.checkLive(collectionID); err != nil {
+			return err
+		}
+		record = requested.CloneVT()
+		record.Id, record.Settings, record.ExpireUnixMs = id, next.basis.getSettings(collectionID), time.Now().Add(incompleteSnapshotLifetime).UnixMilli()
+		schema := record.GetSchema()
+		schema.InitialPositions = nil
+		existing := next.basis.ListSnapshotsByName(schema.Name)
+		for _, other := range existing {
+			switch isRepeated := other.RequestId == record.RequestId; {
+			case isRepeated && other.IsComplete:
+				record, next.writes = other, nil
+				return nil
+			case !isRepeated && other.Name != record.Name:
+			case other.IsComplete || other.ClosesCollection():
+				return fmt.Errorf("%w: collection %q already has a snapshot %q", ErrConflict, schema.Name, record.Name)
+			default:
+				next.deleteKey(formatSnapshotKey(schema.Name, other.Id))
+			}
+		}
+		if len(existing) >= limits.MaxSnapshotCount {
+			return fmt.Errorf("%w: collection %q has %d snapshots, which is the limit; delete some", ErrConflict, schema.Name, len(existing))
+		}
+		next.putSnapshot(record)
+		return nil
+	})
+	return record, err
+}
+
+// CompleteSnapshot stores the size and the expiry of a snapshot whose document is in the bucket, and for a drop the collection's
+// tombstone. It returns ErrNotFound if the snapshot was deleted, or if its collection lost its manifests before.
+func (r Recovery) CompleteSnapshot(ctx context.Context, completed *metapb.CollectionSnapshot) error {
+	return r.applyChange(ctx, func(next *change) error {
+		stored := next.basis.CollectionSnapshots[completed.Id]
+		if stored == nil || !stored.IsComplete && next.basis.Dropped[stored.GetSchema().Id] {
+			return fmt.Errorf("snapshot %q was deleted, or its collection dropped, before it was complete: %w", completed.Name, ErrNotFound)
+		}
+		record := stored.CloneVT()
+		record.IsComplete, record.SizeBytes, record.ExpireUnixMs = true, completed.SizeBytes, completed.ExpireUnixMs
+		if record.GetSchema().InitialPositions = nil; !record.EqualVT(stored) {
+			next.putSnapshot(record)
+		}
+		if stored.ClosesCollection() {
+			return r.addTombstone(ctx, next, stored.GetSchema())
+		}
+		return nil
+	})
+}
+
+// DeleteSnapshot deletes a snapshot, if it exists. Flush nodes then delete the objects that only it needed.
+func (r Recovery) DeleteSnapshot(ctx context.Context, snapshotID uint64) error {
+	return r.applyChange(ctx, func(next *change) error {
+		if record := next.basis.CollectionSnapshots[snapshotID]; record != nil {
+			return r.removeSnapshot(ctx, next, record)
+		}
+		return nil
+	})
+}
+
+func (r Recovery) removeSnapshot(ctx context.Context, next *change, record *metapb.CollectionSnapshot) error {
+	next.deleteKey(formatSnapshotKey(record.GetSchema().Name, record.Id))
+	if record.ClosesCollection() {
+		return r.addTombstone(ctx, next, record.GetSchema())
+	}
+	return nil
+}
+
+// SetSchedule replaces the snapshot schedule of a collection. A nil schedule removes it.
+func (r Recovery) SetSchedule(ctx context.Context, collectionID uint64, schedule *metapb.SnapshotSchedule) error {
+	return r.applyChange(ctx, func(next *change) error {
+		if key := formatCollectionKey(schedulePrefix, collectionID); schedule == nil {
+			next.deleteKey(key)
+		} else {
+			next.putMessage(key, schedule)
+		}
+		return next.basis.checkLive(collectionID)
+	})
+}

@@ -1,0 +1,60 @@
+package snapshots
+
+import (
+	"context"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+)
+
+// DeleteUnusedDocuments deletes the documents of deleted snapshots. A snapshot is begun before its document is written,
+// so a catalog that is read after the listing knows every listed one that is in use.
+func (m *Manager) DeleteUnusedDocuments(ctx context.Context) error {
+	if err := m.evictDeleted(ctx, m.Metadata.Snapshot().CollectionSnapshots); err != nil {
+		return err
+	}
+	keys, err := bucket.ListSnapshots(ctx, m.Store)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	catalog, err := m.Metadata.Sync(ctx)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if catalog.CollectionSnapshots[key.ID] == nil {
+			if err := m.Store.Delete(ctx, key.String()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// DeleteDroppedCollection deletes what no snapshot needs of a collection that has a tombstone in catalog. No snapshot
+// is completed after the tombstone, so catalog may be outdated.
+func (p *Pins) DeleteDroppedCollection(ctx context.Context, catalog *metastore.Snapshot, collectionID uint64) error {
+	var kept []bucket.Snapshot
+	records := catalog.ListSnapshotsByID(collectionID)
+	for _, record := range records {
+		if record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_DROP {
+			// The whole collection stays, so that it can also be restored from the bucket alone.
+			return nil
+		}
+	}
+	for _, record := range records {
+		if !record.IsComplete {
+			continue
+		}
+		snapshot, err := bucket.ReadSnapshot(ctx, p.store, bucket.GetSnapshotKey(record))
+		if err != nil {
+			return err
+		}
+		kept = append(kept, snapshot)
+	}
+	if len(kept) == 0 {
+		return bucket.DeleteCollection(ctx, p.store, collectionID)
+	}
+	return bucket.PruneCollection(ctx, p.store, collectionID, kept)
+}

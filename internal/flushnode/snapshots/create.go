@@ -1,0 +1,88 @@
+package snapshots
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+)
+
+// createCurrentSnapshot seals the collection and then pins it for retention, of which zero means without end.
+func (m *Manager) createCurrentSnapshot(
+	ctx context.Context, schema *metapb.Collection, requested *metapb.CollectionSnapshot, retention time.Duration,
+) (record *metapb.CollectionSnapshot, err error) {
+	requested.CreateUnixMs = time.Now().UnixMilli()
+	err = m.retryOperation(ctx, "create_snapshot", schema.Name, func(ctx context.Context) (err error) {
+		if m.Metadata.Snapshot().IsDropped(schema.Id) {
+			return fmt.Errorf("collection %q: %w", schema.Name, metastore.ErrNotFound)
+		}
+		return m.SealCollection(ctx, schema)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("seal the last rows: %w", err)
+	}
+	err = m.retryOperation(ctx, "create_snapshot", schema.Name, func(ctx context.Context) (err error) {
+		if retention > 0 {
+			requested.ExpireUnixMs = time.Now().Add(retention).UnixMilli()
+		}
+		record, err = m.CreateSnapshot(ctx, schema.Id, requested)
+		return err
+	})
+	return record, err
+}
+
+func isSnapshotDue(records []*metapb.CollectionSnapshot, schedule *metapb.SnapshotSchedule, now time.Time) bool {
+	return !slices.ContainsFunc(records, func(record *metapb.CollectionSnapshot) bool {
+		return record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED && record.IsComplete && now.UnixMilli() < record.CreateUnixMs+schedule.IntervalMs
+	})
+}
+
+func (m *Manager) createScheduledSnapshot(ctx context.Context, schema *metapb.Collection, schedule *metapb.SnapshotSchedule) error {
+	name := "scheduled-" + bucket.FormatSnapshotTime(time.Now())
+	requested := &metapb.CollectionSnapshot{Name: name, RequestId: name, Kind: metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED}
+	_, err := m.createCurrentSnapshot(ctx, schema, requested, time.Duration(schedule.RetentionMs)*time.Millisecond)
+	return err
+}
+
+// retainDropped completes the snapshot of a closed collection, which ends its logs. A gateway that has seen it closed
+// acknowledges no write, so the heads that are read after that cover all acknowledged ones.
+func (m *Manager) retainDropped(ctx context.Context, record *metapb.CollectionSnapshot) error {
+	schema := record.GetSchema()
+	return m.retryOperation(ctx, "retain_dropped", schema.Name, func(ctx context.Context) error {
+		catalog := m.Metadata.Snapshot()
+		var calls errgroup.Group
+		for name := range catalog.LiveNodes {
+			if catalog.Nodes[name].GetRole() == metapb.RoleGateway {
+				calls.Go(func() error { return m.SyncGateway(ctx, name) })
+			}
+		}
+		err := calls.Wait()
+		// The logs of a frozen collection have lost their quorum, so only its flushed rows can be kept.
+		if err == nil && !catalog.Frozen[schema.Id] {
+			err = m.SealCollection(ctx, schema)
+		}
+		if err != nil {
+			return err
+		}
+		return m.CompleteSnapshot(ctx, record.CloneVT())
+	})
+}
+
+// RecordSchedule keeps a collection's schedule in the bucket, for a restore without the metadata, until ctx ends.
+func (m *Manager) RecordSchedule(ctx context.Context, schema *metapb.Collection) {
+	for catalog, err := m.Metadata.Snapshot(), error(nil); err == nil && catalog.Collections[schema.Id] != nil; {
+		schedule := catalog.Schedules[schema.Id]
+		if m.retryOperation(ctx, "write_schedule_setting", schema.Name, func(ctx context.Context) error {
+			return bucket.WriteScheduleSetting(ctx, m.Store, schema.Id, schedule, catalog.Revision)
+		}) != nil {
+			return
+		}
+		catalog, err = m.Metadata.WaitUntil(ctx, func(next *metastore.Snapshot) bool { return !next.Schedules[schema.Id].EqualVT(schedule) })
+	}
+}

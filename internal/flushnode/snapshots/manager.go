@@ -1,0 +1,154 @@
+// Package snapshots is the part of a flush node that creates and expires snapshots, keeps the last state of dropped
+// collections, and restores. All its state is in the metadata and the bucket, so any node continues the work of another.
+package snapshots
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+const (
+	// taskInterval is the resolution of schedules and expiries, and the delay before a failed task is repeated.
+	taskInterval = 500 * time.Millisecond
+	// initialAttemptTimeout doubles with each attempt, so that a paused node is left soon and a slow store still suffices.
+	initialAttemptTimeout = 2 * time.Second
+	maxAttemptTimeout     = 2 * time.Minute
+	retryDelay            = 50 * time.Millisecond
+)
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	NodeName string
+	Store    objectstore.Store
+	Metadata metastore.Recovery
+	// SealCollection makes one attempt to seal the writes that were acknowledged before the call.
+	SealCollection func(context.Context, *metapb.Collection) error
+	// SyncGateway returns once a gateway has seen every earlier change of the catalog.
+	SyncGateway func(ctx context.Context, nodeName string) error
+	// RequestCleanup asks for the deletion of the objects of a collection that are no longer needed.
+	RequestCleanup func(collectionID uint64)
+	ReportFailure  func(ctx context.Context, operation, subject string, err error)
+}
+
+// Manager is safe for concurrent use.
+type Manager struct {
+	Config
+	*Pins
+}
+
+// NewManager performs no I/O.
+func NewManager(config Config) *Manager {
+	return &Manager{config, NewPins(config.Metadata, config.Store)}
+}
+
+// taskKey identifies a task. A running task is canceled when the catalog no longer calls for its key.
+type taskKey struct {
+	operation, subject string
+}
+
+type task func(context.Context) error
+
+type runningTask struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// Run performs this node's share of the background work until ctx ends.
+func (m *Manager) Run(ctx context.Context) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	running := map[taskKey]runningTask{}
+	for previous := m.Metadata.Snapshot(); ctx.Err() == nil; {
+		current := m.Metadata.Snapshot()
+		for id, record := range previous.CollectionSnapshots {
+			if current.CollectionSnapshots[id] == nil {
+				m.RequestCleanup(record.GetSchema().Id)
+			}
+		}
+		previous = current
+		needed := m.planTasks(current, time.Now())
+		for key, started := range running {
+			if needed[key] == nil || started.ctx.Err() != nil {
+				started.cancel()
+				delete(running, key)
+			}
+		}
+		for key, run := range needed {
+			if _, isRunning := running[key]; !isRunning {
+				taskContext, cancel := context.WithCancel(ctx)
+				running[key] = runningTask{taskContext, cancel}
+				goroutines.Go(func() {
+					defer cancel()
+					m.runTask(taskContext, key, run)
+				})
+			}
+		}
+		select {
+		case <-current.Changed():
+		case <-time.After(taskInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (m *Manager) runTask(ctx context.Context, key taskKey, run task) {
+	if err := run(ctx); err != nil {
+		m.ReportFailure(ctx, key.operation, key.subject, err)
+		_ = wait.Sleep(ctx, taskInterval)
+	}
+}
+
+// planTasks divides restores among the usable flush nodes, and gives all other work to the first. Two nodes that
+// disagree about that only repeat each other's work.
+func (m *Manager) planTasks(catalog *metastore.Snapshot, now time.Time) map[taskKey]task {
+	nodes := catalog.ListUsableFlushNodes()
+	rank := slices.Index(nodes, m.NodeName)
+	tasks := map[taskKey]task{}
+	for id, restore := range catalog.Restores {
+		if source := catalog.CollectionSnapshots[restore.SnapshotId]; rank >= 0 && source.GetIsComplete() && restore.Error == "" {
+			key := taskKey{"restore_snapshot", fmt.Sprintf("%016x, part %d of %d", id, rank+1, len(nodes))}
+			tasks[key] = func(ctx context.Context) error { return m.restoreSnapshot(ctx, restore, source, rank, len(nodes)) }
+		}
+	}
+	if rank != 0 {
+		return tasks
+	}
+	if catalog.HasExpired(now) {
+		tasks[taskKey{"expire_snapshots", ""}] = func(ctx context.Context) error { return m.Metadata.DeleteExpired(ctx, time.Now()) }
+	}
+	for id := range catalog.Closed {
+		record := catalog.CollectionSnapshots[id]
+		tasks[taskKey{"retain_dropped", record.Name}] = func(ctx context.Context) error { return m.retainDropped(ctx, record) }
+	}
+	for id, schedule := range catalog.Schedules {
+		if schema := catalog.Collections[id]; schema != nil && !catalog.Closed[id] && isSnapshotDue(catalog.ListSnapshotsByID(id), schedule, now) {
+			tasks[taskKey{"scheduled_snapshot", fmt.Sprintf("%016x", id)}] = func(ctx context.Context) error { return m.createScheduledSnapshot(ctx, schema, schedule) }
+		}
+	}
+	return tasks
+}
+
+// retryOperation repeats operation until it succeeds, the metadata refuses it or ctx ends. It returns the last error.
+func (m *Manager) retryOperation(ctx context.Context, name, subject string, operation task) error {
+	for timeout := initialAttemptTimeout; ; {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err := operation(attemptContext)
+		if attemptContext.Err() != nil {
+			timeout = min(2*timeout, maxAttemptTimeout)
+		}
+		cancel()
+		if err == nil || errors.Is(err, metastore.ErrConflict) || errors.Is(err, metastore.ErrNotFound) || wait.Sleep(ctx, retryDelay) != nil {
+			return err
+		}
+		m.ReportFailure(ctx, name, subject, err)
+	}
+}

@@ -1,0 +1,137 @@
+package snapshots
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
+)
+
+// copyConcurrency is the number of shards that a node copies at once for one restore.
+const copyConcurrency = 8
+
+var errUncommittedShards = errors.New("the restore has uncommitted shards")
+
+// restoreSnapshot copies every partCount-th shard from part on. The node that commits the last shard publishes the collection.
+func (m *Manager) restoreSnapshot(ctx context.Context, restore *metapb.Restore, source *metapb.CollectionSnapshot, part, partCount int) error {
+	id := restore.GetSchema().Id
+	defer m.detectLateWrites(id)
+	err := m.copyShards(ctx, restore.GetSchema(), source, part, partCount)
+	if err == nil {
+		err = m.publishRestore(ctx, restore)
+	}
+	switch {
+	case bucket.IsDamage(err) || errors.Is(err, metastore.ErrConflict):
+		return m.Metadata.FailRestore(ctx, id, err)
+	case err == nil || errors.Is(err, errUncommittedShards) || errors.Is(err, metastore.ErrNotFound):
+		<-ctx.Done()
+		return nil
+	}
+	return err
+}
+
+// detectLateWrites follows writes that may have stored objects after the deletion of an abandoned restore.
+func (m *Manager) detectLateWrites(collectionID uint64) {
+	if m.Metadata.Snapshot().Dropped[collectionID] {
+		m.RequestCleanup(collectionID)
+	}
+}
+
+func (m *Manager) copyShards(ctx context.Context, target *metapb.Collection, source *metapb.CollectionSnapshot, part, partCount int) error {
+	committed, err := m.Metadata.ListManifests(ctx, target.Id)
+	if err != nil {
+		return err
+	}
+	var snapshot bucket.Snapshot
+	if err := shardcopy.Retry(ctx, func() (err error) {
+		snapshot, err = bucket.ReadSnapshot(ctx, m.Store, bucket.GetSnapshotKey(source))
+		return err
+	}); err != nil {
+		return err
+	}
+	copier := &shardcopy.Copier{Source: m.Store, Target: m.Store, Settings: snapshot.Settings, TargetID: target.Id}
+	if err := copier.CopyCodebook(ctx); err != nil {
+		return err
+	}
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(copyConcurrency)
+	for index := uint32(part); index < target.ShardCount; index += uint32(partCount) {
+		if _, isCommitted := committed[index]; isCommitted {
+			continue
+		}
+		copies.Go(func() error {
+			first, err := copier.CopyShard(ctx, index, snapshot.Manifests[index], func(manifest.Segment) {})
+			if err != nil {
+				return err
+			}
+			return m.commitShard(ctx, bucket.NewShard(m.Store, target, index), first)
+		})
+	}
+	return copies.Wait()
+}
+
+// commitShard stores a copy of the manifest first, because the bucket alone does not link compaction outputs.
+func (m *Manager) commitShard(ctx context.Context, objects bucket.Shard, first manifest.Manifest) error {
+	if first.Checkpoint > 0 {
+		if err := shardcopy.Retry(ctx, func() error { return objects.WriteManifestCopy(ctx, first) }); err != nil {
+			return err
+		}
+	}
+	return m.Metadata.CommitRestoredShard(ctx, objects.ID, first)
+}
+
+// publishRestore starts each shard's log after its checkpoint.
+func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) error {
+	settings := restore.Settings.CloneVT()
+	schema := settings.Schema
+	manifests, err := m.Metadata.ListManifests(ctx, schema.Id)
+	if err != nil {
+		return err
+	}
+	if len(manifests) < int(schema.ShardCount) {
+		return fmt.Errorf("%w: %d of %d are committed", errUncommittedShards, len(manifests), schema.ShardCount)
+	}
+	for index := range schema.ShardCount {
+		schema.InitialPositions = append(schema.InitialPositions, manifests[index].Checkpoint)
+	}
+	if settings.Index, err = m.buildRestoredIndex(ctx, schema.Id, settings.Index); err != nil {
+		return err
+	}
+	catalog := m.Metadata.Snapshot()
+	if catalog.Collections[schema.Id] != nil {
+		return nil
+	}
+	if err := catalog.CheckNameIsFree(schema.Name); err != nil {
+		return err
+	}
+	// Publication deletes the source of an undrop, so the bucket must describe the copy before.
+	if err := bucket.WriteSchema(ctx, m.Store, schema, catalog.Revision+1); err != nil {
+		return err
+	}
+	return m.Metadata.PublishRestore(ctx, settings)
+}
+
+// buildRestoredIndex keeps the source's codebook if that was copied. Otherwise the index trains again.
+func (m *Manager) buildRestoredIndex(ctx context.Context, collectionID uint64, source *metapb.Index) (*metapb.Index, error) {
+	if source == nil {
+		return nil, nil
+	}
+	index := source.CloneVT()
+	index.Id, index.NextCodebook, index.BackfillProgress, index.TrainingRequest = metastore.NewCollectionID(), nil, 0, nil
+	if index.Codebook != nil {
+		if _, err := indexfile.LoadCodebook(ctx, m.Store, collectionID, index.Codebook); indexfile.IsLost(err) {
+			index.Codebook, index.Calibration = nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return index, nil
+}

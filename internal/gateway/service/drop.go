@@ -1,0 +1,98 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.DropCollectionRequest) (*veclogv1.DropCollectionResponse, error) {
+	if !backend.CollectionNamePattern.MatchString(request.Name) {
+		return nil, apierror.NewCollectionNotFound(request.Name)
+	}
+	expectedID, err := backend.ParseExpectedID(request.ExpectedId)
+	if err != nil {
+		return nil, err
+	}
+	if request.KeepLive && (!request.Purge || expectedID != metastore.AnyCollectionID) {
+		return nil, apierror.NewInvalid("keep_live: value is true, which requires purge and excludes expected_id")
+	}
+	snapshot, err := a.Collections.SyncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !request.KeepLive {
+		if err := checkNoAliasUses(snapshot, request.Name, expectedID); err != nil {
+			return nil, err
+		}
+	}
+	live := snapshot.CollectionsByName[request.Name]
+	if request.KeepLive || expectedID != metastore.AnyCollectionID && live.GetId() != expectedID {
+		live = nil
+	}
+	switch {
+	case request.Purge && snapshot.FeatureVersion >= feature.Version2 && (live != nil || expectedID == metastore.AnyCollectionID):
+		err = a.Recovery.PurgeCollection(ctx, request.Name, live.GetId())
+	case live == nil:
+		err = metastore.ErrNotFound
+	case snapshot.FeatureVersion < feature.Version2:
+		err = a.Store.DropCollection(ctx, request.Name, live.Id)
+	default:
+		err = a.Catalog.CloseCollection(ctx, live.Id, a.DropRetention)
+	}
+	switch {
+	case errors.Is(err, metastore.ErrNotFound) && expectedID != metastore.AnyCollectionID:
+		return nil, apierror.NewCollectionIDNotFound(request.Name, expectedID)
+	case errors.Is(err, metastore.ErrNotFound):
+		return nil, apierror.NewCollectionNotFound(request.Name)
+	case err != nil:
+		return nil, fmt.Errorf("drop collection %q: %w", request.Name, err)
+	}
+	if snapshot = a.Collections.GetLatestSnapshot(ctx); a.syncGateways(ctx, snapshot) && snapshot.Closed[live.GetId()] {
+		// Otherwise the name becomes free when the collection's logs have ended.
+		if err := a.Recovery.ReleaseName(ctx, live); err != nil {
+			a.Logger.Warn("the name of a dropped collection stays reserved until its last rows are sealed", "collection", live.Name, "error", err)
+		}
+	}
+	return &veclogv1.DropCollectionResponse{}, nil
+}
+
+// syncGateways makes every live gateway read the catalog, and reports whether all registered ones have. An unreachable
+// gateway learns of a drop from its watch, or from the log and query nodes, which stop serving the collection ID.
+func (a *administrator) syncGateways(ctx context.Context, snapshot *metastore.Snapshot) (areAllSynced bool) {
+	ctx, cancel := context.WithTimeout(ctx, backend.CatalogSyncTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var unsyncedCount atomic.Int64
+	for name, registration := range snapshot.Nodes {
+		if registration.Role != metapb.RoleGateway {
+			continue
+		}
+		if unsyncedCount.Add(1); !snapshot.LiveNodes[name] {
+			continue
+		}
+		calls.Go(func() {
+			connection, err := a.Connect(name)
+			if err == nil {
+				_, err = gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
+			}
+			if err != nil {
+				a.Logger.Warn("gateway did not confirm a catalog change", "gateway", name, "error", err)
+				return
+			}
+			unsyncedCount.Add(-1)
+		})
+	}
+	calls.Wait()
+	return unsyncedCount.Load() == 0
+}

@@ -1,0 +1,172 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+)
+
+// callFlushNode runs call with a random flush node, and ends it when that node becomes unusable.
+func (r *Recovery) callFlushNode(ctx context.Context, call func(context.Context, flushpb.RecoveryClient) error) error {
+	nodes := r.Catalog.Snapshot().ListUsableFlushNodes()
+	if len(nodes) == 0 {
+		return errors.New("no live flush node can reach the object store")
+	}
+	name := nodes[rand.IntN(len(nodes))]
+	connection, err := r.Connect(name)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_, _ = r.Recovery.WaitUntil(ctx, func(catalog *metastore.Snapshot) bool { return !slices.Contains(catalog.ListUsableFlushNodes(), name) })
+	}()
+	err = call(ctx, flushpb.NewRecoveryClient(connection))
+	switch failure := status.Convert(err); failure.Code() {
+	case codes.OK:
+		return nil
+	case codes.InvalidArgument, codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.ResourceExhausted:
+		return apierror.New(failure.Code(), "%s", failure.Message())
+	default:
+		return apierror.New(codes.Unavailable, "flush node %q: %s", name, failure.Message())
+	}
+}
+
+func forwardCall[Request, Response any](
+	ctx context.Context, r *Recovery, method func(flushpb.RecoveryClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (response Response, err error) {
+	err = r.callFlushNode(ctx, func(ctx context.Context, client flushpb.RecoveryClient) (err error) {
+		response, err = method(client, ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (r *Recovery) readSnapshotObject(ctx context.Context, request *veclogv1.ReadSnapshotObjectRequest) (*veclogv1.ReadSnapshotObjectResponse, error) {
+	if err := admission.GetReservation(ctx).GrowTo(int(min(request.Size, limits.MaxObjectReadSize))); err != nil {
+		return nil, err
+	}
+	return forwardCall(ctx, r, flushpb.RecoveryClient.ReadSnapshotObject, request)
+}
+
+// WriteRestoreObject forwards the parts of one upload, up to the last.
+func (r *Recovery) WriteRestoreObject(ctx context.Context, receivePart func() (*veclogv1.WriteRestoreObjectRequest, error)) error {
+	if err := CheckScope(ctx, &veclogv1.WriteRestoreObjectRequest{}); err != nil {
+		return err
+	}
+	return r.callFlushNode(ctx, func(ctx context.Context, client flushpb.RecoveryClient) error {
+		upload, err := client.WriteRestoreObject(ctx)
+		for isLast := false; err == nil && !isLast; {
+			part, receiveErr := receivePart()
+			if errors.Is(receiveErr, io.EOF) {
+				return apierror.NewInvalid("is_last: no message of the stream has it")
+			} else if receiveErr != nil {
+				return receiveErr
+			}
+			isLast, err = part.IsLast, upload.Send(part)
+		}
+		if err == nil || errors.Is(err, io.EOF) {
+			_, err = upload.CloseAndRecv()
+		}
+		return err
+	})
+}
+
+func (r *Recovery) commitRestoreShard(ctx context.Context, request *veclogv1.CommitRestoreShardRequest) (*veclogv1.CommitRestoreShardResponse, error) {
+	return forwardCall(ctx, r, flushpb.RecoveryClient.CommitRestoreShard, request)
+}
+
+func (r *Recovery) completeRestore(ctx context.Context, request *veclogv1.CompleteRestoreRequest) (*veclogv1.CompleteRestoreResponse, error) {
+	return forwardCall(ctx, r, flushpb.RecoveryClient.CompleteRestore, request)
+}
+
+func (r *Recovery) getRestoreState(ctx context.Context, request *veclogv1.GetRestoreStateRequest) (*veclogv1.RestoreState, error) {
+	catalog, err := r.syncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkNotAlias(catalog, request.Name); err != nil {
+		return nil, err
+	}
+	state := &veclogv1.RestoreState{UnfinishedSource: catalog.FindRestoreByName(request.Name).GetSource()}
+	if live := catalog.CollectionsByName[request.Name]; live != nil {
+		state.CompletedSource, err = r.Recovery.GetRestoreSource(ctx, live.Id)
+	}
+	return state, err
+}
+
+func (r *Recovery) beginRestore(ctx context.Context, request *veclogv1.BeginRestoreRequest) (*veclogv1.BeginRestoreResponse, error) {
+	if len(request.Source) < 1 || len(request.Source) > maxSourceSize {
+		return nil, apierror.NewInvalid("source: value has %d bytes, expected 1 to %d", len(request.Source), maxSourceSize)
+	}
+	settings, err := decodeSettings(request.Settings)
+	if err != nil {
+		return nil, err
+	}
+	catalog, err := r.syncCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if settings.Schema.LogGroupCount == 0 {
+		settings.Schema.LogGroupCount = chooseLogGroupCount(settings.Schema, catalog)
+	}
+	if catalog.CollectionsByName[settings.Schema.Name] == nil {
+		if err := checkCapacity(catalog, settings.Schema); err != nil {
+			return nil, err
+		}
+	}
+	collectionID, err := r.Recovery.BeginRestore(ctx, &metapb.Restore{Settings: settings, Source: request.Source})
+	if err != nil {
+		return nil, convertMetadataError(err)
+	}
+	manifests, err := r.Store.ListManifests(ctx, collectionID)
+	return &veclogv1.BeginRestoreResponse{CollectionId: collectionID, CommittedShards: slices.Sorted(maps.Keys(manifests))}, err
+}
+
+// maxSettingsSize is far above what a schema with the initial positions of every shard needs.
+const maxSettingsSize = 256 << 10
+
+// decodeSettings applies the limits of the calls that create a collection, its index and its schedule.
+func decodeSettings(encoded []byte) (*metapb.CollectionSettings, error) {
+	settings := &metapb.CollectionSettings{}
+	if len(encoded) > maxSettingsSize || settings.UnmarshalVT(encoded) != nil || settings.Schema == nil {
+		return nil, apierror.NewInvalid("settings: value of %d bytes is not a CollectionSettings message with a schema, of at most %d", len(encoded), maxSettingsSize)
+	}
+	described := backend.DescribeSchema(settings.Schema)
+	request := &veclogv1.CreateCollectionRequest{
+		Name: described.Name, Dimension: described.Dimension, Metric: described.Metric, ShardCount: &described.ShardCount,
+		SealInterval: described.SealInterval, VectorType: described.VectorType,
+	}
+	if described.LogGroupCount != 0 {
+		request.LogGroupCount = &described.LogGroupCount
+	}
+	if _, err := buildSchema(request); err != nil {
+		return nil, err
+	}
+	if index := settings.Index; index != nil && !(index.TargetRecall > 0 && index.TargetRecall <= 1) {
+		return nil, apierror.NewInvalid("settings: target_recall is %v, expected above 0 and at most 1", index.TargetRecall)
+	}
+	if settings.Schedule == nil {
+		return settings, nil
+	}
+	_, err := buildSchedule(describeSchedule(settings.Schedule))
+	return settings, err
+}

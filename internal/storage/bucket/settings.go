@@ -1,0 +1,86 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// The directories of the settings that can change. Objects are immutable, so a change is a new document.
+const (
+	indexSettingDirectory    = "index-settings/"
+	scheduleSettingDirectory = "schedule-settings/"
+)
+
+// settingValue has only the fields of its directory set. The zero value means that the index or the schedule was removed.
+type settingValue struct {
+	TargetRecall    float64 `json:"target_recall,omitempty"`
+	IntervalMillis  int64   `json:"interval_ms,omitempty"`
+	RetentionMillis int64   `json:"retention_ms,omitempty"`
+}
+
+// settingDocument records a setting as of one metadata revision.
+type settingDocument struct {
+	documentHeader
+	settingValue
+}
+
+// readSetting returns the keys under prefix, oldest first, and the value of the last.
+func readSetting(ctx context.Context, store objectstore.Store, prefix string) (keys []string, value settingValue, err error) {
+	if keys, err = store.List(ctx, prefix); len(keys) == 0 {
+		return nil, value, err
+	}
+	var stored settingDocument
+	err = readDocument(ctx, store, keys[len(keys)-1], &stored)
+	return keys, stored.settingValue, err
+}
+
+// writeSetting writes nothing if the bucket already has value or a later revision, and replaces an unreadable document.
+func writeSetting(ctx context.Context, store objectstore.Store, prefix string, value settingValue, revision int64) error {
+	keys, stored, err := readSetting(ctx, store, prefix)
+	if len(keys) == 0 && err != nil || err == nil && stored == value {
+		return err
+	}
+	key := fmt.Sprintf("%s%019d.json", prefix, revision)
+	if len(keys) > 0 && keys[len(keys)-1] >= key {
+		return nil
+	}
+	if err := createDocument(ctx, store, key, settingDocument{documentHeader{FormatVersion: formatVersion}, value}); err != nil {
+		return err
+	}
+	for _, earlierKey := range keys {
+		if err := store.Delete(ctx, earlierKey); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadIndexSetting returns the target recall of a collection's index, or zero if the bucket records none.
+func ReadIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64) (targetRecall float64, err error) {
+	_, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+indexSettingDirectory)
+	return value.TargetRecall, err
+}
+
+// WriteIndexSetting records the target recall that a collection's index had at revision, or zero for no index.
+func WriteIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64, targetRecall float64, revision int64) error {
+	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+indexSettingDirectory, settingValue{TargetRecall: targetRecall}, revision)
+}
+
+// ReadScheduleSetting returns a collection's snapshot schedule, or nil if the bucket records none.
+func ReadScheduleSetting(ctx context.Context, store objectstore.Store, collectionID uint64) (*metapb.SnapshotSchedule, error) {
+	_, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+scheduleSettingDirectory)
+	if err != nil || value.IntervalMillis == 0 {
+		return nil, err
+	}
+	return &metapb.SnapshotSchedule{IntervalMs: value.IntervalMillis, RetentionMs: value.RetentionMillis}, nil
+}
+
+// WriteScheduleSetting records the snapshot schedule, which may be nil, that a collection had at revision.
+func WriteScheduleSetting(ctx context.Context, store objectstore.Store, collectionID uint64, schedule *metapb.SnapshotSchedule, revision int64) error {
+	value := settingValue{IntervalMillis: schedule.GetIntervalMs(), RetentionMillis: schedule.GetRetentionMs()}
+	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+scheduleSettingDirectory, value, revision)
+}

@@ -1,0 +1,183 @@
+// Package shardcopy copies a collection's segments and index objects to another collection ID, another store, or both. It
+// decodes no row. A repeated copy writes equal bytes under equal keys, so it may be interrupted or run twice at once.
+package shardcopy
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+const (
+	initialRetryDelay = 20 * time.Millisecond
+	// maxAttemptCount attempts take 20 s, which outlasts the failover of a node.
+	maxAttemptCount = 11
+	// maxDamageCount allows for corruption in transit.
+	maxDamageCount = 3
+)
+
+// Retry repeats operation, with a backoff, until it succeeds or the failure appears to be lasting.
+func Retry(ctx context.Context, operation func() error) error {
+	for attemptCount, damageCount := 1, 0; ; attemptCount++ {
+		err := operation()
+		if bucket.IsDamage(err) || indexfile.IsLost(err) {
+			damageCount++
+		}
+		if err == nil || errors.Is(err, bucket.ErrUnusable) || attemptCount == maxAttemptCount || damageCount == maxDamageCount ||
+			wait.Sleep(ctx, initialRetryDelay<<(attemptCount-1)) != nil {
+			return err
+		}
+	}
+}
+
+// Copier is safe for concurrent use after CopyCodebook.
+type Copier struct {
+	Source, Target objectstore.Store
+	// Settings describes the source collection.
+	Settings *metapb.CollectionSettings
+	TargetID uint64
+	// layout is nil unless the target has the codebook.
+	layout *indexfile.Layout
+}
+
+// GetShards returns one shard in the source and in the target.
+func (c *Copier) GetShards(index uint32) (source, target bucket.Shard) {
+	source = bucket.NewShard(c.Source, c.Settings.Schema, index)
+	target = source
+	target.Store, target.ID.Collection = c.Target, c.TargetID
+	return source, target
+}
+
+// CopyCodebook enables the copy of index files, unless the source has no intact codebook. Index objects are derived data,
+// so a missing or corrupt one is never an error.
+func (c *Copier) CopyCodebook(ctx context.Context) error {
+	reference := c.Settings.GetIndex().GetCodebook()
+	if reference == nil {
+		return nil
+	}
+	return ignoreLoss(Retry(ctx, func() error {
+		data, err := indexfile.LoadCodebook(ctx, c.Source, c.Settings.Schema.Id, reference)
+		if err != nil {
+			return err
+		}
+		codebook, err := ivf.DecodeCodebook(data)
+		if err != nil {
+			return errors.Join(indexfile.ErrCorrupt, err)
+		}
+		err = ignoreExisting(objectstore.CreateFromBytes(ctx, c.Target, indexfile.GetCodebookKey(c.TargetID, reference.Id), data))
+		if err == nil {
+			c.layout = &indexfile.Layout{CodebookID: reference.Id, ListCount: reference.ListCount, EntrySize: codebook.EntrySize()}
+		}
+		return err
+	}))
+}
+
+func ignoreLoss(err error) error {
+	if indexfile.IsLost(err) {
+		return nil
+	}
+	return err
+}
+
+func ignoreExisting(err error) error {
+	if errors.Is(err, objectstore.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// CopyShard returns the target's first manifest. It calls onSegment after each segment. A range that the segments of source
+// leave out, as after a loss, becomes an empty segment.
+func (c *Copier) CopyShard(ctx context.Context, index uint32, source manifest.Manifest, onSegment func(manifest.Segment)) (manifest.Manifest, error) {
+	first := manifest.Manifest{Version: 1, Epoch: bucket.FirstEpoch, Statistics: source.Statistics}
+	for _, entry := range source.Segments {
+		if entry.Start > first.Checkpoint {
+			empty, err := c.createEmptySegment(ctx, index, first.Checkpoint, entry.Start)
+			if err != nil {
+				return first, err
+			}
+			first.Segments = append(first.Segments, empty)
+		}
+		copied, err := c.CopySegment(ctx, index, entry)
+		if err == nil {
+			err = c.copyIndexFile(ctx, index, entry, copied)
+		}
+		if err != nil {
+			return first, err
+		}
+		first.Segments, first.Checkpoint = append(first.Segments, copied), copied.End
+		onSegment(entry)
+	}
+	return first, nil
+}
+
+// CopySegment returns the copy's manifest entry.
+func (c *Copier) CopySegment(ctx context.Context, index uint32, entry manifest.Segment) (manifest.Segment, error) {
+	source, target := c.GetShards(index)
+	return copySegment(ctx, source, target, entry)
+}
+
+func copySegment(ctx context.Context, source, target bucket.Shard, entry manifest.Segment) (copied manifest.Segment, err error) {
+	err = Retry(ctx, func() (err error) {
+		copied, err = target.CopySegment(ctx, source, entry)
+		return err
+	})
+	return copied, err
+}
+
+func (c *Copier) getIndexFiles(objects bucket.Shard) indexfile.Shard {
+	return indexfile.Shard{Store: objects.Store, ID: objects.ID, Layout: *c.layout}
+}
+
+func (c *Copier) copyIndexFile(ctx context.Context, index uint32, entry, copied manifest.Segment) error {
+	if c.layout == nil {
+		return nil
+	}
+	source, target := c.GetShards(index)
+	return Retry(ctx, func() error {
+		return ignoreLoss(ignoreExisting(c.getIndexFiles(target).CopyFile(ctx, c.getIndexFiles(source), entry, copied)))
+	})
+}
+
+// CopyMissingIndexFile copies the index file of a segment that has kept its collection ID, unless the target has an intact one.
+func (c *Copier) CopyMissingIndexFile(ctx context.Context, index uint32, entry manifest.Segment) error {
+	if c.layout == nil {
+		return nil
+	}
+	// VisitBlocks deletes a corrupt file.
+	if _, target := c.GetShards(index); c.getIndexFiles(target).VisitBlocks(ctx, entry, func(*indexfile.Block) error { return nil }) == nil {
+		return nil
+	}
+	return c.copyIndexFile(ctx, index, entry, entry)
+}
+
+func (c *Copier) createEmptySegment(ctx context.Context, index uint32, start, end uint64) (copied manifest.Segment, err error) {
+	source, target := c.GetShards(index)
+	source.Store, source.FeatureVersion = objectstore.NewMemory(), feature.Version2
+	id := manifest.SegmentID{Start: start, End: end, Epoch: bucket.FirstEpoch, Sequence: 1}
+	entry, err := source.CreateSegment(ctx, id, func(*segment.Writer) error { return nil })
+	if err != nil {
+		return copied, err
+	}
+	return copySegment(ctx, source, target, entry)
+}
+
+// VerifySegment reads a whole segment and compares it with entry.
+func VerifySegment(ctx context.Context, objects bucket.Shard, entry manifest.Segment) error {
+	reader, err := objects.OpenSegment(ctx, entry)
+	if err == nil {
+		_, err = reader.CopyTo(io.Discard, objects.ID.Collection)
+	}
+	return err
+}
