@@ -46,11 +46,11 @@ func (c *streamingConnection) Invoke(ctx context.Context, method string, request
 	if stream == nil || ctx.Err() != nil {
 		return c.ClientConnInterface.Invoke(ctx, method, request, response, options...)
 	}
-	write, err := newStreamedWrite(ctx, request.(encodableRequest), isInsert)
+	write, err := newStreamedWrite(request.(encodableRequest), isInsert)
 	if err != nil {
 		return err
 	}
-	if stream.runWrite(ctx, write); !write.isSent {
+	if stream.writes.RunCall(ctx, write); !write.IsSent {
 		return c.ClientConnInterface.Invoke(ctx, method, request, response, options...)
 	}
 	for _, option := range options {
@@ -58,11 +58,15 @@ func (c *streamingConnection) Invoke(ctx context.Context, method string, request
 			*peerOption.PeerAddr = stream.gateway
 		}
 	}
-	if write.err == nil {
-		target := response.(*veclogv1.WriteResponse)
-		target.Position, target.ShardPositions, target.SkippedKeys = write.response.Position, write.response.ShardPositions, write.response.SkippedKeys
+	if write.Err != nil {
+		return write.Err
 	}
-	return write.err
+	result, err := convertStreamedResult(write.Result)
+	if err == nil {
+		target := response.(*veclogv1.WriteResponse)
+		target.Position, target.ShardPositions, target.SkippedKeys = result.Position, result.ShardPositions, result.SkippedKeys
+	}
+	return err
 }
 
 // runStream opens one stream and offers it until it drains or fails. Closing the connection ends it.

@@ -2,9 +2,8 @@ package client
 
 import (
 	"context"
-	"slices"
+	"math"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/multiplex"
 )
 
 const (
@@ -29,35 +29,18 @@ const (
 type writeStream struct {
 	stream  veclogv1.Veclog_WriteStreamClient
 	gateway peer.Peer
-
-	mutex   sync.Mutex
-	hasWork sync.Cond
-	// A write is in queued or inFlight only while its caller waits in runWrite, which bounds both.
-	queued   []*streamedWrite
-	inFlight map[uint64]*streamedWrite
-	lastID   uint64
-	// isClosed is true once the stream accepts no more writes.
-	isClosed bool
+	writes  *multiplex.Multiplexer[veclogv1.StreamedWrite, *veclogv1.StreamedResult]
 }
 
-// streamedWrite is one attempt of a write. The stream's mutex guards it until runWrite returns.
-type streamedWrite struct {
-	message  veclogv1.StreamedWrite
-	deadline time.Time
-	done     chan struct{}
-	// If isSent is true after runWrite, exactly one of response and err is set.
-	isSent   bool
-	response *veclogv1.WriteResponse
-	err      error
-}
+// streamedWrite is one attempt of a write.
+type streamedWrite = multiplex.Call[veclogv1.StreamedWrite, *veclogv1.StreamedResult]
 
-func newStreamedWrite(ctx context.Context, request encodableRequest, isInsert bool) (write *streamedWrite, err error) {
-	write = &streamedWrite{done: make(chan struct{})}
-	write.deadline, _ = ctx.Deadline() // runCall always sets one.
+func newStreamedWrite(request encodableRequest, isInsert bool) (write *streamedWrite, err error) {
+	write = &streamedWrite{}
 	if isInsert {
-		write.message.InsertRequest, err = request.MarshalVT()
+		write.Request.InsertRequest, err = request.MarshalVT()
 	} else {
-		write.message.DeleteRequest, err = request.MarshalVT()
+		write.Request.DeleteRequest, err = request.MarshalVT()
 	}
 	return write, err
 }
@@ -72,137 +55,46 @@ func openWriteStream(ctx context.Context, connection grpc.ClientConnInterface) (
 		return nil, err
 	}
 	gateway, _ := peer.FromContext(stream.Context())
-	s := &writeStream{stream: stream, gateway: *gateway, inFlight: map[uint64]*streamedWrite{}}
-	s.hasWork.L = &s.mutex
-	return s, nil
-}
-
-// runWrite waits for the result of write, or until ctx ends. If write.isSent is then false, it will never be sent.
-func (s *writeStream) runWrite(ctx context.Context, write *streamedWrite) {
-	if !s.enqueueWrite(write) {
-		return
-	}
-	select {
-	case <-write.done:
-	case <-ctx.Done():
-		s.abandonWrite(write, status.FromContextError(ctx.Err()).Err())
-	}
-}
-
-func (s *writeStream) enqueueWrite(write *streamedWrite) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isClosed {
-		s.queued = append(s.queued, write)
-		s.hasWork.Signal()
-	}
-	return !s.isClosed
-}
-
-func (s *writeStream) abandonWrite(write *streamedWrite, cause error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.inFlight[write.message.Id] == write {
-		delete(s.inFlight, write.message.Id)
-		write.err = cause
-	} else if index := slices.Index(s.queued, write); index >= 0 {
-		s.queued = slices.Delete(s.queued, index, index+1)
-	}
+	return &writeStream{stream, *gateway, multiplex.New[veclogv1.StreamedWrite, *veclogv1.StreamedResult](math.MaxInt)}, nil
 }
 
 // sendWrites runs until the stream closes. A failed send also fails receiveResults, which reports it.
 func (s *writeStream) sendWrites() {
-	for {
-		frame, inFlightCount := s.waitForFrame()
-		if frame == nil {
-			_ = s.stream.CloseSend()
-			return
+	for s.writes.WaitForWork() {
+		batch, now := s.writes.TakeBatch(maxFrameWriteCount), time.Now()
+		if len(batch.Calls) == 0 {
+			continue
+		}
+		frame := &veclogv1.WriteStreamRequest{Writes: make([]*veclogv1.StreamedWrite, len(batch.Calls))}
+		for index, write := range batch.Calls {
+			// runCall gives every write a deadline.
+			write.Request.Id, write.Request.TimeoutMs = write.ID, uint32(max(write.Deadline.Sub(now).Milliseconds(), 1))
+			frame.Writes[index] = &write.Request
 		}
 		if s.stream.Send(frame) != nil {
 			return
 		}
-		if inFlightCount >= minCoalescedWriteCount && len(frame.Writes) < maxFrameWriteCount {
+		if batch.InFlightCount >= minCoalescedWriteCount && len(frame.Writes) < maxFrameWriteCount {
 			time.Sleep(coalescingInterval)
 		}
 	}
-}
-
-// waitForFrame moves queued writes into flight. It returns nil once the stream is closed.
-func (s *writeStream) waitForFrame() (_ *veclogv1.WriteStreamRequest, inFlightCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for len(s.queued) == 0 {
-		if s.isClosed {
-			return nil, 0
-		}
-		s.hasWork.Wait()
-	}
-	messages, now := make([]*veclogv1.StreamedWrite, min(len(s.queued), maxFrameWriteCount)), time.Now()
-	for index, write := range s.queued[:len(messages)] {
-		s.lastID++
-		write.isSent, write.message.Id = true, s.lastID
-		write.message.TimeoutMs = uint32(max(write.deadline.Sub(now).Milliseconds(), 1))
-		s.inFlight[s.lastID], messages[index] = write, &write.message
-	}
-	s.queued = slices.Delete(s.queued, 0, len(messages))
-	return &veclogv1.WriteStreamRequest{Writes: messages}, len(s.inFlight)
+	_ = s.stream.CloseSend()
 }
 
 // receiveResults runs until the stream ends, and then fails the writes in flight.
 func (s *writeStream) receiveResults() {
-	for {
-		frame, err := s.stream.Recv()
-		if err != nil {
-			s.failWrites(err)
-			return
+	frame, err := s.stream.Recv()
+	for ; err == nil; frame, err = s.stream.Recv() {
+		if frame.IsDraining {
+			s.writes.Close()
 		}
-		for _, write := range s.takeAnswered(frame) {
-			close(write.done)
-		}
+		s.writes.DeliverResults(frame.Results)
 	}
-}
-
-// takeAnswered sets the results of frame and returns their writes. Waking the callers takes far longer, and
-// would keep new writes out of the queue if it were done with the mutex held.
-func (s *writeStream) takeAnswered(frame *veclogv1.WriteStreamResponse) []*streamedWrite {
-	answered := make([]*streamedWrite, 0, len(frame.Results))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, result := range frame.Results {
-		if write := s.inFlight[result.Id]; write != nil {
-			delete(s.inFlight, result.Id)
-			write.response, write.err = convertStreamedResult(result)
-			answered = append(answered, write)
-		}
-	}
-	if frame.IsDraining {
-		s.closeLocked()
-	}
-	return answered
-}
-
-func (s *writeStream) failWrites(cause error) {
 	// A gateway answers every write that it started before it denies access. After any other end, the outcomes are unknown.
-	if code := status.Code(cause); code != codes.Unauthenticated && code != codes.PermissionDenied {
-		cause = status.Errorf(codes.Unavailable, "write stream to gateway %s ended: %s", s.gateway.Addr, status.Convert(cause).Message())
+	if code := status.Code(err); code != codes.Unauthenticated && code != codes.PermissionDenied {
+		err = status.Errorf(codes.Unavailable, "write stream to gateway %s ended: %s", s.gateway.Addr, status.Convert(err).Message())
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.closeLocked()
-	for _, write := range s.inFlight {
-		write.err = cause
-		close(write.done)
-	}
-	clear(s.inFlight)
-}
-
-// closeLocked returns the queued writes to their callers unsent.
-func (s *writeStream) closeLocked() {
-	for _, write := range s.queued {
-		close(write.done)
-	}
-	s.queued, s.isClosed = nil, true
-	s.hasWork.Signal()
+	s.writes.Fail(err)
 }
 
 // convertStreamedResult returns what the unary call would have.

@@ -28,4 +28,6 @@ The review had also reported a forced garbage collection in `responselimit`. [It
 
 ## Multiplexers
 
-The log client's append stream stays separate from the others. It has no waiting callers, merges writes per shard, and reroutes and resends them.
+The Go client's write stream and the gateway's search stream had the same queue, ID table and cancellation, and now share `rpc/multiplex`. Only their framing differs.
+
+The log client's append stream stays separate. It has no waiting callers, merges writes per shard, and reroutes and resends them.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/multiplex"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 )
 
@@ -41,13 +43,20 @@ type streamingConnection struct {
 }
 
 func (c streamingConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	if search, isSearch := request.(*querypb.SearchRequest); isSearch && isStreamable(search) {
-		stream := c.pool.getStream(c.ClientConn)
-		if id, result := stream.startCall(ctx, search); result != nil {
-			return stream.waitForResult(ctx, id, result, response.(*querypb.SearchResponse))
-		}
+	search, isSearch := request.(*querypb.SearchRequest)
+	if !isSearch || !isStreamable(search) {
+		return c.ClientConn.Invoke(ctx, method, request, response, options...)
 	}
-	return c.ClientConn.Invoke(ctx, method, request, response, options...)
+	call := &multiplex.Call[querypb.SearchCall, *querypb.SearchResult]{Request: querypb.SearchCall{Request: search}}
+	switch c.pool.getStream(c.ClientConn).RunCall(ctx, call); {
+	case !call.IsSent:
+		return c.ClientConn.Invoke(ctx, method, request, response, options...)
+	case call.Err != nil:
+		return call.Err
+	}
+	result, target := call.Result, response.(*querypb.SearchResponse)
+	target.Coverage, target.Hits, target.IsApproximate = result.Response.GetCoverage(), result.Response.GetHits(), result.Response.GetIsApproximate()
+	return status.Error(codes.Code(result.Code), string(result.Message))
 }
 
 func isStreamable(request *querypb.SearchRequest) bool {
@@ -64,87 +73,22 @@ func (p *Pool) getStream(connection *grpc.ClientConn) *clientStream {
 	if p.streams == nil {
 		p.streams = map[*grpc.ClientConn]*clientStream{}
 	}
-	stream := &clientStream{
-		calls: make(chan *querypb.SearchCall, maxPendingCalls), ended: make(chan struct{}), results: map[uint64]chan *querypb.SearchResult{},
-	}
+	stream := multiplex.New[querypb.SearchCall, *querypb.SearchResult](maxPendingCalls)
 	p.streams[connection] = stream
 	go func() {
-		stream.err = stream.exchangeMessages(querypb.NewQueryClient(connection))
+		err := exchangeMessages(querypb.NewQueryClient(connection), stream)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		delete(p.streams, connection)
-		close(stream.ended)
+		stream.Fail(status.Errorf(codes.Unavailable, "search stream ended: %v", err))
 	}()
 	return stream
 }
 
-type clientStream struct {
-	calls chan *querypb.SearchCall
-	// err is set before ended is closed.
-	err   error
-	ended chan struct{}
-
-	mutex  sync.Mutex
-	lastID uint64
-	// results has a channel of capacity 1 for each pending call.
-	results map[uint64]chan *querypb.SearchResult
-}
-
-// startCall never blocks. It returns a nil channel if the stream is full.
-func (s *clientStream) startCall(ctx context.Context, request *querypb.SearchRequest) (id uint64, result chan *querypb.SearchResult) {
-	call, result := &querypb.SearchCall{Request: request}, make(chan *querypb.SearchResult, 1)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		call.TimeoutMs = uint64(max(time.Until(deadline).Milliseconds(), 0) + 1)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.lastID++
-	if call.Id = s.lastID; len(s.results) == maxPendingCalls || !s.tryQueueCall(call) {
-		return 0, nil
-	}
-	s.results[s.lastID] = result
-	return s.lastID, result
-}
-
-func (s *clientStream) tryQueueCall(call *querypb.SearchCall) bool {
-	select {
-	case s.calls <- call:
-		return true
-	default:
-		return false
-	}
-}
-
-// removeCall returns nil if the call is no longer pending.
-func (s *clientStream) removeCall(id uint64) chan *querypb.SearchResult {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	result := s.results[id]
-	delete(s.results, id)
-	return result
-}
-
-func (s *clientStream) waitForResult(ctx context.Context, id uint64, results <-chan *querypb.SearchResult, response *querypb.SearchResponse) error {
-	select {
-	case result := <-results:
-		response.Coverage, response.Hits, response.IsApproximate = result.Response.GetCoverage(), result.Response.GetHits(), result.Response.GetIsApproximate()
-		if result.Code != 0 {
-			return status.Error(codes.Code(result.Code), string(result.Message))
-		}
-		return nil
-	case <-s.ended:
-		return status.Errorf(codes.Unavailable, "search stream ended: %v", s.err)
-	case <-ctx.Done():
-		if s.removeCall(id) != nil {
-			// If the queue is full, the search ends at its timeout instead.
-			s.tryQueueCall(&querypb.SearchCall{Id: id})
-		}
-		return status.FromContextError(ctx.Err()).Err()
-	}
-}
+type clientStream = multiplex.Multiplexer[querypb.SearchCall, *querypb.SearchResult]
 
 // exchangeMessages returns once the stream fails, which includes the closing of its connection.
-func (s *clientStream) exchangeMessages(client querypb.QueryClient) error {
+func exchangeMessages(client querypb.QueryClient, calls *clientStream) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	stream, err := client.StreamSearches(ctx)
@@ -152,9 +96,8 @@ func (s *clientStream) exchangeMessages(client querypb.QueryClient) error {
 		return err
 	}
 	go func() {
-		err := sendBatches(ctx, s.calls, func(calls []*querypb.SearchCall) error { return stream.Send(&querypb.SearchCalls{Calls: calls}) })
 		// After io.EOF, Recv returns the cause.
-		if !errors.Is(err, io.EOF) {
+		if err := sendCalls(stream, calls); !errors.Is(err, io.EOF) {
 			cancel()
 		}
 	}()
@@ -163,10 +106,28 @@ func (s *clientStream) exchangeMessages(client querypb.QueryClient) error {
 		if err != nil {
 			return err
 		}
-		for _, result := range batch.Results {
-			if pending := s.removeCall(result.Id); pending != nil {
-				pending <- result
+		calls.DeliverResults(batch.Results)
+	}
+}
+
+func sendCalls(stream querypb.Query_StreamSearchesClient, calls *clientStream) error {
+	for calls.WaitForWork() {
+		// Searches that are runnable can still join.
+		runtime.Gosched()
+		batch, message := calls.TakeBatch(maxBatchSize), &querypb.SearchCalls{}
+		// A call without a request cancels the one with its ID.
+		for _, id := range batch.AbandonedIDs {
+			message.Calls = append(message.Calls, &querypb.SearchCall{Id: id})
+		}
+		for _, call := range batch.Calls {
+			if call.Request.Id = call.ID; !call.Deadline.IsZero() {
+				call.Request.TimeoutMs = uint64(max(time.Until(call.Deadline).Milliseconds(), 0) + 1)
 			}
+			message.Calls = append(message.Calls, &call.Request)
+		}
+		if err := stream.Send(message); err != nil {
+			return err
 		}
 	}
+	return nil
 }
