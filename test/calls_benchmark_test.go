@@ -46,6 +46,7 @@ func BenchmarkCalls(b *testing.B) {
 		{"insert", 1, 1}, {"insert", 1, 1024}, {"unary-insert", 1, 1024}, {"http-insert", 1, 1024},
 		{"insert", 100, 128}, {"http-insert", 100, 128}, {"hot-shard-insert", 100, 128}, {"delete", 100, 128},
 		{"insert", 10_000, 4}, {"http-insert", 10_000, 4}, {"get", 1, 128}, {"get", 100, 32},
+		{"update", 1, 1}, {"update", 1, 256}, {"update", 100, 32}, {"update", 10_000, 1}, {"hot-key-update", 1, 64},
 	} {
 		b.Run(fmt.Sprintf("%s/rows=%d/callers=%d", c.call, c.rowCount, c.callerCount), func(b *testing.B) {
 			target := startCallsTarget(b, generateCallRows(c.call == "hot-shard-insert"))
@@ -122,6 +123,17 @@ func (t *callsTarget) prepareRequest(b *testing.B, call string, rows []client.Ro
 			_, err := t.streamClient.Delete(ctx, callsCollection, keys)
 			return err
 		}
+	case "update", "hot-key-update":
+		updates := make([]client.RowUpdate, len(keys))
+		for index, key := range keys {
+			if updates[index] = (client.RowUpdate{Key: key, Set: map[string]any{"licence": key}}); call == "hot-key-update" {
+				updates[index].Key = t.rows[0].Key
+			}
+		}
+		return func() error {
+			_, err := t.streamClient.Update(ctx, callsCollection, updates)
+			return err
+		}
 	case "get":
 		return func() error {
 			result, err := t.streamClient.Get(ctx, callsCollection, keys)
@@ -186,4 +198,53 @@ func runClosedLoop(b *testing.B, callerCount int, requests []func() error) (late
 	}
 	slices.Sort(latencies)
 	return latencies
+}
+
+// BenchmarkTakedown scans, counts and deletes by filter in a collection of 1.2 million rows, of which the filter matches 1 million.
+func BenchmarkTakedown(b *testing.B) {
+	const rowCount, matchCount, filter = 1_200_000, 1_000_000, "attributes.contributor < 10000"
+	for _, shardCount := range []int{1, 256} {
+		b.Run(fmt.Sprint("shards=", shardCount), func(b *testing.B) {
+			c, ctx := startCallsTarget(b, nil).streamClient, b.Context()
+			_, err := c.CreateCollection(ctx, client.Collection{Name: "photos", Dimension: 8, Metric: "l2", ShardCount: shardCount})
+			require.NoError(b, err)
+			measure := func(name string, expectedCount int, run func() (int, error)) {
+				startTime := time.Now()
+				count, err := run()
+				require.NoError(b, err)
+				require.Equal(b, expectedCount, count, name)
+				b.ReportMetric(1000*time.Since(startTime).Seconds(), name+"-ms")
+			}
+			scan := func(filter string) func() (int, error) {
+				return func() (count int, err error) {
+					for page, pageErr := range c.ScanPages(ctx, "photos", client.ScanQuery{Filter: filter}) {
+						count, err = count+len(page.Rows), pageErr
+					}
+					return count, err
+				}
+			}
+			for b.Loop() {
+				rows := make([]client.Row, client.MaxRowCount)
+				for first := 0; first < rowCount; first += len(rows) {
+					for offset := range rows {
+						rows[offset] = client.Row{Key: strconv.Itoa(first + offset), Vector: make([]float32, 8), Attributes: map[string]any{"contributor": (first + offset) / 100}}
+					}
+					_, err := c.Insert(ctx, "photos", rows)
+					require.NoError(b, err)
+				}
+				_, err := c.Flush(ctx, "photos")
+				require.NoError(b, err)
+				measure("count", matchCount, func() (int, error) {
+					result, err := c.CountByFilter(ctx, "photos", filter)
+					return int(result.RowCount), err
+				})
+				measure("scan", matchCount, scan(filter))
+				measure("scan-100", 100, scan("attributes.contributor == 7"))
+				measure("delete", matchCount, func() (int, error) {
+					result, err := c.DeleteByFilter(ctx, "photos", filter)
+					return int(result.DeletedCount), err
+				})
+			}
+		})
+	}
 }
