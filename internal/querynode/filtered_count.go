@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -37,23 +38,37 @@ func (s *scanInput) iterateRanges() iter.Seq[rowRange] {
 	}
 }
 
-// iterateCandidates yields the rows of rows that the attribute indexes do not exclude, superseded ones included.
-func (s *scanInput) iterateCandidates(rows rowRange, filter *rowFilter, cache *attributeindex.Cache) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		firstRow := rows.start - rows.start%vector.PanelRowCount
-		masks := make([]uint32, (rows.end-firstRow+vector.PanelRowCount-1)/vector.PanelRowCount, rangeRowCount/vector.PanelRowCount)
-		for index := range masks {
-			masks[index] = math.MaxUint32
-		}
-		if selector := filter.compiled.GetSelector(); selector != nil {
-			s.attributes.FilterMasks(cache, selector, rows.source, firstRow, masks)
-		}
-		for index, mask := range masks {
-			for ; mask != 0; mask &= mask - 1 {
-				row := firstRow + index*vector.PanelRowCount + bits.TrailingZeros32(mask)
-				if row >= rows.start && row < rows.end && !yield(row) {
-					return
-				}
+// rowSelection is a set of rows of one source. Bit i of masks[m] stands for row firstRow + 32*m + i.
+type rowSelection struct {
+	source, firstRow int
+	masks            []uint32
+}
+
+// selectCandidates returns the rows of rows that the attribute indexes do not exclude, superseded ones included.
+func (s *scanInput) selectCandidates(rows rowRange, filter *rowFilter, cache *attributeindex.Cache) rowSelection {
+	const maskSize = vector.PanelRowCount
+	firstRow := rows.start - rows.start%maskSize
+	masks := slices.Repeat([]uint32{math.MaxUint32}, (rows.end-firstRow+maskSize-1)/maskSize)
+	masks[0] &= math.MaxUint32 << (rows.start - firstRow)
+	masks[len(masks)-1] &= math.MaxUint32 >> (firstRow + len(masks)*maskSize - rows.end)
+	if selector := filter.compiled.GetSelector(); selector != nil {
+		s.attributes.FilterMasks(cache, selector, rows.source, firstRow, masks)
+	}
+	return rowSelection{rows.source, firstRow, masks}
+}
+
+func (s rowSelection) countRows() (count int) {
+	for _, mask := range s.masks {
+		count += bits.OnesCount32(mask)
+	}
+	return count
+}
+
+func (s rowSelection) iterateRows(yield func(int) bool) {
+	for index, mask := range s.masks {
+		for ; mask != 0; mask &= mask - 1 {
+			if !yield(s.firstRow + index*vector.PanelRowCount + bits.TrailingZeros32(mask)) {
+				return
 			}
 		}
 	}
@@ -88,7 +103,7 @@ func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, exp
 	var total atomic.Uint64
 	countRange := func(rows rowRange) {
 		var count uint64
-		for row := range input.iterateCandidates(rows, filter, n.memory.attributeIndexes) {
+		for row := range input.selectCandidates(rows, filter, n.memory.attributeIndexes).iterateRows {
 			if input.isLiveMatch(ctx, filter, rows.source, row) {
 				count++
 			}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -122,7 +121,7 @@ func (s *rowScan) readShard(ctx context.Context, served *servedShard, page *quer
 }
 
 // readIndexRange reads the rows of the next slotCount slots of the key index.
-func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page *querypb.ShardPage, slotCount int) error {
+func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page *querypb.ShardPage, slotCount int) (err error) {
 	var entries []replica.ScanEntry
 	var end uint64
 	view, isReadable := served.acquireViewWith(func(r *replica.Replica) {
@@ -132,20 +131,33 @@ func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page 
 		return errShardUnreadable
 	}
 	defer view.Release()
+	slices.SortFunc(entries, func(left, right replica.ScanEntry) int { return cmp.Compare(left.Order, right.Order) })
+	// The rows are scattered in memory, so only those that the page can still take are read.
+	var positions []uint64
+	var rows []replica.StoredRow
 	var matches []orderedRow
-	for _, entry := range entries {
-		row, isLive := view.FindLiveRow(entry.Position)
-		if !isLive {
-			return cmp.Or(s.verifier.VerifyPosition(view, entry.Position), fmt.Errorf("indexed position %d is not live", entry.Position))
+	for isLast := false; !isLast && !s.isFull(); {
+		positions, matches = positions[:0], matches[:0]
+		for index := 0; index < len(entries) && (index < replica.PrefetchRowCount || entries[index].Order == entries[index-1].Order); index++ {
+			positions = append(positions, entries[index].Position)
 		}
-		if err := s.verifier.VerifyFields(row); err != nil {
+		if rows, err = s.verifier.AppendLiveRows(rows[:0], &view, positions); err != nil {
 			return err
 		}
-		if s.filter == nil || s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
-			matches = append(matches, orderedRow{row, entry.Order})
+		for index, row := range rows {
+			if s.filter == nil || s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
+				matches = append(matches, orderedRow{row, entries[index].Order})
+			}
+		}
+		groupEnd := end
+		if entries, isLast = entries[len(rows):], len(rows) == len(entries); !isLast {
+			groupEnd = entries[0].Order
+		}
+		if err := s.appendMatches(page, matches, groupEnd); err != nil {
+			return err
 		}
 	}
-	return s.appendMatches(page, matches, end)
+	return nil
 }
 
 // readCandidates reads the rest of the shard through its attribute indexes, unless they leave too many candidates.
@@ -157,22 +169,23 @@ func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page 
 		return false, errShardUnreadable
 	}
 	input.attributes.Reset(&input.sources)
-	maxCandidateCount := int(2 * math.Sqrt(float64(s.request.Limit)*float64(input.views[0].LiveRowCount())))
-	type candidate struct{ source, row int32 }
-	var candidates []candidate
+	remainingCount := int(2 * math.Sqrt(float64(s.request.Limit)*float64(input.views[0].LiveRowCount())))
+	var selections []rowSelection
 	for rows := range input.iterateRanges() {
-		for row := range input.iterateCandidates(rows, s.filter, s.node.memory.attributeIndexes) {
-			if candidates = append(candidates, candidate{int32(rows.source), int32(row)}); len(candidates) > maxCandidateCount {
-				return false, nil
-			}
+		selection := input.selectCandidates(rows, s.filter, s.node.memory.attributeIndexes)
+		if count := selection.countRows(); count > remainingCount {
+			return false, nil
+		} else if count > 0 {
+			selections, remainingCount = append(selections, selection), remainingCount-count
 		}
 	}
 	var matches []orderedRow
-	for _, c := range candidates {
-		source, row := int(c.source), int(c.row)
-		order := replica.GetScanOrder(hashKey(served.id.Collection, input.attributes.GetKey(source, row)))
-		if order >= page.Next.Order && input.isLiveMatch(ctx, s.filter, source, row) {
-			matches = append(matches, orderedRow{input.sources.Rows[source].GetStoredRow(row), order})
+	for _, selection := range selections {
+		for row := range selection.iterateRows {
+			order := replica.GetScanOrder(hashKey(served.id.Collection, input.attributes.GetKey(selection.source, row)))
+			if order >= page.Next.Order && input.isLiveMatch(ctx, s.filter, selection.source, row) {
+				matches = append(matches, orderedRow{input.sources.Rows[selection.source].GetStoredRow(row), order})
+			}
 		}
 	}
 	if err := input.views[0].GetDamage(); err != nil {
@@ -202,7 +215,7 @@ func (s *rowScan) appendMatches(page *querypb.ShardPage, matches []orderedRow, e
 			row.Attributes = bytes.Clone(match.GetAttributes())
 		}
 		if s.request.IncludeVector {
-			if err := s.verifier.VerifyRow(match.StoredRow); err != nil {
+			if err := s.verifier.VerifyVector(match.StoredRow); err != nil {
 				return err
 			}
 			setRowVector(row, bytes.Clone(match.GetStoredVector()), match.GetVectorType())

@@ -94,7 +94,7 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 	responseSize, responseLimit := 0, getResponseLimit(request.Selection)
 	for _, served := range shards {
 		if view, positions, isReadable := served.acquireView(keysByShard[served.id.Index]); isReadable {
-			if areRowsIntact(view, positions) {
+			if areRowsIntact(view, positions, request.OmitVectors) {
 				addCoverage(response.Coverage, served, view.Applied())
 				responseSize += copyRows(response, view, positions, request.OmitVectors, responseLimit-responseSize)
 			}
@@ -108,9 +108,10 @@ func (n *queryNode) Get(ctx context.Context, request *querypb.GetRequest) (*quer
 }
 
 // areRowsIntact verifies the rows at the nonzero positions.
-func areRowsIntact(view replica.View, positions []uint64) bool {
+func areRowsIntact(view replica.View, positions []uint64, omitVectors bool) bool {
 	var verifier replica.RowVerifier
-	return !slices.ContainsFunc(positions, func(position uint64) bool { return position != 0 && verifier.VerifyPosition(view, position) != nil })
+	rows, err := verifier.AppendLiveRows(nil, &view, slices.DeleteFunc(slices.Clone(positions), func(position uint64) bool { return position == 0 }))
+	return err == nil && (omitVectors || !slices.ContainsFunc(rows, func(row replica.StoredRow) bool { return verifier.VerifyVector(row) != nil }))
 }
 
 // copyRows appends the rows at the nonzero positions and returns their size. It stops once that exceeds maxSize.

@@ -26,6 +26,8 @@ const (
 	deleteBatchSize = 3000
 	// deleteWorkerCount is the number of shard ranges that one call scans and deletes concurrently.
 	deleteWorkerCount = 4
+	// deletePipelineDepth is the number of batches of one range that are deleted while the next is scanned.
+	deletePipelineDepth = 2
 )
 
 // filterDelete is a scan whose keys are deleted on the condition that they still match. The scan yields every key that
@@ -92,9 +94,12 @@ func (d *filterDelete) describeFailure(err error, position token.Token) error {
 func (d *filterDelete) deleteRange(ctx context.Context, firstShard, endShard uint32) error {
 	scan := d.scan
 	scan.EndShard = endShard
-	for cursor := (&querypb.ScanCursor{Shard: firstShard}); cursor.Shard < endShard; {
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(deletePipelineDepth)
+	var err error
+	for cursor := (&querypb.ScanCursor{Shard: firstShard}); err == nil && cursor.Shard < endShard; {
 		var page *fanout.Page
-		err := d.runStep(ctx, func(ctx context.Context) error {
+		err = d.runStep(ctx, func(ctx context.Context) error {
 			reservation, err := fanout.ReserveRows(ctx, scan.Plan, scan.Options, scan.Limit, 0)
 			if err == nil {
 				page, err = d.reader.ReadPage(ctx, scan, cursor, reservation)
@@ -102,14 +107,13 @@ func (d *filterDelete) deleteRange(ctx context.Context, firstShard, endShard uin
 			return err
 		})
 		if err == nil && len(page.Rows) > 0 {
-			err = d.deleteBatch(ctx, page.Rows)
+			deletes.Go(func() error { return d.deleteBatch(ctx, page.Rows) })
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			cursor = page.Next
 		}
-		cursor = page.Next
 	}
-	return nil
+	return cmp.Or(deletes.Wait(), err)
 }
 
 // runStep gives step its own reservation, and repeats it while it fails retryably: the call as a whole would start again.

@@ -11,6 +11,9 @@ import (
 // checksumRowCount trades 4 bytes of heap per checksum against the bytes read to verify one row (journal/cache-scrub.md).
 const checksumRowCount = 8
 
+// PrefetchRowCount is the number of scattered rows whose cache misses a verification overlaps.
+const PrefetchRowCount = 32
+
 // ErrDamaged means that a mapped file has changed since it was verified.
 var ErrDamaged = errors.New("a mapped file is damaged")
 
@@ -70,11 +73,15 @@ func (v *RowVerifier) VerifyFields(row StoredRow) error {
 	return v.verifyPartFields(row.part, row.row, row.view.reportDamage)
 }
 
+// VerifyVector is VerifyRow for the vector only.
+func (v *RowVerifier) VerifyVector(row StoredRow) error {
+	return row.part.verifyVector(row.row, row.view.reportDamage)
+}
+
 // VerifyHits is VerifyRow for every hit. The rows are scattered and each spans about eight pages, so a short loop
 // first loads a group of them, which lets the CPU overlap their cache and TLB misses.
 func (v *RowVerifier) VerifyHits(hits []Hit) error {
-	const groupSize = 32
-	for group := range slices.Chunk(hits, groupSize) {
+	for group := range slices.Chunk(hits, PrefetchRowCount) {
 		for _, hit := range group {
 			v.prefetchedSum += hit.part.prefetchRow(hit.row)
 		}
@@ -85,6 +92,29 @@ func (v *RowVerifier) VerifyHits(hits []Hit) error {
 		}
 	}
 	return nil
+}
+
+// AppendLiveRows appends the rows at positions, which must be live in view, and verifies their fields as VerifyHits does.
+func (v *RowVerifier) AppendLiveRows(rows []StoredRow, view *View, positions []uint64) ([]StoredRow, error) {
+	for group := range slices.Chunk(positions, PrefetchRowCount) {
+		for _, position := range group {
+			p, row, isStored := view.layout.locateRow(position)
+			if !isStored {
+				return nil, v.VerifyPosition(*view, position)
+			}
+			rows = append(rows, StoredRow{p, view, row})
+		}
+		located := rows[len(rows)-len(group):]
+		for _, row := range located {
+			v.prefetchedSum += row.PrefetchFields()
+		}
+		for _, row := range located {
+			if err := v.VerifyFields(row); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return rows, nil
 }
 
 func (p *part) prefetchRow(row int) byte {
@@ -115,6 +145,13 @@ func (v *RowVerifier) verifyPosition(l *layout, position uint64, reportDamage fu
 }
 
 func (v *RowVerifier) verifyPartRow(p *part, row int, reportDamage func(error)) error {
+	if err := p.verifyVector(row, reportDamage); err != nil {
+		return err
+	}
+	return v.verifyPartFields(p, row, reportDamage)
+}
+
+func (p *part) verifyVector(row int, reportDamage func(error)) error {
 	if p.checksums == nil {
 		return nil
 	}
@@ -122,7 +159,7 @@ func (v *RowVerifier) verifyPartRow(p *part, row int, reportDamage func(error)) 
 	if expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:]); actual != expected {
 		return p.reportMismatch(row, actual, expected, reportDamage)
 	}
-	return v.verifyPartFields(p, row, reportDamage)
+	return nil
 }
 
 func (v *RowVerifier) verifyPartFields(p *part, row int, reportDamage func(error)) error {
