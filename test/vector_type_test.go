@@ -81,6 +81,10 @@ func TestIndexed16BitCollectionsSurviveRestartAndRestore(t *testing.T) {
 			harness.WaitUntil(t, "the index answers searches", func() bool { return !c.isSearchExact() })
 			checkRows(c.Name)
 			require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 1000, c.generator.FillQuery), minRecall)
+
+			_, err := c.cluster.RunCommand("restore", "--from", c.cluster.GetObjectStoreURL(), "--collection", c.Name, "--as", "restored")
+			require.NoError(t, err)
+			checkRows("restored")
 		})
 	}
 }
