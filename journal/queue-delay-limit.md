@@ -46,3 +46,16 @@ at the speed of the network. An insert without retries cannot wait, so a full wi
 
 One run each, as a check of function only: the nodes had two CPUs of a shared, loaded machine, and 150,000 rows/s were offered for 8 s. Goodput was 78,000 rows/s without retries
 and 83,000 with them, with no election and no violation.
+
+## The standing queue
+
+Raising a test's bound from 100 to 620 ms was a regression, so it was undone. While inserts are being refused, the allowed wait is now 80 ms or four base latencies,
+as in CoDel's split between a burst and a standing queue. That makes 10 constants.
+
+| Simulation | One threshold | Two |
+|---|---|---|
+| Accepted latency under steady overload | 604 ms | Below 100 ms |
+| The same with varying capacity, base latency 5 ms | 1,054 ms | 175 ms |
+| Goodput of a log that commits in batches | 93% | 88% |
+
+A first attempt kept the low threshold only until the limit expired. Each probe then ended the limit, and the queue refilled to 604 ms.

@@ -8,6 +8,10 @@ import (
 const (
 	// maxQueueDelay is above the delay that the backlog of a failover causes, and below the freshness bound of 1 s.
 	maxQueueDelay = 600 * time.Millisecond
+	// standingQueueDelay applies instead while inserts are being refused, because a queue
+	// that stays full absorbs no burst. It is at least baseLatencyFactor base latencies, which a log needs to fill its batches.
+	standingQueueDelay = 80 * time.Millisecond
+	baseLatencyFactor  = 4
 	// measurementWindow is the least time over which completions are summed.
 	measurementWindow = 50 * time.Millisecond
 	// minQueueDelay in two consecutive windows shows that the log is saturated, so that its throughput is its capacity.
@@ -41,9 +45,10 @@ type queueLimit struct {
 	baseLatency           time.Duration
 	// wasQueueing is true if the last window had a delay of minQueueDelay.
 	wasQueueing bool
-	// limitBytes applies until limitExpiry. Only a saturated log renews it, so no refusal can prolong it.
-	limitBytes  int64
-	limitExpiry time.Time
+	// limitBytes applies until limitExpiry. Only a saturated log renews it.
+	limitBytes      int64
+	limitExpiry     time.Time
+	lastRefusalTime time.Time
 	// A refusal after probeTime sets isProbing, which refuses all inserts until the queue is short.
 	probeTime time.Time
 	isProbing bool
@@ -73,6 +78,9 @@ func (q *queueLimit) isFullLocked(now time.Time) bool {
 	}
 	isFull := q.isProbing || q.admittedBytes-q.servedBytes >= q.limitBytes
 	q.isProbing = isFull && now.After(q.probeTime)
+	if isFull {
+		q.lastRefusalTime = now
+	}
 	return isFull
 }
 
@@ -126,7 +134,13 @@ func (q *queueLimit) updateLimitLocked(now time.Time) {
 	q.baseLatency = min(q.baseLatency, latency)
 
 	isQueueing, maxLatency := latency >= q.baseLatency+minQueueDelay, q.baseLatency+maxQueueDelay
-	q.limitBytes, q.limitExpiry = int64(max(bytesPerSecond, q.averageBytesPerSecond)*maxLatency.Seconds()), time.Time{}
+	allowedLatency := maxLatency
+	if now.Sub(q.lastRefusalTime) < maxLatency {
+		allowedLatency = min(maxLatency, q.baseLatency+max(standingQueueDelay, baseLatencyFactor*q.baseLatency))
+	} else {
+		q.limitExpiry = time.Time{}
+	}
+	q.limitBytes = int64(max(bytesPerSecond, q.averageBytesPerSecond) * allowedLatency.Seconds())
 	if isQueueing && q.wasQueueing {
 		q.limitExpiry = now.Add(2 * maxLatency)
 	}

@@ -71,7 +71,7 @@ func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
 	s.runPhase(phase{5 * time.Second, 5 * time.Millisecond, 3 * capacity, capacity})
 	result := s.runPhase(phase{time.Minute, 5 * time.Millisecond, 3 * capacity, capacity})
 	require.Greater(t, result.completedCount, capacity*59_000)
-	require.Less(t, result.maxLatency, maxQueueDelay+20*time.Millisecond)
+	require.Less(t, result.maxLatency, 100*time.Millisecond)
 
 	s.runPhase(phase{50 * time.Millisecond, 5 * time.Millisecond, capacity / 2, capacity})
 	require.Zero(t, s.runPhase(phase{2 * time.Second, 5 * time.Millisecond, capacity / 2, capacity}).refusedCount)
