@@ -3860,9 +3860,11 @@ type ScanRequest struct {
 	Positions     []string `protobuf:"bytes,6,rep,name=positions,proto3" json:"positions,omitempty"`
 	Consistency   string   `protobuf:"bytes,7,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
-	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpectedId string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	// For gRPC only: return the attributes in attributes_json, which some languages parse far faster than a Struct.
+	UseAttributesJson bool `protobuf:"varint,8,opt,name=use_attributes_json,json=useAttributesJson,proto3" json:"use_attributes_json,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -3951,15 +3953,24 @@ func (x *ScanRequest) GetExpectedId() string {
 	return ""
 }
 
+func (x *ScanRequest) GetUseAttributesJson() bool {
+	if x != nil {
+		return x.UseAttributesJson
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In no meaningful order. A page before the last can have fewer than limit rows, or none.
 	Rows []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Empty on the last page. It does not expire, and every gateway accepts it.
-	NextCursor    string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	Position      string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Position   string `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// For gRPC only: with use_attributes_json, a JSON array of the attributes of rows, which then have none.
+	AttributesJson []byte `protobuf:"bytes,4,opt,name=attributes_json,json=attributesJson,proto3" json:"attributes_json,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
@@ -4011,6 +4022,13 @@ func (x *ScanResponse) GetPosition() string {
 		return x.Position
 	}
 	return ""
+}
+
+func (x *ScanResponse) GetAttributesJson() []byte {
+	if x != nil {
+		return x.AttributesJson
+	}
+	return nil
 }
 
 type CountRequest struct {
@@ -5791,7 +5809,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"expectedId\"M\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.veclog.v1.RowR\x04rows\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\tR\bposition\"\x8a\x02\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\"\xba\x02\n" +
 	"\vScanRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -5803,13 +5821,15 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tpositions\x18\x06 \x03(\tR\tpositions\x12 \n" +
 	"\vconsistency\x18\a \x01(\tR\vconsistency\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
-	"expectedIdB\b\n" +
-	"\x06_limit\"o\n" +
+	"expectedId\x12.\n" +
+	"\x13use_attributes_json\x18\b \x01(\bR\x11useAttributesJsonB\b\n" +
+	"\x06_limit\"\x98\x01\n" +
 	"\fScanResponse\x12\"\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0e.veclog.v1.RowR\x04rows\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\tR\bposition\"\xa7\x01\n" +
+	"\bposition\x18\x03 \x01(\tR\bposition\x12'\n" +
+	"\x0fattributes_json\x18\x04 \x01(\fR\x0eattributesJson\"\xa7\x01\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +

@@ -1385,6 +1385,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.IncludeVector = m.IncludeVector
 	r.Consistency = m.Consistency
 	r.ExpectedId = m.ExpectedId
+	r.UseAttributesJson = m.UseAttributesJson
 	if rhs := m.Limit; rhs != nil {
 		tmpVal := *rhs
 		r.Limit = &tmpVal
@@ -1418,6 +1419,11 @@ func (m *ScanResponse) CloneVT() *ScanResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Rows = tmpContainer
+	}
+	if rhs := m.AttributesJson; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AttributesJson = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3713,6 +3719,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 	if this.Consistency != that.Consistency {
 		return false
 	}
+	if this.UseAttributesJson != that.UseAttributesJson {
+		return false
+	}
 	if this.ExpectedId != that.ExpectedId {
 		return false
 	}
@@ -3753,6 +3762,9 @@ func (this *ScanResponse) EqualVT(that *ScanResponse) bool {
 		return false
 	}
 	if this.Position != that.Position {
+		return false
+	}
+	if string(this.AttributesJson) != string(that.AttributesJson) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8012,6 +8024,16 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.UseAttributesJson {
+		i--
+		if m.UseAttributesJson {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Consistency) > 0 {
 		i -= len(m.Consistency)
 		copy(dAtA[i:], m.Consistency)
@@ -8096,6 +8118,13 @@ func (m *ScanResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AttributesJson) > 0 {
+		i -= len(m.AttributesJson)
+		copy(dAtA[i:], m.AttributesJson)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttributesJson)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Position) > 0 {
 		i -= len(m.Position)
@@ -10815,6 +10844,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UseAttributesJson {
+		n += 2
+	}
 	l = len(m.ExpectedId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -10840,6 +10872,10 @@ func (m *ScanResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Position)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AttributesJson)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -20082,6 +20118,26 @@ func (m *ScanRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Consistency = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UseAttributesJson", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UseAttributesJson = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
@@ -20262,6 +20318,40 @@ func (m *ScanResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Position = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributesJson", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributesJson = append(m.AttributesJson[:0], dAtA[iNdEx:postIndex]...)
+			if m.AttributesJson == nil {
+				m.AttributesJson = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -32762,6 +32852,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Consistency = stringValue
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UseAttributesJson", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UseAttributesJson = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
@@ -32954,6 +33064,37 @@ func (m *ScanResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Position = stringValue
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributesJson", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributesJson = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

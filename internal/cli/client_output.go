@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -18,7 +20,9 @@ import (
 
 // jsonOptions are those of encoding/json, except that a large double cannot be read back as another integer.
 var jsonOptions = json.JoinOptions(jsonv1.DefaultOptionsV1(), jsontext.EscapeForHTML(false),
-	json.WithMarshalers(json.MarshalFunc(func(number float64) ([]byte, error) { return attributes.AppendJSONDouble(nil, number), nil })))
+	json.WithMarshalers(json.MarshalToFunc(func(encoder *jsontext.Encoder, number float64) error {
+		return encoder.WriteValue(attributes.AppendJSONDouble(encoder.AvailableBuffer(), number))
+	})))
 
 // printer writes the result of a client command as a table or as JSON.
 type printer struct {
@@ -31,7 +35,9 @@ func (p *printer) printResult(result any, table ...[]any) error {
 	if p.useJSON {
 		return encodeJSON(p.writer, result)
 	}
-	writer := tabwriter.NewWriter(p.writer, 0, 0, 2, ' ', 0)
+	// A tabwriter writes each cell separately.
+	buffered := bufio.NewWriter(p.writer)
+	writer := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	for _, row := range table {
 		cells := make([]string, len(row))
 		for index, value := range row {
@@ -41,7 +47,7 @@ func (p *printer) printResult(result any, table ...[]any) error {
 			return err
 		}
 	}
-	return writer.Flush()
+	return errors.Join(writer.Flush(), buffered.Flush())
 }
 
 // printMessage writes result as JSON, or else one formatted line.
@@ -60,11 +66,11 @@ func formatCell(value any) string {
 
 // formatJSON returns the compact JSON of a vector or of attributes, and "-" for nil.
 func formatJSON(value any) string {
-	var builder strings.Builder
-	if err := encodeJSON(&builder, value); err != nil {
+	encoded, err := json.Marshal(value, jsonOptions)
+	if err != nil {
 		return fmt.Sprint(value)
 	}
-	if text := strings.TrimSpace(builder.String()); text != "null" {
+	if text := string(encoded); text != "null" {
 		return text
 	}
 	return "-"

@@ -56,10 +56,11 @@ def test_scan_returns_pages_or_all_rows(client: veclog.Client, collection: str) 
 def test_tables_preserve_every_value(client: veclog.Client, collection: str) -> None:
     attributes: list[dict[str, object]] = [
         {"id": 2**60 + 1, "mixed": "7", "tags": ["x"], "key": "inner", "camera": {"make": "m"}, "empty": {}},
-        {"id": 5, "mixed": 7, "nested": [1, "x"], "big": 2**63 + 1},
+        {"id": 5, "mixed": 7, "nested": [1, "x"], "big": 2**63 + 1, "safe": -(2**53), "zero": -0.0},
     ]
     client.insert(collection, ["a", "b"], [[1, 2], [3, 4]], attributes)
     scanned = client.scan(collection, include_vector=True)
+    assert repr(scanned.attributes) == repr(client.get(collection, scanned.keys).attributes)
     table = scanned.to_arrow().sort_by("key")
     assert table.schema.field("vector").type == pa.list_(pa.float32(), 2)
     assert table.to_pydict() == {
@@ -72,7 +73,9 @@ def test_tables_preserve_every_value(client: veclog.Client, collection: str) -> 
         "id": [2**60 + 1, 5],
         "mixed": ['"7"', "7.0"],
         "nested": [None, '[1.0, "x"]'],
+        "safe": [None, -(2**53)],
         "tags": [["x"], None],
+        "zero": [None, 0],
     }
     frame = scanned.to_pandas().set_index("key")
     assert (frame.loc["a", "id"], frame.loc["b", "big"], frame.loc["b", "mixed"]) == (2**60 + 1, 2**63 + 1, 7)

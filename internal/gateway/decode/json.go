@@ -169,7 +169,12 @@ func isAbsentFromBody(fields protoreflect.FieldDescriptors, name protoreflect.Na
 
 // IsGRPCOnly reports whether a field is absent from JSON.
 func IsGRPCOnly(name protoreflect.Name) bool {
-	return name == ExactIntegersFieldName || name == "float16_vector" || name == "bfloat16_vector"
+	switch name {
+	case ExactIntegersFieldName, "float16_vector", "bfloat16_vector", "use_attributes_json", "attributes_json":
+		return true
+	default:
+		return false
+	}
 }
 
 func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect.FieldDescriptor) error {

@@ -56,7 +56,7 @@ type Rows struct {
 	attributesField, exactIntegersField protowire.Number
 	// size is that of the protobuf encoding.
 	size int
-	// MemorySize is that of the stored rows.
+	// MemorySize is that of the envelope and the stored rows.
 	MemorySize int
 }
 
@@ -85,12 +85,24 @@ func ConvertHits(hits []*querypb.Hit) RowSequence {
 	}
 }
 
+// ExtractAttributesJSON removes the attributes from rows, and returns them as a JSON array.
+func ExtractAttributesJSON(rows []*querypb.Row) (data []byte, err error) {
+	data = []byte{'['}
+	for index, row := range rows {
+		if data, err = attributes.AppendJSON(appendSeparator(data, index), row.Attributes); err != nil {
+			return nil, apierror.New(codes.Internal, "row with key %q: %v", row.Key, err)
+		}
+		row.Attributes = nil
+	}
+	return append(data, ']'), nil
+}
+
 // NewRows fails if a row has malformed attributes or the response exceeds its size limit.
 func NewRows(envelope generatedMessage, rowsFieldName protoreflect.Name, rows RowSequence) (_ *Rows, err error) {
 	rowsField := envelope.ProtoReflect().Descriptor().Fields().ByName(rowsFieldName)
 	rowFields := rowsField.Message().Fields()
 	response := &Rows{
-		envelope: envelope, rowsField: rowsField, rows: rows, size: envelope.SizeVT(),
+		envelope: envelope, rowsField: rowsField, rows: rows, size: envelope.SizeVT(), MemorySize: envelope.SizeVT(),
 		attributesField: rowFields.ByName(attributesFieldName).Number(), exactIntegersField: rowFields.ByName(decode.ExactIntegersFieldName).Number(),
 	}
 	var converted []byte

@@ -124,5 +124,10 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if cursor.next = page.Next; page.Next.Shard < scan.EndShard {
 		response.NextCursor = cursor.encode()
 	}
+	if request.UseAttributesJson {
+		if response.AttributesJson, err = encode.ExtractAttributesJSON(page.Rows); err != nil {
+			return nil, err
+		}
+	}
 	return reservation.HoldRows(encode.NewRows(response, "rows", encode.ConvertRows(ctx, page.Rows, plan.Space.Type)))
 }

@@ -436,6 +436,7 @@ class AsyncClient:
             limit=_MAX_REQUEST_ROW_COUNT if limit is None else limit,
             cursor=cursor,
             include_vector=include_vector,
+            use_attributes_json=True,
             consistency=consistency,
             expected_id=expected_id,
         )

@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from . import veclog_pb2 as api
-from ._attributes import decode_attributes
 from ._token import decode_token, encode_token
 from ._types import GetResult
 from ._vectors import extract_vectors
@@ -80,10 +79,15 @@ def _build_arrow_column(values: list[Any]) -> "pyarrow.Array":
     return pa.array([None if value is None else json.dumps(value) for value in values], pa.string())
 
 
+def _parse_integer(text: str) -> float:
+    """Return a float, as every other read does, unless only an int holds the value."""
+    return float(text) if len(text) < 16 or abs(int(text)) <= 2**53 else int(text)
+
+
 def decode_page(response: api.ScanResponse, include_vector: bool) -> ScanResult:
     """Decode one page, and clear its rows."""
     rows = response.rows[:]
-    keys, attributes = [row.key for row in rows], [decode_attributes(row) for row in rows]
+    keys, attributes = [row.key for row in rows], json.loads(response.attributes_json, parse_int=_parse_integer)
     vectors = extract_vectors(rows) if include_vector else np.empty((len(rows), 0), np.float32)
     return ScanResult(keys, vectors, attributes, response.position, response.next_cursor)
 

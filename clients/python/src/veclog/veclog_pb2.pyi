@@ -621,7 +621,7 @@ class GetResponse(_message.Message):
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., position: _Optional[str] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("collection", "filter", "limit", "cursor", "include_vector", "positions", "consistency", "expected_id")
+    __slots__ = ("collection", "filter", "limit", "cursor", "include_vector", "positions", "consistency", "expected_id", "use_attributes_json")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     FILTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -630,6 +630,7 @@ class ScanRequest(_message.Message):
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    USE_ATTRIBUTES_JSON_FIELD_NUMBER: _ClassVar[int]
     collection: str
     filter: str
     limit: int
@@ -638,17 +639,20 @@ class ScanRequest(_message.Message):
     positions: _containers.RepeatedScalarFieldContainer[str]
     consistency: str
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., filter: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., include_vector: bool = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    use_attributes_json: bool
+    def __init__(self, collection: _Optional[str] = ..., filter: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., include_vector: bool = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ..., use_attributes_json: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ("rows", "next_cursor", "position")
+    __slots__ = ("rows", "next_cursor", "position", "attributes_json")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTES_JSON_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     next_cursor: str
     position: str
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ...) -> None: ...
+    attributes_json: bytes
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_cursor: _Optional[str] = ..., position: _Optional[str] = ..., attributes_json: _Optional[bytes] = ...) -> None: ...
 
 class CountRequest(_message.Message):
     __slots__ = ("collection", "positions", "consistency", "filter", "expected_id")
