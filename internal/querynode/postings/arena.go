@@ -1,30 +1,40 @@
 package postings
 
 import (
+	"cmp"
 	"fmt"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	// Slabs double in size between these bounds, so that a small index stays small and a large one has huge pages.
 	minSlabSize = 1 << 20
 	maxSlabSize = 64 << 20
+	// minReleasedSize is large enough that the partial system pages at the ends of a range hardly count.
+	minReleasedSize = 256 << 10
 )
 
 // arena allocates pages of one size outside the Go heap, where the garbage collector would let garbage
-// accumulate in proportion to them. It returns memory to the system only when it is closed.
+// accumulate in proportion to them.
 type arena struct {
 	pageSize int
-	// touchedBytes counts the pages that have ever been allocated.
+	// touchedBytes counts the pages that are in use or free, but not released.
 	touchedBytes atomic.Int64
 
-	mutex     sync.Mutex
-	slabs     [][]byte
-	unused    []byte
+	mutex  sync.Mutex
+	slabs  [][]byte
+	unused []byte
+	// freePages descends by address. Taking the lowest first gathers the others into ranges that can be released.
 	freePages []page
+	// releasedPages are free, and occupy no memory.
+	releasedPages []page
 }
 
 // allocatePage returns a page with any content.
@@ -36,12 +46,17 @@ func (a *arena) allocatePage() page {
 		a.freePages = a.freePages[:last]
 		return allocated
 	}
+	a.touchedBytes.Add(int64(a.pageSize))
+	if last := len(a.releasedPages) - 1; last >= 0 {
+		allocated := a.releasedPages[last]
+		a.releasedPages = a.releasedPages[:last]
+		return allocated
+	}
 	if len(a.unused) < a.pageSize {
 		a.mapSlabLocked()
 	}
 	allocated := page{unsafe.Pointer(&a.unused[0])}
 	a.unused = a.unused[a.pageSize:]
-	a.touchedBytes.Add(int64(a.pageSize))
 	return allocated
 }
 
@@ -59,6 +74,40 @@ func (a *arena) freeAll(pages []page) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.freePages = append(a.freePages, pages...)
+	slices.SortFunc(a.freePages, func(left, right page) int { return cmp.Compare(uintptr(right.start), uintptr(left.start)) })
+}
+
+// releaseFreePages returns the long ranges of free pages to the system. Calls must be serial with freeAll and close.
+func (a *arena) releaseFreePages() {
+	for _, pages := range a.takeLongRanges() {
+		data, systemPageSize := unsafe.Slice((*byte)(pages[len(pages)-1].start), len(pages)*a.pageSize), os.Getpagesize()
+		data = data[-uintptr(unsafe.Pointer(&data[0]))%uintptr(systemPageSize):]
+		_ = unix.Madvise(data[:len(data)/systemPageSize*systemPageSize], unix.MADV_DONTNEED) // A failure only keeps the memory.
+		a.mutex.Lock()
+		a.releasedPages = append(a.releasedPages, pages...)
+		a.touchedBytes.Add(-int64(len(pages) * a.pageSize))
+		a.mutex.Unlock()
+	}
+}
+
+// takeLongRanges removes the ranges of at least minReleasedSize bytes from freePages.
+func (a *arena) takeLongRanges() (ranges [][]page) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	rest := a.freePages
+	for a.freePages = nil; len(rest) > 0; {
+		count := 1
+		for count < len(rest) && uintptr(rest[count].start)+uintptr(a.pageSize) == uintptr(rest[count-1].start) {
+			count++
+		}
+		if count*a.pageSize >= minReleasedSize {
+			ranges = append(ranges, rest[:count])
+		} else {
+			a.freePages = append(a.freePages, rest[:count]...)
+		}
+		rest = rest[count:]
+	}
+	return ranges
 }
 
 // close invalidates every page.
@@ -70,6 +119,6 @@ func (a *arena) close() {
 			panic(fmt.Sprintf("postings: munmap of a %d-byte slab: %v", len(slab), err))
 		}
 	}
-	a.slabs, a.unused, a.freePages = nil, nil, nil
+	a.slabs, a.unused, a.freePages, a.releasedPages = nil, nil, nil, nil
 	a.touchedBytes.Store(0)
 }

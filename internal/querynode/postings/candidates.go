@@ -7,7 +7,7 @@ import (
 )
 
 // selectionStepSize is the number of estimates between two chances to lower the threshold.
-const selectionStepSize = 4096
+const selectionStepSize = 2048
 
 var (
 	infinity   = float32(math.Inf(1))
@@ -39,7 +39,9 @@ func (c *candidateSelector) takeCandidates(estimates []float32, count int, limit
 	capacity := 2 * count
 	for start := 0; start < len(estimates); start += selectionStepSize {
 		step, previousCount := estimates[start:min(start+selectionStepSize, len(estimates))], len(c.indexes)
-		threshold = ivf.FindThreshold(step, count, threshold)
+		if threshold == infinity {
+			threshold = ivf.FindThreshold(step, count, threshold)
+		}
 		c.indexes = ivf.AppendIndexesAtMost(c.indexes, step, threshold)
 		for index := previousCount; index < len(c.indexes); index++ {
 			c.indexes[index] += uint32(start)

@@ -54,7 +54,7 @@ func (f *matchFinder) finishQuery() {
 }
 
 func (f *matchFinder) scanLists(probeCount int) {
-	f.refiner.scanLists(probeCount)
+	f.refiner.scanner.scanLists(probeCount)
 	f.completeThrough = -infinity
 }
 
@@ -68,22 +68,40 @@ func (f *matchFinder) findMatches(ctx context.Context, count int) ([]match, erro
 		if f.completeThrough >= limit {
 			return f.matches[:min(count, len(f.matches))], nil
 		}
-		var taken []candidate
-		taken, f.completeThrough = f.refiner.takeCandidates(batchSize, limit)
-		slices.Sort(taken)
-		f.newMatches = f.newMatches[:0]
-		for group := range slices.Chunk(taken, filterGroupSize) {
-			var rows [filterGroupSize]match
-			for index, row := range group {
-				rows[index] = match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()}
-			}
-			var err error
-			if f.newMatches, err = f.appendMatches(ctx, f.newMatches, rows[:len(group)]); err != nil {
-				return nil, err
-			}
+		if err := f.addMatches(ctx, batchSize, limit); err != nil {
+			return nil, err
 		}
-		f.mergeNewMatches()
 	}
+}
+
+// countMatches returns the number of matches in the scanned lists, or limit if they have more. Any matches prove
+// that, so it seeks only as many as it lacks.
+func (f *matchFinder) countMatches(ctx context.Context, limit int) (int, error) {
+	for batchSize := max(limit-len(f.matches), filterGroupSize); len(f.matches) < limit && f.completeThrough < infinity; batchSize *= 2 {
+		if err := f.addMatches(ctx, batchSize, infinity); err != nil {
+			return 0, err
+		}
+	}
+	return min(len(f.matches), limit), nil
+}
+
+// addMatches resolves about count further candidates whose estimates are at most limit.
+func (f *matchFinder) addMatches(ctx context.Context, count int, limit float32) (err error) {
+	var taken []candidate
+	taken, f.completeThrough = f.refiner.takeCandidates(count, limit)
+	slices.Sort(taken)
+	f.newMatches = f.newMatches[:0]
+	for group := range slices.Chunk(taken, filterGroupSize) {
+		var rows [filterGroupSize]match
+		for index, row := range group {
+			rows[index] = match{refinedRow: f.refiner.rows[row.getIndex()], estimate: row.getEstimate()}
+		}
+		if f.newMatches, err = f.appendMatches(ctx, f.newMatches, rows[:len(group)]); err != nil {
+			return err
+		}
+	}
+	f.mergeNewMatches()
+	return nil
 }
 
 func (f *matchFinder) countCompleteMatches() int {
@@ -139,6 +157,13 @@ func (f *matchFinder) appendOwnMatches(ctx context.Context, output []match) (_ [
 
 // appendMatches appends those of rows that are live and pass the filter.
 func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) ([]match, error) {
+	lookups := make([]replica.RowLookup, 0, filterGroupSize)
+	for index := range rows {
+		if row := rows[index].reference; f.views.includes(row) {
+			lookups = append(lookups, replica.RowLookup{View: f.views[row.getSlot()].View, Position: row.getPosition()})
+		}
+	}
+	f.touchedSum += replica.PrefetchLookups(lookups)
 	live := rows[:0]
 	for _, row := range rows {
 		var isLive bool

@@ -54,15 +54,16 @@ type model struct {
 
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0))}
-	m.space = vector.Space{Dimension: []int{3, 16, 70}[seed%3], Metric: []vector.Metric{vector.L2, vector.Cosine, vector.Dot}[seed/3%3]}
+	m.space = vector.Space{Dimension: []int{3, 384, 70}[seed%3], Metric: []vector.Metric{vector.L2, vector.Cosine, vector.Dot}[seed/3%3]}
 	m.generator = synthetic.New(seed, m.space.Dimension)
 	trainer := ivf.NewTrainer(m.space, 150, seed)
-	for range 2000 {
+	for range 4000 {
 		trainer.AddRow(m.drawVector())
 	}
 	var err error
 	m.codebook, err = trainer.Train(t.Context(), 1)
 	require.NoError(t, err)
+	require.Equal(t, m.space.Dimension == 384, m.codebook.SketchSize() > 0)
 	m.lists = postings.New(m.codebook, nil)
 	t.Cleanup(m.lists.Close)
 	for index := range m.shards {
@@ -296,7 +297,7 @@ func TestSearchesMatchTheModel(t *testing.T) {
 }
 
 func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
-	m := newModel(t, 1)
+	m := newModel(t, 2)
 	var byteCounts []int64
 	for range 6 {
 		for step := range 30 {
@@ -315,7 +316,7 @@ func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
 
 func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := newModel(t, 1)
+		m := newModel(t, 2)
 		m.writeRows(0)
 		endSearch, isOpen := m.lists.BeginSearch()
 		require.True(t, isOpen)
@@ -340,7 +341,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 }
 
 func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
-	m := newModel(t, 1)
+	m := newModel(t, 2)
 	for step := range 30 {
 		m.writeRows(step % modelShardCount)
 	}
@@ -378,4 +379,14 @@ func TestRecallHoldsForFiltersAndLargeTopK(t *testing.T) {
 	for _, expression := range []string{"attributes.random < 0.5", "attributes.random < 0.01", c.getComponentFilter(0.5), c.getComponentFilter(0.01)} {
 		require.Greater(t, measure(10, expression).getRecall(), 0.95, expression)
 	}
+}
+
+func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
+	c := newDriftedCorpus(t, 384, 30_000, 3000)
+	require.Positive(t, c.codebook.SketchSize())
+	var totals searchTotals
+	for w := c.newWorkload(t, 100, 10, ""); totals.searchCount < len(w.queries); {
+		c.runSearch(t, w, 4.5, &totals)
+	}
+	require.Greater(t, totals.getRecall(), 0.93)
 }

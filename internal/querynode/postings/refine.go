@@ -9,7 +9,7 @@ import (
 const (
 	// A first pass over the scan's estimates refines refinementRatio times the rows that are needed, and a further
 	// pass up to refinementGrowth times as many as the previous one.
-	refinementRatio  = 2
+	refinementRatio  = 3
 	refinementGrowth = 8
 	// recordGroupSize records are loaded together.
 	recordGroupSize = 64
@@ -29,39 +29,41 @@ type refiner struct {
 	// estimates[i] is that of rows[i], or noEstimate once it is taken. Its length is a multiple of ivf.BlockRowCount.
 	estimates []float32
 	rows      []refinedRow
-	// completeThrough is an estimate up to which every scanned row is in rows.
+	// Of the first completeCount scanned rows, those with an estimate of at most completeThrough are in rows.
+	completeCount   int
 	completeThrough float32
 }
 
 func (r *refiner) startQuery(query *Query) {
 	r.scanner.startQuery(query.Vector, query.Summaries)
-	r.estimates, r.rows = r.estimates[:0], r.rows[:0]
-}
-
-func (r *refiner) scanLists(probeCount int) {
-	r.scanner.scanLists(probeCount)
-	r.completeThrough = -infinity
+	r.estimates, r.rows, r.completeCount, r.completeThrough = r.estimates[:0], r.rows[:0], 0, infinity
 }
 
 // takeCandidates is candidateSelector.takeCandidates for the refined estimates. A candidate's index is that in rows.
 func (r *refiner) takeCandidates(count int, limit float32) (taken []candidate, threshold float32) {
-	batchSize := refinementRatio * count
-	for threshold = ivf.FindThreshold(r.estimates, count, limit); threshold > r.completeThrough; batchSize *= refinementGrowth {
-		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates, batchSize, threshold)
-		r.refineCandidates(taken)
-		threshold = ivf.FindThreshold(r.estimates, count, threshold)
+	threshold = limit
+	for batchSize := refinementRatio * count; ; batchSize *= refinementGrowth {
+		start := r.completeCount
+		if threshold = ivf.FindThreshold(r.estimates, count, threshold); threshold > r.completeThrough {
+			start = 0
+		}
+		if start == len(r.scanner.estimates) {
+			return r.selector.takeCandidates(r.estimates, count, threshold)
+		}
+		taken, r.completeThrough = r.selector.takeCandidates(r.scanner.estimates[start:], batchSize, threshold)
+		r.completeCount = len(r.scanner.estimates)
+		r.refineCandidates(taken, start/ivf.BlockRowCount)
 	}
-	return r.selector.takeCandidates(r.estimates, count, threshold)
 }
 
-func (r *refiner) refineCandidates(candidates []candidate) {
+func (r *refiner) refineCandidates(candidates []candidate, firstBlock int) {
 	layout := r.scanner.lists.layout
 	r.estimates = r.estimates[:len(r.rows)]
 	for group := range slices.Chunk(candidates, recordGroupSize) {
 		var records [recordGroupSize]rowRecord
 		// The first loop has no dependent branch, so the CPU overlaps its cache misses.
 		for index, row := range group {
-			block := &r.scanner.blocks[row.getIndex()/ivf.BlockRowCount]
+			block := &r.scanner.blocks[firstBlock+row.getIndex()/ivf.BlockRowCount]
 			records[index] = layout.getRecord(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount)
 			r.rows = append(r.rows, refinedRow{*records[index].reference, block.rank})
 		}

@@ -1,6 +1,7 @@
 package postings
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -12,7 +13,7 @@ import (
 
 const (
 	blockMask     = 1<<ivf.BlockRowCount - 1
-	listGroupSize = 16
+	listGroupSize = 32
 	// runGroupSize runs are loaded together, and then scanned from the cache.
 	runGroupSize = 16
 )
@@ -55,9 +56,10 @@ type listScanner struct {
 	// ownRows have the entry of the query itself.
 	ownRows []reference
 
-	loadedLists [listGroupSize]loadedList
-	runs        []blockRun
-	masks       []uint64
+	pendingLists []uint32
+	loadedLists  [listGroupSize]loadedList
+	runs         []blockRun
+	masks        []uint64
 	// touchedSum keeps the compiler from removing the prefetching loads.
 	touchedSum byte
 }
@@ -70,27 +72,53 @@ func (s *listScanner) startQuery(vector []float32, filter *attributeindex.Summar
 
 func (s *listScanner) hasScannedAllLists() bool { return s.probeCount == len(s.lists.lists) }
 
-// scanLists extends the scanned prefix to probeCount lists.
+// scanLists extends the scanned prefix to probeCount lists. If that is half of them, it scans all, which need no order.
 func (s *listScanner) scanLists(probeCount int) {
-	probes := s.query.GetProbes(probeCount)
-	s.runs = s.runs[:0]
-	for group := range slices.Chunk(probes[s.probeCount:], listGroupSize) {
+	s.runs, s.pendingLists = s.runs[:0], s.pendingLists[:0]
+	var probes []ivf.Probe
+	if probeCount > initialProbeCount && 2*probeCount >= len(s.lists.lists) {
+		s.addRemainingLists()
+	} else {
+		probes = s.query.GetProbes(probeCount)[s.probeCount:]
+		for _, probe := range probes {
+			s.pendingLists = append(s.pendingLists, probe.List)
+		}
+	}
+	firstRank := s.probeCount
+	for group := range slices.Chunk(s.pendingLists, listGroupSize) {
 		s.loadLists(group)
 		for index := range group {
 			s.addRuns(&s.loadedLists[index], s.probeCount+index)
 		}
 		s.probeCount += len(group)
 	}
-	s.estimateRuns(probes)
+	s.estimateRuns(func(rank int) ivf.Probe {
+		if probes == nil {
+			return s.query.GetProbe(s.pendingLists[rank-firstRank])
+		}
+		return probes[rank-firstRank]
+	})
+}
+
+// addRemainingLists sets pendingLists to the lists that are not yet scanned.
+func (s *listScanner) addRemainingLists() {
+	const scannedList = math.MaxUint32
+	for list := range uint32(len(s.lists.lists)) {
+		s.pendingLists = append(s.pendingLists, list)
+	}
+	for _, probe := range s.query.GetProbes(s.probeCount) {
+		s.pendingLists[probe.List] = scannedList
+	}
+	s.pendingLists = slices.DeleteFunc(s.pendingLists, func(list uint32) bool { return list == scannedList })
 }
 
 // loadLists sets loadedLists. Each of its short loops lets the CPU overlap the cache misses of all the lists.
-func (s *listScanner) loadLists(probes []ivf.Probe) {
+func (s *listScanner) loadLists(indexes []uint32) {
 	var states [listGroupSize]*listState
-	for index, probe := range probes {
-		states[index] = s.lists.lists[probe.List].state.Load()
+	for index, list := range indexes {
+		states[index] = s.lists.lists[list].state.Load()
 	}
-	lists := s.loadedLists[:len(probes)]
+	lists := s.loadedLists[:len(indexes)]
 	for index := range lists {
 		lists[index].rowCount, lists[index].pages = int(states[index].rowCount.Load()), states[index].pages
 	}
@@ -102,6 +130,11 @@ func (s *listScanner) loadLists(probes []ivf.Probe) {
 	if s.filter == nil {
 		return
 	}
+	for _, state := range states[:len(lists)] {
+		if len(state.summaries) > 0 {
+			s.touchedSum += byte(len(state.summaries[0]))
+		}
+	}
 	for index := range lists {
 		loaded := &lists[index]
 		loaded.columns = loaded.columns[:0]
@@ -110,9 +143,11 @@ func (s *listScanner) loadLists(probes []ivf.Probe) {
 			loaded.columns = append(loaded.columns, column[:min(len(column), loaded.rowCount)])
 		}
 	}
+	var columns [listGroupSize][]byte
 	for index := range lists {
-		s.touchedSum += ivf.TouchLines(cast.Slice[byte](lists[index].columns[0]))
+		columns[index] = cast.Slice[byte](lists[index].columns[0])
 	}
+	s.touchedSum += vector.TouchSlices(columns[:len(lists)])
 }
 
 // computeMasks returns a word for each page, with a bit for each row that may match.
@@ -139,11 +174,7 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int) {
 				runLength = 0
 				continue
 			}
-			scanned := scannedBlock{current, uint32(rank), uint16(pageMask), uint8(block * ivf.BlockRowCount)}
-			if rank == 0 {
-				s.takeOwnRows(&scanned, layout.getBlocks(current, block, 1))
-			}
-			s.blocks = append(s.blocks, scanned)
+			s.blocks = append(s.blocks, scannedBlock{current, uint32(rank), uint16(pageMask), uint8(block * ivf.BlockRowCount)})
 			if runLength++; runLength == 1 {
 				s.runs = append(s.runs, blockRun{rank: rank})
 			}
@@ -152,17 +183,18 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int) {
 	}
 }
 
-func (s *listScanner) takeOwnRows(scanned *scannedBlock, data []byte) {
+func (s *listScanner) takeOwnRows(scanned *scannedBlock) {
+	data := s.lists.layout.getBlocks(scanned.page, int(scanned.firstRow)/ivf.BlockRowCount, 1)
 	own := s.query.MatchOwnEntry(data) & scanned.selectableRows
 	for scanned.selectableRows &^= own; own != 0; own &= own - 1 {
 		s.ownRows = append(s.ownRows, *s.lists.layout.getRecord(scanned.page, int(scanned.firstRow)+bits.TrailingZeros16(own)).reference)
 	}
 }
 
-func (s *listScanner) estimateRuns(probes []ivf.Probe) {
+func (s *listScanner) estimateRuns(getProbe func(rank int) ivf.Probe) {
 	start, blockSize := len(s.estimates), s.lists.codebook.BlockSize()
 	s.estimates = slices.Grow(s.estimates, len(s.blocks)*ivf.BlockRowCount-start)[:len(s.blocks)*ivf.BlockRowCount]
-	output := s.estimates[start:]
+	output, rank, probe := s.estimates[start:], -1, ivf.Probe{}
 	for group := range slices.Chunk(s.runs, runGroupSize) {
 		var groupData [runGroupSize][]byte
 		for index := range group {
@@ -171,11 +203,17 @@ func (s *listScanner) estimateRuns(probes []ivf.Probe) {
 		s.touchedSum += vector.TouchSlices(groupData[:len(group)])
 		for _, run := range group {
 			count := len(run.data) / blockSize * ivf.BlockRowCount
-			s.query.EstimateBlocks(probes[run.rank], run.data, output[:count])
+			if run.rank != rank {
+				rank, probe = run.rank, getProbe(run.rank)
+			}
+			s.query.EstimateBlocks(probe, run.data, output[:count])
 			output = output[count:]
 		}
 	}
 	for index := start / ivf.BlockRowCount; index < len(s.blocks); index++ {
+		if s.blocks[index].rank == 0 {
+			s.takeOwnRows(&s.blocks[index])
+		}
 		for rows := ^s.blocks[index].selectableRows; rows != 0; rows &= rows - 1 {
 			s.estimates[index*ivf.BlockRowCount+bits.TrailingZeros16(rows)] = noEstimate
 		}

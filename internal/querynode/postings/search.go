@@ -21,8 +21,13 @@ const (
 	// maxProbeGrowth bounds a step of the probe count, and is the step while there are too few matches.
 	maxProbeGrowth = 4
 	minProbeGrowth = 1.25
+	// The probe factor applies as it is to samples with a mean rank of referenceSpread. It falls with spreadExponent
+	// for a greater one, but not below minSpreadFactor (journal/index-probing.md).
+	referenceSpread = 16
+	spreadExponent  = 0.2
+	minSpreadFactor = 2.5
 	// maxMisfit bounds the growth of the probe factor for a query that is unlike the codebook's training rows.
-	maxMisfit = 3
+	maxMisfit = 3.5
 	// minRescoringStep is large enough to overlap the cache misses of the vectors.
 	minRescoringStep = 16
 	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.
@@ -35,7 +40,7 @@ type Query struct {
 	TopK   int
 	// MaxDistance, if not nil, is an inclusive bound on the distance of a hit.
 	MaxDistance *float32
-	// ProbeFactor trades time for recall: see Searcher.widenProbes. A Curve maps a target recall to it.
+	// ProbeFactor trades time for recall: see computeNeededProbeCount. A Curve maps a target recall to it.
 	ProbeFactor float64
 	// Accept is nil, or the filter. Summaries is nil, or excludes only rows that Accept rejects.
 	Accept    func(replica.StoredRow) bool
@@ -116,31 +121,15 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 	}
 }
 
-// widenProbes scans lists until they reach ProbeFactor times as far as the lists of the best matches do on average.
-//
-// How many lists hold a query's neighbors varies with the query, top_k, the filter's selectivity and the size of the
-// collection, but their distribution over the probe order keeps its shape. The mean rank measures its scale. Ranks
-// count from the first list with a best match, because a filter may exclude all the nearest lists.
+// widenProbes scans lists until the matches in them ask for no more.
 func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 	finder := &s.finder
 	sampleCount := samplesPerHit * max(hitCount, minSampleHitCount)
-	requiredCount := sampleCount
-	if finder.query.Accept != nil {
-		requiredCount = max(sampleCount, minMatchCount)
-	}
-	for !finder.refiner.scanner.hasScannedAllLists() {
-		matches, err := finder.findMatches(ctx, requiredCount)
-		if err != nil {
+	for scanner := &finder.refiner.scanner; !scanner.hasScannedAllLists(); {
+		neededCount, err := s.estimateProbeCount(ctx, sampleCount)
+		probeCount := float64(scanner.probeCount)
+		if err != nil || neededCount <= probeCount {
 			return err
-		}
-		probeCount := float64(finder.refiner.scanner.probeCount)
-		// The rows so far tell how many lists hold requiredCount matches.
-		neededCount := probeCount * float64(requiredCount+1) / float64(len(matches)+1)
-		if len(matches) == requiredCount {
-			neededCount = computeNeededProbeCount(matches[:sampleCount], s.probeFactor)
-		}
-		if neededCount <= probeCount {
-			return nil
 		}
 		if err := ctx.Err(); err != nil {
 			return err
@@ -150,17 +139,43 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 	return nil
 }
 
+// estimateProbeCount returns how many lists the search needs, judging by those that it has scanned.
+func (s *Searcher) estimateProbeCount(ctx context.Context, sampleCount int) (float64, error) {
+	finder, requiredCount := &s.finder, sampleCount
+	probeCount := float64(finder.refiner.scanner.probeCount)
+	if finder.query.Accept != nil {
+		requiredCount = max(sampleCount, minMatchCount)
+	}
+	samples, err := finder.findMatches(ctx, sampleCount)
+	if err != nil {
+		return 0, err
+	}
+	if len(samples) == sampleCount {
+		if neededCount := computeNeededProbeCount(samples, s.probeFactor); neededCount > probeCount {
+			return neededCount, nil
+		}
+	}
+	matchCount, err := finder.countMatches(ctx, requiredCount)
+	return probeCount * float64(requiredCount+1) / float64(matchCount+1), err
+}
+
+// computeNeededProbeCount reaches probeFactor times as far as the lists of samples do on average.
+//
+// How many lists hold a query's neighbors varies with the query, top_k, the filter's selectivity and the size of the
+// collection. The mean rank measures the scale of their distribution over the probe order, whose tail gets lighter as
+// that scale grows. Ranks count from the first list with a sample, because a filter may exclude all the nearest lists.
 func computeNeededProbeCount(samples []match, probeFactor float64) float64 {
 	firstRank, rankSum := samples[0].rank, 0.0
 	for index := range samples {
 		firstRank, rankSum = min(firstRank, samples[index].rank), rankSum+float64(samples[index].rank)
 	}
-	return float64(firstRank) + probeFactor*(rankSum/float64(len(samples))-float64(firstRank)+1)
+	spread := rankSum/float64(len(samples)) - float64(firstRank) + 1
+	return float64(firstRank) + spread*max(probeFactor*math.Pow(referenceSpread/spread, spreadExponent), min(probeFactor, minSpreadFactor))
 }
 
 // getErrorMargin returns how many standard errors above the last hit an estimate must be for its row to be skipped.
 // It grows with the probe factor, so that one number sets the recall.
-func getErrorMargin(probeFactor float64) float64 { return 1.2 + 0.35*math.Log2(probeFactor) }
+func getErrorMargin(probeFactor float64) float64 { return 0.4 + 0.5*math.Log2(probeFactor) }
 
 // rescoreBestMatches rescores matches in the order of their estimates, until the next one is unlikely to be among the
 // best hitCount. It measures the error of the estimates on the rows that it has rescored.

@@ -76,6 +76,7 @@ func (s *Sweep) RunStep(views Views, entryCount int, workers parallel.Workers) (
 	if s.nextList < len(l.lists) {
 		return false
 	}
+	l.arena.releaseFreePages()
 	l.slotMutex.Lock()
 	defer l.slotMutex.Unlock()
 	l.retiredSlots, l.freeSlots = l.retiredSlots[len(s.retiredSlots):], append(l.freeSlots, s.retiredSlots...)

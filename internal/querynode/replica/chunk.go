@@ -171,6 +171,14 @@ func (c *Chunk) findRow(position uint64) (row int, isStored bool) {
 	return start + index, isStored
 }
 
+// prefetchPosition implements rowFields.
+func (c *Chunk) prefetchPosition(position uint64) byte {
+	if rowCount := c.getRowCount(); rowCount > 0 && c.deleteCount.Load() > 0 {
+		return c.data[min(int(position-c.firstPosition), rowCount-1)*slotSize]
+	}
+	return 0
+}
+
 func (c *Chunk) getFieldOffsets(row int) (keyStart, keyEnd, attributesEnd int) {
 	slot := c.data[row*slotSize:][:slotSize]
 	keyStart = int(binary.LittleEndian.Uint32(slot))

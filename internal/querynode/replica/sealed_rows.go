@@ -52,9 +52,33 @@ func (s *sealedRows) findBatchRow(position uint64) (batchRow int, isStored bool)
 	if s.droppedCount == 0 {
 		return int(min(offset, rowCount)), offset < rowCount
 	}
-	start := min(offset-min(offset, s.droppedCount), rowCount)
-	index, isStored := slices.BinarySearch(s.batch.Positions[start:min(offset+1, rowCount)], position)
-	return int(start) + index, isStored
+	// The range around the guess doubles until it holds position. That reads one or two cache lines of most batches.
+	positions, guess := s.batch.Positions, s.guessBatchRow(position)
+	start, end := guess, guess+1
+	for step := 4; start > 0 && positions[start] > position; step *= 2 {
+		start, end = max(start-step, 0), start
+	}
+	for step := 4; end < len(positions) && positions[end-1] < position; step *= 2 {
+		start, end = end, min(end+step, len(positions))
+	}
+	index, isStored := slices.BinarySearch(positions[start:end], position)
+	return start + index, isStored
+}
+
+// guessBatchRow assumes that compaction has dropped positions evenly.
+func (s *sealedRows) guessBatchRow(position uint64) int {
+	rowCount := float64(s.batch.RowCount())
+	return int(min(float64(position-s.firstPosition)*rowCount/(rowCount+float64(s.droppedCount)), rowCount-1))
+}
+
+func (s *sealedRows) prefetchPosition(position uint64) (sum byte) {
+	if guess := s.guessBatchRow(position); s.droppedCount > 0 {
+		sum = byte(s.batch.Positions[guess])
+	}
+	if len(s.omissions) > 0 {
+		sum += byte(s.omissions[len(s.omissions)/2])
+	}
+	return sum
 }
 
 func (s *sealedRows) GetKey(row int) []byte { return s.batch.GetKey(s.getBatchRow(row)) }

@@ -7,7 +7,6 @@ package ivf
 
 import (
 	"math"
-	"slices"
 	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -62,10 +61,9 @@ type Codebook struct {
 	// offsets holds componentCount values for each node.
 	offsets []int8
 	// children has an element for the root and for each group.
-	children    []childRange
+	children []childRange
+	// childBlocks holds an entry for each node but the root, with getRankTerm in place of the norm of a tail.
 	childBlocks [objectiveCount][]byte
-	// rankTerms holds getRankTerm for each row of childBlocks, and NaN for padding.
-	rankTerms []float32
 }
 
 // ListCount returns the number of lists, which is at least 1.
@@ -74,7 +72,7 @@ func (c *Codebook) ListCount() int { return len(c.nodes) - len(c.children) }
 // GetByteCount returns the memory that the codebook occupies.
 func (c *Codebook) GetByteCount() int64 {
 	return int64(len(c.basis) + len(c.offsets) + len(c.nodes)*int(unsafe.Sizeof(node{})) + len(c.children)*int(unsafe.Sizeof(childRange{})) +
-		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.axis.direction)+len(c.rankTerms)+len(c.rotation.signs)))
+		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.axis.direction)+len(c.rotation.signs)))
 }
 
 func (c *Codebook) getListNode(list uint32) uint32 { return list + uint32(len(c.children)) }
@@ -125,7 +123,6 @@ func newCodebook(quantizer quantizer, nodes []node, offsets []int8, childCounts 
 	for objective := range c.getQueryObjective() + 1 {
 		c.childBlocks[objective] = make([]byte, blockCount*c.BlockSize())
 	}
-	c.rankTerms = slices.Repeat([]float32{float32(math.NaN())}, blockCount*BlockRowCount)
 	for parent := range c.children {
 		c.deriveChildren(uint32(parent))
 	}
@@ -145,9 +142,9 @@ func (c *Codebook) deriveChildren(parent uint32) {
 		node.biases[distanceObjective] = c.kernel.computeDistanceBias(coder.residual, coder.centroid)
 		node.biases[dotObjective] = -c.headAxis.computeCenterDot(coder.residual)
 		node.isLocal = parentSquaredNorm+node.biases[distanceObjective] > c.getMaxSharedRatio()*float64(node.radius)*float64(node.radius)
-		c.rankTerms[children.firstBlock*BlockRowCount+child] = c.getRankTerm(index)
 		for objective := range c.getQueryObjective() + 1 {
 			coder.encodeEntry(entry, objective, c.nodes[parent].isLocal, 0)
+			putTailNorm(entry, float64(c.getRankTerm(index)))
 			c.PutEntry(c.childBlocks[objective][(children.firstBlock+child/BlockRowCount)*c.BlockSize():], child%BlockRowCount, entry)
 		}
 	}

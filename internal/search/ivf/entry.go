@@ -42,9 +42,14 @@ func (r *residualCoder) encodeEntry(entry []byte, objective objective, isLocal b
 	if !isLocal {
 		bias -= float64(scale * book.computeDot(r.levels, centroid))
 	}
-	binary.LittleEndian.PutUint16(entry, roundToBfloat16(math.Sqrt(tailSquaredNorm)))
+	putTailNorm(entry, math.Sqrt(tailSquaredNorm))
 	binary.LittleEndian.PutUint16(entry[2:], roundToBfloat16(scale))
 	binary.LittleEndian.PutUint32(entry[factorSize:], math.Float32bits(float32(bias)))
+}
+
+// putTailNorm writes the first field of an entry or a sketch.
+func putTailNorm(data []byte, norm float64) {
+	binary.LittleEndian.PutUint16(data, roundToBfloat16(norm))
 }
 
 // getDeviation returns the root mean square of the components of a vector. It is positive.

@@ -229,7 +229,6 @@ func TestScanBesideWritesToOtherRows(t *testing.T) {
 			}
 		})
 		for range 1000 {
-			TouchLines(block[factorSize:])
 			vector.TouchSlices([][]byte{block[factorSize:]})
 			query.EstimateBlocks(query.GetProbe(0), block, actual)
 			require.Equal(t, expected[0], actual[0])

@@ -107,22 +107,3 @@ func (l layout) matchEntry(block, entry []byte) (rows uint16) {
 	}
 	return rows
 }
-
-// TouchLines loads a byte of each cache line of data, in place of the prefetch instruction that Go lacks: its loop
-// is short enough for the CPU to overlap many cache misses. The result only keeps the loads from being removed.
-//
-//go:norace
-//go:noinline
-func TouchLines(data []byte) byte {
-	if len(data) == 0 {
-		return 0
-	}
-	sum := data[len(data)-1]
-	for ; len(data) > 4*lineSize; data = data[4*lineSize:] {
-		sum += data[0] + data[lineSize] + data[2*lineSize] + data[3*lineSize]
-	}
-	for index := 0; index < len(data); index += lineSize {
-		sum += data[index]
-	}
-	return sum
-}

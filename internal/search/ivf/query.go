@@ -41,7 +41,6 @@ func (q *Query) Prepare(v []float32) {
 	}
 	if q.book.sketchSize > 0 {
 		q.tail.setQuery(q.book, q.router.splitVector)
-		q.router.tailWeight = float32(q.tail.weight * q.tail.maxCosine)
 	}
 	q.router.reset()
 	q.encoder.router.reset()
@@ -83,7 +82,7 @@ func (q *Query) GetProbe(list uint32) Probe {
 // too low until RefineEstimate has corrected them. The estimate of an entry is finite. That of an unused row is arbitrary, and PutEntry may write such a row meanwhile.
 // Consecutive calls for one list can be cheaper than calls that alternate between lists.
 func (q *Query) EstimateBlocks(probe Probe, blocks []byte, estimates []float32) {
-	q.router.estimateBlocks(q.book.getListNode(probe.List), probe.Distance, q.router.distanceUnit, blocks, estimates)
+	q.router.estimateBlocks(q.book.getListNode(probe.List), probe.Distance, q.router.distanceUnit, float32(q.tail.weight*q.tail.maxCosine), blocks, estimates)
 }
 
 // RefineEstimate takes an output of EstimateBlocks with the sketch of its entry. The result is finite, and no lower.

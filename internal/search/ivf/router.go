@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 // round is the extent of a search of the tree. Every count includes the earlier rounds.
@@ -15,7 +16,7 @@ var assignmentRound = round{12, 8, 6, 1}
 
 // getNextRound grows geometrically, so that the cost is proportional to the number of lists that a caller asks for.
 func getNextRound(previous round) round {
-	listCount := previous.listCount + max(16, previous.listCount/3)
+	listCount := previous.listCount + max(16, previous.listCount/2)
 	groupCount := 16 + listCount/3
 	return round{groupCount + groupCount/6 + 4, groupCount, listCount + listCount/6 + 4, listCount}
 }
@@ -28,6 +29,7 @@ type router struct {
 	groups, lists frontier
 	round         round
 	indexes       []uint32
+	touched       [][]byte
 }
 
 // scoredNode is a node with its score.
@@ -80,9 +82,11 @@ func (r *router) runRound() {
 	r.scoreBestNodes(&r.groups, r.round.scoredGroupCount)
 	r.scoreUncertainGroups()
 	groups := r.groups.acceptNodes(r.round.groupCount)
+	r.touched = r.touched[:0]
 	for _, group := range groups {
-		TouchLines(r.getChildBlocks(group.index))
+		r.touched = append(r.touched, r.getChildBlocks(group.index))
 	}
+	vector.TouchSlices(r.touched)
 	for _, group := range groups {
 		r.expandNode(&r.lists, group)
 	}
@@ -104,8 +108,10 @@ func (r *router) expandNode(f *frontier, parent scoredNode) {
 	end := len(f.blocks) * BlockRowCount
 	f.estimates = slices.Grow(f.estimates, end-start)[:end]
 	estimates := f.estimates[start:]
-	r.estimateBlocks(parent.index, float32(parent.score), 1, r.getChildBlocks(parent.index), estimates)
-	r.book.kernel.combine(estimates, estimates, r.book.rankTerms[children.firstBlock*BlockRowCount:], 1, r.getRankWeight())
+	r.estimateBlocks(parent.index, float32(parent.score), 1, -r.getRankWeight(), r.getChildBlocks(parent.index), estimates)
+	for row := children.nodeCount; row < len(estimates); row++ {
+		estimates[row] = float32(math.NaN())
+	}
 }
 
 func (r *router) getRankWeight() float32 {
@@ -149,11 +155,12 @@ func (r *router) scoreNodes(f *frontier) {
 	if len(r.indexes) == 0 {
 		return
 	}
+	r.touched = r.touched[:0]
 	for _, row := range r.indexes {
 		index := f.blocks[row/BlockRowCount].index + row%BlockRowCount
-		TouchLines(cast.Slice[byte](r.book.nodes[index : index+1]))
-		TouchLines(cast.Slice[byte](r.book.getOffset(index)))
+		r.touched = append(r.touched, cast.Slice[byte](r.book.nodes[index:index+1]), cast.Slice[byte](r.book.getOffset(index)))
 	}
+	vector.TouchSlices(r.touched)
 	for _, row := range r.indexes {
 		block := f.blocks[row/BlockRowCount]
 		index := block.index + row%BlockRowCount

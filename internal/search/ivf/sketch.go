@@ -22,7 +22,7 @@ const (
 func (c *Codebook) encodeSketch(sketch []byte, v *splitVector) {
 	count := 8 * len(sketch)
 	c.kernel.encodeLevels(sketch, v.scratch[:count], v.working[:count], float32(1/getDeviation(v.tailSquaredNorm, len(v.working))))
-	binary.LittleEndian.PutUint16(sketch, roundToBfloat16(math.Sqrt(v.tailSquaredNorm)))
+	putTailNorm(sketch, math.Sqrt(v.tailSquaredNorm))
 }
 
 // tailEstimator accounts for the dot product of a query's tail with that of a row. A scan knows only the norms of the
