@@ -119,7 +119,7 @@ func TestIndexedSearchOptionsKeepTheRecall(t *testing.T) {
 		{TopK: 10}, {TopK: 1000}, {TopK: 1000, MaxDistance: &sample[99].Distance},
 		{TopK: 10, Filter: "attributes.group < 100"}, {TopK: 10, Filter: `key.endsWith("7")`},
 	} {
-		require.Greater(t, c.compareWithExact(query, uint64(10+1000/query.TopK), c.generator.FillQuery), minRecall, "%+v", query)
+		require.Greater(t, c.compareWithExact(query, uint64(10+6000/query.TopK), c.generator.FillQuery), minRecall, "%+v", query)
 	}
 	for _, query := range []client.Query{
 		{TopK: rowCount}, {TopK: 10, TargetRecall: 1}, {TopK: 50, Filter: "attributes.group == 7"}, {TopK: 10, Filter: `key == "77"`},

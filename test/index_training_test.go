@@ -30,12 +30,12 @@ func TestIndexTrainsAndRetrainsOnGrowthAndDrift(t *testing.T) {
 	c.writeRows(trainingRowCount, 2*trainingRowCount, c.generator.FillRow)
 	grown := c.waitForNewCodebook(first)
 	require.Greater(t, grown.ListCount, first.ListCount)
-	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, c.generator.FillQuery), minRecall)
+	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 600, c.generator.FillQuery), minRecall)
 
 	topic := c.generator.SelectTopic(synthetic.UnseenTopic)
 	c.writeRows(0, 3*trainingRowCount/2, topic.FillRow)
 	c.waitForNewCodebook(grown)
-	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, topic.FillQuery), minRecall)
+	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 600, topic.FillQuery), minRecall)
 }
 
 func TestOverwritesOfOneRowAreNoDrift(t *testing.T) {
@@ -68,7 +68,7 @@ func TestCalibrationOfAnEmptiedCollectionKeepsTheRecall(t *testing.T) {
 		c.WaitUntilIndexReady()
 	}
 	c.writeRows(0, rowCount, c.generator.FillRow)
-	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 100, c.generator.FillQuery), minRecall)
+	require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 600, c.generator.FillQuery), minRecall)
 }
 
 func TestIndexIsAddedToAndDroppedFromABusyCollection(t *testing.T) {

@@ -382,7 +382,7 @@ func TestRecallHoldsForFiltersAndLargeTopK(t *testing.T) {
 }
 
 func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
-	c := newDriftedCorpus(t, 384, 30_000, 3000)
+	c := newDriftedCorpus(t, 768, 30_000, 3000)
 	require.Positive(t, c.codebook.SketchSize())
 	var totals searchTotals
 	for w := c.newWorkload(t, 100, 10, ""); totals.searchCount < len(w.queries); {
