@@ -30,12 +30,12 @@ type ShardPlan struct {
 
 func (p *Plan) updateShards(checkpoints []uint64) {
 	for index, checkpoint := range checkpoints {
-		p.updateShard(uint32(index), checkpoint)
+		p.UpdateShard(uint32(index), checkpoint)
 	}
 }
 
-// updateShard plans one shard for its current checkpoint. Calls for different shards may be concurrent.
-func (p *Plan) updateShard(index uint32, checkpoint uint64) ShardPlan {
+// UpdateShard plans one shard for its current checkpoint. Calls for different shards may be concurrent.
+func (p *Plan) UpdateShard(index uint32, checkpoint uint64) ShardPlan {
 	group, slot := shard.GetLogGroup(index, p.Collection.LogGroupCount), int(index/p.Collection.LogGroupCount)
 	plan := planShard(p.survivors[group], slot, checkpoint)
 	if !plan.HasQuorum {

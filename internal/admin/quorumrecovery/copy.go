@@ -20,8 +20,8 @@ import (
 
 const concurrentShardCount = 16
 
-// copyShards writes the data that plan keeps under the collection ID targetID, and returns its manifests.
-func (c Cluster) copyShards(ctx context.Context, plan *Plan, targetID uint64) (map[uint32]manifest.Manifest, error) {
+// CopyShards implements Operations.
+func (c Cluster) CopyShards(ctx context.Context, plan *Plan, targetID uint64) (map[uint32]manifest.Manifest, error) {
 	manifests := map[uint32]manifest.Manifest{}
 	var mutex sync.Mutex
 	copies, ctx := errgroup.WithContext(ctx)
@@ -51,7 +51,7 @@ func (c Cluster) copyShard(ctx context.Context, plan *Plan, index uint32, target
 	if err != nil {
 		return manifest.Manifest{}, err
 	}
-	shardPlan := plan.updateShard(index, current.Checkpoint)
+	shardPlan := plan.UpdateShard(index, current.Checkpoint)
 	copied := manifest.Manifest{Checkpoint: current.Checkpoint, Statistics: current.Statistics}
 	for _, entry := range current.Segments {
 		if entry, err = target.CopySegment(ctx, source, entry); err != nil {
@@ -126,8 +126,8 @@ func (c Cluster) describeInBucket(ctx context.Context, replacement *metapb.Colle
 	return bucket.WriteSchema(ctx, c.Objects, replacement, c.Catalog.Snapshot().Revision+1)
 }
 
-// deleteCopy runs even if ctx has ended.
-func (c Cluster) deleteCopy(ctx context.Context, collectionID uint64) error {
+// DeleteCopy implements Operations.
+func (c Cluster) DeleteCopy(ctx context.Context, collectionID uint64) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	return bucket.DeleteCollection(ctx, c.Objects, collectionID)

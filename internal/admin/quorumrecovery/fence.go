@@ -10,9 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// fenceWrites returns once no live gateway can acknowledge a write to the collection. Absent log nodes that
-// return later may form a quorum, and the replacement would lack what they commit.
-func (c Cluster) fenceWrites(ctx context.Context, collectionID, replacementID uint64) error {
+// FenceWrites implements Operations.
+func (c Cluster) FenceWrites(ctx context.Context, collectionID, replacementID uint64) error {
 	if err := c.Meta.FreezeCollection(ctx, collectionID, replacementID); err != nil {
 		return err
 	}
@@ -40,19 +39,4 @@ func (c Cluster) syncGateway(ctx context.Context, name string) error {
 		return fmt.Errorf("gateway %s did not confirm the freeze: %w", name, err)
 	}
 	return nil
-}
-
-// checkStillAbsent fails if an absent node has returned with replicas. They may hold
-// acknowledged writes that the copy lacks.
-func (c Cluster) checkStillAbsent(ctx context.Context, plan *Plan) error {
-	var calls errgroup.Group
-	for _, node := range plan.AbsentNodes {
-		calls.Go(func() error {
-			if replicas, err := c.describeReplicas(ctx, node.Name, plan.Collection.Id, false); err != nil || len(replicas) == 0 {
-				return ctx.Err()
-			}
-			return fmt.Errorf("log node %s has returned with replicas of the collection; run the recovery again to include them", node.Name)
-		})
-	}
-	return calls.Wait()
 }

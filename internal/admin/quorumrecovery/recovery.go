@@ -8,31 +8,36 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
-	"google.golang.org/grpc"
-
-	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
-	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
-	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 )
 
-const (
-	// nodeTimeout is the time after which a log node counts as absent.
-	nodeTimeout    = 15 * time.Second
-	cleanupTimeout = time.Minute
-)
+// Operations is the I/O of a recovery. Cluster implements it.
+type Operations interface {
+	// DescribeNodes asks the log nodes for their replicas of a collection, after freezing those if freeze is set.
+	// The result is parallel to nodes.
+	DescribeNodes(ctx context.Context, nodes []string, collectionID uint64, freeze bool) []NodeReport
+	// DescribeQuarantines sets no timeout, because the node reads its quarantined WALs completely.
+	DescribeQuarantines(ctx context.Context, node string, request *peerpb.DescribeQuarantinesRequest) (*peerpb.DescribeReplicasResponse, error)
+	// ListManifests returns the committed manifests by shard.
+	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
+	// FenceWrites returns once no live gateway can acknowledge a write to the collection. Absent log nodes that
+	// return later may form a quorum, and the replacement would lack what they commit.
+	FenceWrites(ctx context.Context, collectionID, replacementID uint64) error
+	// CopyShards writes the data that plan keeps under the collection ID targetID, and returns its manifests.
+	CopyShards(ctx context.Context, plan *Plan, targetID uint64) (map[uint32]manifest.Manifest, error)
+	// PublishCopy gives the name of source to replacement. If that has definitely failed, it deletes the copy.
+	PublishCopy(ctx context.Context, source, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error
+	// DeleteCopy runs even if ctx has ended.
+	DeleteCopy(ctx context.Context, collectionID uint64) error
+}
 
-// Cluster holds the clients of one cluster.
-type Cluster struct {
-	Meta        *metastore.Store
-	Catalog     *metastore.Catalog
-	Objects     objectstore.Store
-	Connections *rpc.Pool
+// NodeReport is a log node's answer, or the reason why it gave none.
+type NodeReport struct {
+	Replicas []*peerpb.ReplicaDescription
+	Err      error
 }
 
 // Plan is the state of a collection's logs, and what a recovery would keep.
@@ -62,63 +67,28 @@ func (p *Plan) lacksQuorum() bool {
 	return slices.ContainsFunc(p.Shards, func(s ShardPlan) bool { return !s.HasQuorum })
 }
 
-// PlanRecovery inspects the named collection and changes nothing.
-func (c Cluster) PlanRecovery(ctx context.Context, name string) (*Plan, error) {
-	snapshot, err := c.Catalog.Sync(ctx)
-	if err != nil {
-		return nil, err
-	}
-	collection := snapshot.CollectionsByName[name]
-	if collection == nil {
-		return nil, fmt.Errorf("collection %q: %w", name, metastore.ErrNotFound)
-	}
-	if err := c.checkBucket(ctx); err != nil {
-		return nil, err
-	}
-	var nodes []string
-	for name, registration := range snapshot.Nodes {
-		if registration.Role == metapb.RoleLog {
-			nodes = append(nodes, name)
-		}
-	}
-	slices.Sort(nodes)
-	return c.buildPlan(ctx, collection, nodes, false)
+// BuildPlan inspects the collection's replicas on nodes and changes nothing. It does not set Interrupted.
+func BuildPlan(ctx context.Context, operations Operations, collection *metapb.Collection, nodes []string) (*Plan, error) {
+	return buildPlan(ctx, operations, collection, nodes, false)
 }
 
-func (c Cluster) checkBucket(ctx context.Context) error {
-	identity, err := bucket.ReadIdentity(ctx, c.Objects)
-	if err != nil {
-		return fmt.Errorf("read the object store's identity: %w", err)
-	}
-	expected, err := c.Meta.GetBucketID(ctx)
-	if err == nil && identity.BucketID != expected {
-		return fmt.Errorf("the object store has ID %q, but the cluster uses %q", identity.BucketID, expected)
-	}
-	return err
-}
-
-func (c Cluster) buildPlan(ctx context.Context, collection *metapb.Collection, nodes []string, freeze bool) (*Plan, error) {
-	descriptions, failures := make([][]*peerpb.ReplicaDescription, len(nodes)), make([]error, len(nodes))
-	var calls sync.WaitGroup
-	for index, node := range nodes {
-		calls.Go(func() { descriptions[index], failures[index] = c.describeReplicas(ctx, node, collection.Id, freeze) })
-	}
-	calls.Wait()
+func buildPlan(ctx context.Context, operations Operations, collection *metapb.Collection, nodes []string, freeze bool) (*Plan, error) {
 	plan := &Plan{
-		Collection: collection, Shards: make([]ShardPlan, collection.ShardCount), Interrupted: c.Catalog.Snapshot().Frozen[collection.Id],
+		Collection: collection, Shards: make([]ShardPlan, collection.ShardCount),
 		survivors: map[uint32][]replica{}, quarantined: map[uint32][]replica{},
 	}
-	for index, node := range nodes {
-		if failures[index] != nil {
-			plan.AbsentNodes = append(plan.AbsentNodes, AbsentNode{Name: node, Err: failures[index]})
+	for index, report := range operations.DescribeNodes(ctx, nodes, collection.Id, freeze) {
+		node := nodes[index]
+		if report.Err != nil {
+			plan.AbsentNodes = append(plan.AbsentNodes, AbsentNode{Name: node, Err: report.Err})
 			continue
 		}
 		plan.PresentNodes = append(plan.PresentNodes, node)
-		for _, description := range descriptions[index] {
+		for _, description := range report.Replicas {
 			plan.survivors[description.Group] = append(plan.survivors[description.Group], replica{description, node})
 		}
 	}
-	manifests, err := c.Meta.ListManifests(ctx, collection.Id)
+	manifests, err := operations.ListManifests(ctx, collection.Id)
 	if err != nil {
 		return nil, err
 	}
@@ -127,21 +97,16 @@ func (c Cluster) buildPlan(ctx context.Context, collection *metapb.Collection, n
 		checkpoints[index] = manifests[index].Checkpoint
 	}
 	if plan.updateShards(checkpoints); plan.lacksQuorum() {
-		err = c.addQuarantines(ctx, plan, checkpoints)
+		err = addQuarantines(ctx, operations, plan, checkpoints)
 	}
 	return plan, err
 }
 
-// addQuarantines extends plan with the quarantined WALs of its present nodes. It sets no timeout, because a node
-// reads them completely.
-func (c Cluster) addQuarantines(ctx context.Context, plan *Plan, checkpoints []uint64) error {
+// addQuarantines extends plan with the quarantined WALs of its present nodes.
+func addQuarantines(ctx context.Context, operations Operations, plan *Plan, checkpoints []uint64) error {
 	request := &peerpb.DescribeQuarantinesRequest{CollectionId: plan.Collection.Id, LogGroupCount: plan.Collection.LogGroupCount, Checkpoints: checkpoints}
 	for _, node := range plan.PresentNodes {
-		client, err := c.connectLogNode(node)
-		if err != nil {
-			return err
-		}
-		response, err := client.DescribeQuarantines(ctx, request)
+		response, err := operations.DescribeQuarantines(ctx, node, request)
 		if err != nil {
 			return fmt.Errorf("read the quarantined WALs of node %s: %w", node, err)
 		}
@@ -153,62 +118,48 @@ func (c Cluster) addQuarantines(ctx context.Context, plan *Plan, checkpoints []u
 	return nil
 }
 
-func (c Cluster) connectNode(name string) (grpc.ClientConnInterface, error) {
-	snapshot := c.Catalog.Snapshot()
-	return c.Connections.Get(rpc.Identity{ClusterID: snapshot.ClusterID, NodeName: name}, snapshot.Nodes[name].GetAddress())
-}
-
-func (c Cluster) connectLogNode(name string) (peerpb.PeerClient, error) {
-	connection, err := c.connectNode(name)
-	return peerpb.NewPeerClient(connection), err
-}
-
-func (c Cluster) describeReplicas(ctx context.Context, node string, collectionID uint64, freeze bool) ([]*peerpb.ReplicaDescription, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	client, err := c.connectLogNode(node)
-	if err == nil && freeze {
-		_, err = client.FreezeCollection(ctx, &peerpb.FreezeCollectionRequest{CollectionId: collectionID})
-	}
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.DescribeReplicas(ctx, &peerpb.DescribeReplicasRequest{CollectionId: collectionID})
-	return response.GetReplicas(), err
-}
-
-// Recover freezes the logs of an accepted plan, copies the data under a new collection ID, and replaces the
+// Execute freezes the logs of an accepted plan, copies the data under replacementID, and replaces the
 // collection. It returns the final plan, whose Collection is the replacement. After an error the collection
 // may stay frozen, and a new recovery can complete it.
-func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
-	damaged := accepted.Collection
-	replacement := damaged.CloneVT()
-	replacement.Id = metastore.NewCollectionID()
-	if err := c.fenceWrites(ctx, damaged.Id, replacement.Id); err != nil {
+func Execute(ctx context.Context, operations Operations, accepted *Plan, replacementID uint64) (*Plan, error) {
+	source := accepted.Collection
+	replacement := source.CloneVT()
+	replacement.Id = replacementID
+	if err := operations.FenceWrites(ctx, source.Id, replacement.Id); err != nil {
 		return nil, err
 	}
-	plan, err := c.buildPlan(ctx, damaged, accepted.PresentNodes, true)
+	plan, err := buildPlan(ctx, operations, source, accepted.PresentNodes, true)
 	if err != nil {
 		return nil, err
 	}
 	if len(plan.AbsentNodes) > 0 {
 		return nil, fmt.Errorf("freeze the logs of node %s: %w", plan.AbsentNodes[0].Name, plan.AbsentNodes[0].Err)
 	}
-	manifests, err := c.copyShards(ctx, plan, replacement.Id)
+	manifests, err := operations.CopyShards(ctx, plan, replacement.Id)
 	if err == nil {
-		err = c.checkStillAbsent(ctx, accepted)
-	}
-	if err == nil {
-		err = c.describeInBucket(ctx, replacement, manifests)
+		err = checkStillAbsent(ctx, operations, accepted)
 	}
 	if err != nil {
-		return nil, errors.Join(err, c.deleteCopy(ctx, replacement.Id))
+		return nil, errors.Join(err, operations.DeleteCopy(ctx, replacement.Id))
 	}
-	if err := c.Meta.ReplaceCollection(ctx, damaged, replacement, manifests); errors.Is(err, metastore.ErrConflict) {
-		return nil, errors.Join(err, c.deleteCopy(ctx, replacement.Id))
-	} else if err != nil {
+	if err := operations.PublishCopy(ctx, source, replacement, manifests); err != nil {
 		return nil, err
 	}
-	plan.Collection, plan.AbsentNodes, plan.Interrupted = replacement, accepted.AbsentNodes, false
+	plan.Collection, plan.AbsentNodes = replacement, accepted.AbsentNodes
 	return plan, nil
+}
+
+// checkStillAbsent fails if an absent node has returned with replicas. They may hold
+// acknowledged writes that the copy lacks.
+func checkStillAbsent(ctx context.Context, operations Operations, plan *Plan) error {
+	var nodes []string
+	for _, node := range plan.AbsentNodes {
+		nodes = append(nodes, node.Name)
+	}
+	for index, report := range operations.DescribeNodes(ctx, nodes, plan.Collection.Id, false) {
+		if len(report.Replicas) > 0 {
+			return fmt.Errorf("log node %s has returned with replicas of the collection; run the recovery again to include them", nodes[index])
+		}
+	}
+	return ctx.Err()
 }

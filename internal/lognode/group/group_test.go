@@ -53,3 +53,24 @@ func TestShutdownDoesNotWaitForAFrozenGroup(t *testing.T) {
 	g.collection.frozen.Store(true)
 	require.False(t, g.ContinueShutdown())
 }
+
+func TestRestartedLeaderHelpsOnlyTheLongestLogToWin(t *testing.T) {
+	g := newIdleGroup(t)
+	g.state.membership = &peerpb.Membership{Members: []*peerpb.Member{{ReplicaId: 1}, {ReplicaId: 2}, {ReplicaId: 3}, {ReplicaId: 4, Learner: true}}}
+	restart := func() { g.election = election{group: g, lastEntry: entryID{1, 5}, voterLogs: map[uint64]entryID{}} }
+	admit := func(messageType raftpb.MessageType, from, lastIndex uint64) bool {
+		return g.election.admitAfterLeadership(&raftpb.Message{Type: &messageType, From: &from, LogTerm: new(uint64(1)), Index: &lastIndex})
+	}
+	restart()
+	require.False(t, admit(raftpb.MsgPreVoteResp, 2, 0), "replica 3 may hold an acknowledged entry")
+	require.True(t, admit(raftpb.MsgPreVoteResp, 3, 0))
+
+	restart()
+	require.False(t, admit(raftpb.MsgPreVote, 2, 5))
+	require.True(t, admit(raftpb.MsgPreVote, 3, 6))
+	require.False(t, admit(raftpb.MsgVote, 2, 5))
+	require.False(t, admit(raftpb.MsgPreVoteResp, 2, 0))
+	require.True(t, admit(raftpb.MsgVote, 3, 6))
+	g.election.leaderlessTicks = fastElectionTicks + 1
+	require.True(t, admit(raftpb.MsgVote, 2, 5), "replica 3 is absent")
+}

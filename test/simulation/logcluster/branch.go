@@ -15,7 +15,6 @@ var (
 	branchOldByMetadata        = harness.RegisterBranch("disk: meta nodes show that it is old")
 	branchOldByWitness         = harness.RegisterBranch("disk: only a peer shows that it is old")
 	branchUnannouncedLoss      = harness.RegisterBranch("disk: of a leader loses a sync that no peer knows of")
-	branchUndetectable         = harness.RegisterBranch("disk: is undetectably old, which ends the run")
 	branchReinstatedDisk       = harness.RegisterBranch("disk: is reinstated")
 	branchRefusedReinstatement = harness.RegisterBranch("disk: is not reinstated, because its successor holds replicas")
 	branchSecondDiskLoss       = harness.RegisterBranch("disk: is lost after the repair of another")
@@ -25,6 +24,14 @@ var (
 	branchOverloaded     = harness.RegisterBranch("append: admission control refuses a write")
 	branchRefusedWrite   = harness.RegisterBranch("append: client is told that nothing was written")
 	branchExpiredAttempt = harness.RegisterBranch("append: late attempt is below the lowest pending sequence")
+
+	branchConflict          = harness.RegisterBranch("condition: a key was written after the read")
+	branchReadBeforeTracker = harness.RegisterBranch("condition: the read precedes what the leader has tracked")
+	branchReservedKey       = harness.RegisterBranch("condition: a key is reserved")
+
+	branchRecovery         = harness.RegisterBranch("recovery: replaces the collection")
+	branchRepeatedRecovery = harness.RegisterBranch("recovery: fails and is run again")
+	branchAcceptedLoss     = harness.RegisterBranch("recovery: copy lacks writes that only absent nodes hold")
 
 	branchReplay           = harness.RegisterBranch("read: subscription replays a backlog")
 	branchTruncatedReader  = harness.RegisterBranch("read: log is truncated past a reader")

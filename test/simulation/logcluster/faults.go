@@ -13,6 +13,7 @@ var faultKinds = []func(*cluster){
 	(*cluster).crashNode, (*cluster).crashAllNodes, (*cluster).stopNode, (*cluster).pauseNode,
 	(*cluster).cutLink, (*cluster).splitNetwork, (*cluster).moveGroup, (*cluster).restartConsumer,
 	(*cluster).eraseDisk, (*cluster).loseSyncs, (*cluster).detachDisk, (*cluster).detachAllDisks,
+	(*cluster).loseQuorum,
 }
 
 // drawFaultKinds returns a multiset, so that a run has few kinds and repeats them.
@@ -23,7 +24,11 @@ func (c *cluster) drawFaultKinds() (kinds []func(*cluster)) {
 	return kinds
 }
 
+// injectFault does nothing during a recovery, whose check relies on nodes that have returned to stay.
 func (c *cluster) injectFault() {
+	if c.operator.isRunning || c.operator.hasReplaced {
+		return
+	}
 	c.result.FaultCount++
 	harness.DrawChoice(c.Random, c.parameters.faults...)(c)
 }
@@ -63,7 +68,7 @@ func (c *cluster) stopNode() {
 
 func (c *cluster) pauseNode() {
 	if m := c.drawMachine(); m.node != nil {
-		m.node.resumeTime = max(m.node.resumeTime, c.Now+c.drawFaultDuration())
+		m.node.pause(c.drawFaultDuration())
 		c.TraceEvent("%s: pause until %s", m.name, m.node.resumeTime)
 	}
 }

@@ -40,7 +40,7 @@ func (c *cluster) startGateway(index byte) *gateway {
 
 func (g *gateway) startWrite(shardIndex uint32) {
 	s := g.shards[shardIndex]
-	w := &write{id: len(s.writes), shard: s, earlierHead: s.committedHead}
+	w := &write{id: len(s.writes), shard: s, startTime: g.Now, earlierHead: s.committedHead}
 	if w.PayloadHash = uint64(w.id); g.Random.IntN(2) == 0 {
 		g.lastSequence++
 		w.Producer, w.Sequence = g.producer, g.lastSequence
@@ -48,14 +48,19 @@ func (g *gateway) startWrite(shardIndex uint32) {
 		binary.LittleEndian.PutUint64(w.Producer[:], g.Random.Uint64())
 	}
 	for index := range 1 + g.Random.IntN(2) {
-		row := record.Row{Key: []byte{byte('a' + g.Random.IntN(keyCount))}, Deleted: g.Random.IntN(5) == 0}
+		row := record.Row{Key: g.drawKey(), Deleted: g.Random.IntN(5) == 0}
 		if !row.Deleted {
 			row.Vector = vector.AsBytes([]float32{float32(w.id), float32(index)})
 		}
 		w.Rows = append(w.Rows, row)
 	}
+	if g.Random.Float64() < g.parameters.conditionRate {
+		w.skippedKey = g.drawKey()
+	}
 	s.writes, g.pending = append(s.writes, w), append(g.pending, w)
 }
+
+func (g *gateway) drawKey() []byte { return []byte{byte('a' + g.Random.IntN(keyCount))} }
 
 func (g *gateway) getLowestPendingSequence() uint64 {
 	return g.pending[slices.IndexFunc(g.pending, func(w *write) bool { return w.Sequence != 0 })].Sequence
@@ -85,6 +90,10 @@ func (g *gateway) sendWrites(leader *machine, s *shardModel, writes []*write) {
 		if encoded[index] = w.Write; w.Sequence != 0 {
 			encoded[index].LowestPendingSequence = g.getLowestPendingSequence()
 		}
+		if w.skippedKey != nil {
+			encoded[index].Condition = g.drawCondition(w)
+		}
+		encoded[index].RetryAgeMillis = uint32((g.Now - w.startTime).Milliseconds())
 		w.unresolvedCount++
 		w.nextAttemptTime = g.Now + g.DrawDuration(maxAttemptTimeout)
 		g.TraceEvent("gateway: send write %d of shard %d to %s", w.id, s.index, leader.name)
@@ -114,11 +123,11 @@ func (g *gateway) sendWrites(leader *machine, s *shardModel, writes []*write) {
 func (g *gateway) handleResponse(writes []*write, response *logpb.AppendResponse) (answeredCount int) {
 	for index, writeID := range response.WriteIds {
 		w := writes[writeID]
-		g.TraceEvent("gateway: write %d of shard %d has position %d", w.id, w.shard.index, response.Positions[index])
-		g.RecordBranchIf(w.isFinished, branchDuplicateWrite)
-		w.observePosition(response.Positions[index])
-		g.result.AcknowledgedCount++
-		g.finishWrite(w)
+		harness.CheckCondition(w.skippedKey == nil, "the answer to write %d to shard %d omits its skipped row", w.id, w.shard.index)
+		g.handleAcknowledgement(w, response.Positions[index])
+	}
+	for _, result := range response.ConditionResults {
+		g.handleConditionResult(writes[result.WriteId], result)
 	}
 	for _, failure := range response.Failures {
 		for _, writeID := range failure.WriteIds {
@@ -126,7 +135,16 @@ func (g *gateway) handleResponse(writes []*write, response *logpb.AppendResponse
 		}
 		answeredCount += len(failure.WriteIds)
 	}
-	return answeredCount + len(response.WriteIds)
+	return answeredCount + len(response.WriteIds) + len(response.ConditionResults)
+}
+
+func (g *gateway) handleAcknowledgement(w *write, position uint64) {
+	g.TraceEvent("gateway: write %d of shard %d has position %d", w.id, w.shard.index, position)
+	g.RecordBranchIf(w.isFinished, branchDuplicateWrite)
+	w.observePosition(position)
+	g.result.AcknowledgedCount++
+	w.isAcknowledged = w.isAcknowledged || !g.metadata.isFrozen
+	g.finishWrite(w)
 }
 
 func (g *gateway) handleFailure(w *write, code logpb.Code) {
@@ -134,7 +152,8 @@ func (g *gateway) handleFailure(w *write, code logpb.Code) {
 	switch code {
 	case logpb.Code_CODE_UNKNOWN_OUTCOME:
 		g.RecordBranch(branchUnknownOutcome)
-	case logpb.Code_CODE_NOT_LEADER, logpb.Code_CODE_OVERLOADED:
+	case logpb.Code_CODE_NOT_LEADER, logpb.Code_CODE_OVERLOADED, logpb.Code_CODE_KEY_RESERVED:
+		g.RecordBranchIf(code == logpb.Code_CODE_KEY_RESERVED, branchReservedKey)
 		g.RecordBranchIf(code == logpb.Code_CODE_OVERLOADED, branchOverloaded)
 		w.unresolvedCount--
 	default:
@@ -142,7 +161,11 @@ func (g *gateway) handleFailure(w *write, code logpb.Code) {
 		harness.CheckCondition(isLate, "write %d to shard %d fails with %s", w.id, w.shard.index, code)
 		g.RecordBranch(branchExpiredAttempt)
 	}
-	// The client's deadline may have passed.
+	g.scheduleRetry(w)
+}
+
+// scheduleRetry sometimes answers the client instead, whose deadline has passed.
+func (g *gateway) scheduleRetry(w *write) {
 	if w.nextAttemptTime = g.Now; !w.isFinished && g.DrawFault(0.2) {
 		w.isRefused = w.unresolvedCount == 0
 		harness.CheckCondition(!w.isRefused || w.position == 0, "write %d to shard %d has position %d, but was refused", w.id, w.shard.index, w.position)

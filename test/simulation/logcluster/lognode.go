@@ -186,6 +186,10 @@ func (n *logNode) deleteRemovedReplicas() {
 			n.TraceEvent("%s: delete the replica of group %d", n.machine.name, g.GetID().Index)
 			n.RecordBranch(branchDeletedReplica)
 			n.scheduleHandler(n.drawLatency(), func() { g.GetWorker().Post(g.ReplaceWithTombstone) })
+			// The voters must not depend on the deleted replica, also after the loss of one of them.
+			if n.DrawFault(0.5) && !n.operator.isStarted {
+				n.ScheduleEvent(0, n.eraseDisk)
+			}
 		}
 	}
 }

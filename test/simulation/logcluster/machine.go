@@ -64,6 +64,8 @@ func (m *machine) restart(downtime time.Duration) {
 	}
 }
 
+func (m *machine) isStopping() bool { return m.node != nil && m.node.host.IsStopping() }
+
 // listWitnesses returns the peers that answer the disk check.
 func (m *machine) listWitnesses() (witnesses []*logNode) {
 	for _, other := range m.machines {

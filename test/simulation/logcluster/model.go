@@ -26,7 +26,7 @@ type shardModel struct {
 	manifest manifest.Manifest
 }
 
-// write is the part of one request that belongs to one shard. Each vector holds the write's ID and the row's index.
+// write is the part of one request that belongs to one shard. Its payload hash is its ID.
 type write struct {
 	record.Write
 	id    int
@@ -36,10 +36,19 @@ type write struct {
 	// position is that of the last row, or 0 while it is unknown.
 	position uint64
 	// unresolvedCount is the number of attempts that were sent and not definitely rejected.
-	unresolvedCount int
-	nextAttemptTime time.Duration
+	unresolvedCount            int
+	startTime, nextAttemptTime time.Duration
 	// isFinished means that the gateway has answered its client, and isRefused that the answer was "not written".
 	isFinished, isRefused bool
+	// isAcknowledged means that the answer was a position.
+	isAcknowledged bool
+
+	// skippedKey is nil unless the write is conditional.
+	skippedKey   []byte
+	readPosition uint64
+	wasStale     bool
+	// skippedRows is that of the committed attempt, or nil while it is unknown.
+	skippedRows record.RowSet
 }
 
 func newShardModel(index uint32) *shardModel {
@@ -62,20 +71,28 @@ func (w *write) observePosition(position uint64) {
 	w.position, s.committedHead = position, max(s.committedHead, position)
 }
 
+// getRow requires that position has been observed.
+func (s *shardModel) getRow(position uint64) record.Row {
+	w := s.writes[s.writeIDs[position]]
+	return w.Rows[len(w.Rows)-1-int(w.position-position)]
+}
+
 // observeRecord checks a record that a subscriber has received. The log has no other source.
 func (s *shardModel) observeRecord(firstPosition uint64, r record.Record) {
 	position := firstPosition - 1
 	for index := range r.WriteCount() {
 		if header, rowCount := r.GetWrite(index); rowCount > 0 {
 			position += uint64(rowCount)
-			s.writes[header.PayloadHash].observePosition(position)
+			w := s.writes[header.PayloadHash]
+			if w.observePosition(position); w.skippedKey != nil {
+				w.checkCondition(r.GetCondition(index))
+			}
 		}
 	}
 	var rows []record.Row
 	for index, row := range r.Rows() {
 		rowPosition := firstPosition + uint64(index)
-		w := s.writes[s.writeIDs[rowPosition]]
-		expected := w.Rows[len(w.Rows)-1-int(w.position-rowPosition)]
+		expected := s.getRow(rowPosition)
 		isEqual := bytes.Equal(row.Key, expected.Key) && bytes.Equal(row.Vector, expected.Vector) && row.Deleted == expected.Deleted
 		harness.CheckCondition(isEqual, "position %d of shard %d holds %v, expected %v", rowPosition, s.index, row, expected)
 		if rowPosition > s.log.Head() {

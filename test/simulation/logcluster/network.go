@@ -22,6 +22,8 @@ type process struct {
 	endpoint   int
 	isCrashed  bool
 	resumeTime time.Duration
+	// deferred holds the handlers that became due during a pause, in order.
+	deferred []func()
 }
 
 func (c *cluster) addEndpoint() int {
@@ -34,9 +36,21 @@ func (p *process) scheduleHandler(delay time.Duration, handle func()) {
 	p.ScheduleEvent(delay, func() {
 		switch {
 		case p.isCrashed:
-		case p.Now < p.resumeTime:
-			p.scheduleHandler(p.resumeTime-p.Now, handle)
+		case p.Now < p.resumeTime || len(p.deferred) > 0:
+			p.deferred = append(p.deferred, handle)
 		default:
+			handle()
+		}
+	})
+}
+
+// pause extends any current pause.
+func (p *process) pause(duration time.Duration) {
+	p.resumeTime = max(p.resumeTime, p.Now+duration)
+	p.ScheduleEvent(duration, func() {
+		for len(p.deferred) > 0 && !p.isCrashed && p.Now >= p.resumeTime {
+			handle := p.deferred[0]
+			p.deferred = p.deferred[1:]
 			handle()
 		}
 	})

@@ -48,6 +48,8 @@ func init() { cryptorand.Reader = constantReader{} }
 // Result summarizes a run.
 type Result struct {
 	AcknowledgedCount, HeadCount, FaultCount int64
+	// UndetectableCount is the number of runs that errUndetectable has ended.
+	UndetectableCount int64
 	// MaxConvergenceTime is the longest time from the last fault until convergence.
 	MaxConvergenceTime time.Duration
 	BranchCounts       harness.BranchCounts
@@ -57,6 +59,7 @@ type Result struct {
 func (r *Result) Add(other Result) {
 	r.AcknowledgedCount += other.AcknowledgedCount
 	r.HeadCount += other.HeadCount
+	r.UndetectableCount += other.UndetectableCount
 	r.FaultCount += other.FaultCount
 	r.MaxConvergenceTime = max(r.MaxConvergenceTime, other.MaxConvergenceTime)
 	r.BranchCounts.Add(other.BranchCounts)
@@ -70,6 +73,7 @@ type parameters struct {
 	faultPhaseDuration, faultInterval       time.Duration
 	writeInterval, sealInterval             time.Duration
 	maxLatency, maxSyncDuration             time.Duration
+	conditionRate                           float64
 	lossRate, slowMessageRate, slowSyncRate float64
 }
 
@@ -97,6 +101,7 @@ type cluster struct {
 	gateways []*gateway
 	readers  []*reader
 	owners   []*owner
+	operator *operator
 }
 
 var metricsPool = sync.Pool{New: func() any { return group.NewMetrics(promauto.With(nil)) }}
@@ -107,7 +112,7 @@ func Run(seed uint64, trace func(line string)) (result Result, err error) {
 	defer metricsPool.Put(c.metrics)
 	defer func() {
 		if errors.Is(err, errUndetectable) {
-			c.RecordBranch(branchUndetectable)
+			c.result.UndetectableCount++
 			result, err = c.result, nil
 		}
 	}()
@@ -141,6 +146,7 @@ func (c *cluster) drawParameters() parameters {
 		sealInterval:       harness.DrawChoice(c.Random, time.Second, 3*time.Second, time.Hour),
 		maxLatency:         harness.DrawChoice(c.Random, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
 		maxSyncDuration:    harness.DrawChoice(c.Random, time.Millisecond, 10*time.Millisecond, 80*time.Millisecond),
+		conditionRate:      harness.DrawChoice(c.Random, 0, 0, 0.1, 0.5),
 		lossRate:           harness.DrawChoice(c.Random, 0, 0.003, 0.03),
 		slowMessageRate:    harness.DrawChoice(c.Random, 0, 0.002, 0.01),
 		slowSyncRate:       harness.DrawChoice(c.Random, 0, 0.01, 0.05),
@@ -159,6 +165,7 @@ func (c *cluster) startProcesses() {
 	for index := range c.schema.ShardCount {
 		c.shards = append(c.shards, newShardModel(index))
 	}
+	c.operator = &operator{cluster: c}
 	c.placeCollection()
 	for _, m := range c.machines {
 		m.scheduleStart(c.DrawDuration(100 * time.Millisecond))
@@ -187,6 +194,12 @@ func (c *cluster) awaitConvergence() {
 }
 
 func (c *cluster) findUnfinishedWork() error {
+	if c.operator.isRunning {
+		return errors.New("the recovery does not end")
+	}
+	if c.operator.hasReplaced {
+		return nil
+	}
 	for _, g := range c.gateways {
 		if len(g.pending) > 0 {
 			return fmt.Errorf("write %d to shard %d is not acknowledged", g.pending[0].id, g.pending[0].shard.index)

@@ -25,6 +25,7 @@ func TestSimulation(t *testing.T) {
 	require.NoError(t, harness.RunSeeds(*firstSeed, *scheduleCount, Run, total.Add), "to see the trace: go test ./test/simulation/logcluster -v -run TestReplay -seed SEED")
 	t.Logf("%d seeds from %d: %d faults, %d acknowledgements, %d confirmed heads; convergence took at most %s",
 		*scheduleCount, *firstSeed, total.FaultCount, total.AcknowledgedCount, total.HeadCount, total.MaxConvergenceTime)
+	t.Logf("%d runs ended early, at an undetectable old disk", total.UndetectableCount)
 	total.BranchCounts.CheckAllReached(t)
 }
 

@@ -1,0 +1,141 @@
+package quorumrecovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+const (
+	// nodeTimeout is the time after which a log node counts as absent.
+	nodeTimeout    = 15 * time.Second
+	cleanupTimeout = time.Minute
+)
+
+// Cluster holds the clients of one cluster.
+type Cluster struct {
+	Meta        *metastore.Store
+	Catalog     *metastore.Catalog
+	Objects     objectstore.Store
+	Connections *rpc.Pool
+}
+
+// PlanRecovery inspects the named collection and changes nothing.
+func (c Cluster) PlanRecovery(ctx context.Context, name string) (*Plan, error) {
+	snapshot, err := c.Catalog.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	collection := snapshot.CollectionsByName[name]
+	if collection == nil {
+		return nil, fmt.Errorf("collection %q: %w", name, metastore.ErrNotFound)
+	}
+	if err := c.checkBucket(ctx); err != nil {
+		return nil, err
+	}
+	var nodes []string
+	for name, registration := range snapshot.Nodes {
+		if registration.Role == metapb.RoleLog {
+			nodes = append(nodes, name)
+		}
+	}
+	slices.Sort(nodes)
+	plan, err := BuildPlan(ctx, c, collection, nodes)
+	if err != nil {
+		return nil, err
+	}
+	plan.Interrupted = c.Catalog.Snapshot().Frozen[collection.Id]
+	return plan, nil
+}
+
+func (c Cluster) checkBucket(ctx context.Context) error {
+	identity, err := bucket.ReadIdentity(ctx, c.Objects)
+	if err != nil {
+		return fmt.Errorf("read the object store's identity: %w", err)
+	}
+	expected, err := c.Meta.GetBucketID(ctx)
+	if err == nil && identity.BucketID != expected {
+		return fmt.Errorf("the object store has ID %q, but the cluster uses %q", identity.BucketID, expected)
+	}
+	return err
+}
+
+// Recover is Execute under a new collection ID.
+func (c Cluster) Recover(ctx context.Context, accepted *Plan) (*Plan, error) {
+	return Execute(ctx, c, accepted, metastore.NewCollectionID())
+}
+
+// DescribeNodes implements Operations.
+func (c Cluster) DescribeNodes(ctx context.Context, nodes []string, collectionID uint64, freeze bool) []NodeReport {
+	reports := make([]NodeReport, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			reports[index].Replicas, reports[index].Err = c.describeReplicas(ctx, node, collectionID, freeze)
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+// DescribeQuarantines implements Operations.
+func (c Cluster) DescribeQuarantines(ctx context.Context, node string, request *peerpb.DescribeQuarantinesRequest) (*peerpb.DescribeReplicasResponse, error) {
+	client, err := c.connectLogNode(node)
+	if err != nil {
+		return nil, err
+	}
+	return client.DescribeQuarantines(ctx, request)
+}
+
+// ListManifests implements Operations.
+func (c Cluster) ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error) {
+	return c.Meta.ListManifests(ctx, collectionID)
+}
+
+// PublishCopy implements Operations.
+func (c Cluster) PublishCopy(ctx context.Context, source, replacement *metapb.Collection, manifests map[uint32]manifest.Manifest) error {
+	err := c.describeInBucket(ctx, replacement, manifests)
+	if err == nil {
+		if err = c.Meta.ReplaceCollection(ctx, source, replacement, manifests); !errors.Is(err, metastore.ErrConflict) {
+			return err
+		}
+	}
+	return errors.Join(err, c.DeleteCopy(ctx, replacement.Id))
+}
+
+func (c Cluster) connectNode(name string) (grpc.ClientConnInterface, error) {
+	snapshot := c.Catalog.Snapshot()
+	return c.Connections.Get(rpc.Identity{ClusterID: snapshot.ClusterID, NodeName: name}, snapshot.Nodes[name].GetAddress())
+}
+
+func (c Cluster) connectLogNode(name string) (peerpb.PeerClient, error) {
+	connection, err := c.connectNode(name)
+	return peerpb.NewPeerClient(connection), err
+}
+
+func (c Cluster) describeReplicas(ctx context.Context, node string, collectionID uint64, freeze bool) ([]*peerpb.ReplicaDescription, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	client, err := c.connectLogNode(node)
+	if err == nil && freeze {
+		_, err = client.FreezeCollection(ctx, &peerpb.FreezeCollectionRequest{CollectionId: collectionID})
+	}
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.DescribeReplicas(ctx, &peerpb.DescribeReplicasRequest{CollectionId: collectionID})
+	return response.GetReplicas(), err
+}
