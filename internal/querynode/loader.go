@@ -2,39 +2,27 @@ package querynode
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/loader"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
 const (
-	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 3 * time.Second
 	// manifestReadTimeout is when a rebuild falls back on the latest watched manifest.
 	manifestReadTimeout = 2 * time.Second
-	// checkpointTimeout is when a lagging replica stops replaying the log and rebuilds at the checkpoint.
-	checkpointTimeout = 2 * time.Second
 	// reloadWaitTimeout is how long a handoff can be delayed by the wait for a reload slot.
 	reloadWaitTimeout = 200 * time.Millisecond
 )
 
-var (
-	errBehindCheckpoint = errors.New("replica is behind the checkpoint of its loaded segments")
-	errReplicaDiscarded = errors.New("replica was discarded to free memory and disk space")
-)
-
-// shardLoader is the goroutine that builds one shard's replica, keeps it subscribed to the log and
-// hands it off to new manifests.
+// shardLoader is the goroutine that runs one shard's loader.Loader. It implements loader.Driver.
 type shardLoader struct {
 	*dependencies
 	shard  *servedShard
@@ -51,16 +39,11 @@ type shardLoader struct {
 	unloadTime time.Time
 
 	// Only the goroutine uses the fields below.
-	latestManifest   manifest.Manifest
-	installedVersion uint64
-	// segments holds one reference to each loaded segment, so that a retry resumes a partial load.
-	segments map[manifest.SegmentID]*replica.Segment
+	loader *loader.Loader
 	// omitsCodes applies to every loaded segment. The exact search's codes are omitted while the lists serve.
 	omitsCodes bool
 	// isReloading is true until the replica reads segments that were loaded with omitsCodes.
 	isReloading bool
-	// loadCount is the number of successful segment loads.
-	loadCount int
 }
 
 func newShardLoader(shared *dependencies, collection *assignedCollection, shardIndex uint32) *shardLoader {
@@ -68,7 +51,7 @@ func newShardLoader(shared *dependencies, collection *assignedCollection, shardI
 	served := newServedShard(shard.ID{Collection: schema.Id, Index: shardIndex}, collection.space, shared.memory)
 	served.readers = collection.readers
 	served.index = collection.index.AddShard(shardIndex, served.acquireReplicaView)
-	return &shardLoader{
+	l := &shardLoader{
 		dependencies:     shared,
 		shard:            served,
 		index:            collection.index,
@@ -76,8 +59,9 @@ func newShardLoader(shared *dependencies, collection *assignedCollection, shardI
 		logger:           shared.logger.With("collection", schema.Name, "shard", shardIndex),
 		done:             make(chan struct{}),
 		watchedManifests: make(chan manifest.Manifest, 1),
-		segments:         make(map[manifest.SegmentID]*replica.Segment),
 	}
+	l.loader = loader.New(l)
+	return l
 }
 
 // offerManifest replaces any manifest that is still queued. Calls must be serial.
@@ -87,12 +71,6 @@ func (l *shardLoader) offerManifest(m manifest.Manifest) {
 	default:
 	}
 	l.watchedManifests <- m
-}
-
-func (l *shardLoader) observeManifest(m manifest.Manifest) {
-	if m.Version > l.latestManifest.Version {
-		l.latestManifest = m
-	}
 }
 
 func (l *shardLoader) start(ctx context.Context) {
@@ -108,56 +86,52 @@ func (l *shardLoader) run(ctx context.Context) {
 		return
 	}
 	l.omitsCodes = l.index.IsServing()
-	for l.retryOperation(ctx, "rebuild", l.rebuildReplica) {
-		err := l.followLog(ctx)
-		if ctx.Err() != nil || errors.Is(err, logclient.ErrDropped) {
-			return
-		}
-		l.logger.Info("log subscription ended", "applied", l.shard.applied.Load(), "cause", err)
-		wait.Sleep(ctx, minRetryDelay)
-	}
+	l.loader.Run(ctx)
 }
 
-// retryOperation calls operation until it succeeds. It returns false if ctx ends first. An attempt that loads a
-// segment resets the backoff, because a shard with many segments meets many transient errors.
-func (l *shardLoader) retryOperation(ctx context.Context, name string, operation func(context.Context) error) bool {
-	return wait.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}.Retry(ctx, func(earlierFailureCount int) wait.Outcome {
-		loadCount := l.loadCount
-		err := operation(ctx)
-		if err == nil {
-			l.shard.loadError.Store(nil)
-			return wait.Done
-		}
-		if ctx.Err() == nil {
-			l.shard.loadError.Store(&err)
-			l.metrics.loadFailures.Inc()
-			l.logger.Warn("shard operation failed", "operation", name, "failure_count", earlierFailureCount+1, "error", err)
-		}
-		if l.loadCount > loadCount {
-			return wait.FailedWithProgress
-		}
-		return wait.Failed
-	}) == nil
+func (l *shardLoader) Sleep(ctx context.Context, duration time.Duration) error {
+	return wait.Sleep(ctx, duration)
 }
 
-// rebuildReplica leaves a replica attached whose applied position is at least the latest known checkpoint.
-func (l *shardLoader) rebuildReplica(ctx context.Context) error {
-	if l.shard.isDamaged.Load() {
-		l.unloadShard()
-		l.shard.isDamaged.Store(false)
+func (l *shardLoader) ReadManifest(ctx context.Context) (manifest.Manifest, error) {
+	ctx, cancel := context.WithTimeout(ctx, manifestReadTimeout)
+	defer cancel()
+	return l.manifests.GetManifest(ctx, l.shard.id)
+}
+
+// ReceiveManifest also reloads the segments when the index starts or stops to serve.
+func (l *shardLoader) ReceiveManifest(ctx context.Context, mayWait bool) (m manifest.Manifest, err error) {
+	if !mayWait && len(l.watchedManifests) == 0 {
+		return m, nil
 	}
-	if err := l.readLatestManifest(ctx); err != nil {
-		return err
+	select {
+	case m = <-l.watchedManifests:
+	case <-l.shard.index.ServingChanged:
+		err = l.reloadSegments(ctx)
+	case <-ctx.Done():
+		err = ctx.Err()
 	}
-	m := l.latestManifest
-	if applied := l.shard.getReplicaApplied(); applied > 0 && applied >= m.Checkpoint {
-		return nil
-	}
-	segments, err := l.loadSegments(ctx, m)
-	if err != nil {
-		l.discardReplicaIfExhausted()
-		return err
-	}
+	return m, err
+}
+
+func (l *shardLoader) Subscribe(ctx context.Context, position uint64, fail context.CancelCauseFunc) (unsubscribe func()) {
+	consumer := newLogConsumer(l.shard, fail)
+	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, position, consumer)
+	l.failOnDamage(fail)
+	// Most shards never pause, and a goroutine is a large part of an idle shard's memory.
+	context.AfterFunc(consumer.firstPause, func() { consumer.resumeAfterPauses(ctx, subscription, l.metrics.pauses) })
+	return subscription.Close
+}
+
+func (l *shardLoader) WaitForPosition(ctx context.Context, position uint64, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	l.shard.waitForRequirement(ctx, requirement{position: position, freshTime: replica.NeverFresh})
+}
+
+func (l *shardLoader) AccessReplica(access func(*replica.Replica)) { l.shard.accessReplica(access) }
+
+func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.Replica) bool) error {
 	if err := l.rebuildSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -172,35 +146,26 @@ func (l *shardLoader) rebuildReplica(ctx context.Context) error {
 		config.ReportDamage = l.reportDamage
 		detached = replica.New(config)
 	}
-	if m.Checkpoint > detached.Applied() {
-		detached.Rebuild(m, segments)
+	if rebuild(detached) {
 		l.metrics.rebuilds.Inc()
 	}
 	view := detached.AcquireView()
 	defer view.Release()
 	l.shard.index.AddRebuiltRows(ctx, &view)
-	l.installedVersion = detached.Manifest().Version
 	l.shard.swapReplica(detached)
 	return nil
 }
 
-// readLatestManifest reads linearizably if the meta nodes answer. Any committed manifest gives correct
-// views; with an old one the log may turn out to be truncated, which causes another rebuild.
-func (l *shardLoader) readLatestManifest(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, manifestReadTimeout)
-	defer cancel()
-	m, err := l.manifests.GetManifest(ctx, l.shard.id)
-	if err == nil {
-		l.observeManifest(m)
-	} else if l.latestManifest.Version == 0 {
-		return fmt.Errorf("read manifest: %w", err)
+func (l *shardLoader) DiscardReplicaIfCorrupt() {
+	if l.shard.isDamaged.Load() {
+		l.unloadShard()
+		l.shard.isDamaged.Store(false)
 	}
-	return nil
 }
 
-// discardReplicaIfExhausted is called after a failed load. If growing rows then fill both memory and
-// disk, this shard's would pause every other shard, and may occupy the space that the load needs.
-func (l *shardLoader) discardReplicaIfExhausted() (isDiscarded bool) {
+// DiscardReplicaIfExhausted acts if growing rows fill both memory and disk.
+// This shard's would pause every other shard, and may occupy the space that the load needs.
+func (l *shardLoader) DiscardReplicaIfExhausted() (isDiscarded bool) {
 	if !l.memory.isExhausted() || l.shard.getStatistics().GrowingRowCount == 0 {
 		return false
 	}
@@ -209,94 +174,33 @@ func (l *shardLoader) discardReplicaIfExhausted() (isDiscarded bool) {
 	return true
 }
 
-// followLog subscribes from the applied position, hands off until the subscription ends, and returns the cause.
-func (l *shardLoader) followLog(ctx context.Context) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	consumer := newLogConsumer(l.shard, fail)
-	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, l.shard.getReplicaApplied(), consumer)
-	defer subscription.Close()
-	l.failOnDamage(fail)
-	// Most shards never pause, and a goroutine is a large part of an idle shard's memory.
-	context.AfterFunc(consumer.firstPause, func() { consumer.resumeAfterPauses(ctx, subscription, l.metrics.pauses) })
-
-	for l.retryOperation(ctx, "handoff", func(ctx context.Context) error { return l.installNextManifest(ctx, fail) }) {
+func (l *shardLoader) ReportAttempt(operation string, failureCount int, err error) {
+	if err == nil {
+		l.shard.loadError.Store(nil)
+		return
 	}
-	return context.Cause(ctx)
+	l.shard.loadError.Store(&err)
+	l.metrics.loadFailures.Inc()
+	l.logger.Warn("shard operation failed", "operation", operation, "failure_count", failureCount, "error", err)
 }
 
-// installNextManifest waits for a version above the installed one and hands off to it. It keeps that
-// version while it waits for the log, or a lagging replica would follow ever newer ones and install none.
-func (l *shardLoader) installNextManifest(ctx context.Context, requestRebuild context.CancelCauseFunc) error {
-	for l.latestManifest.Version <= l.installedVersion || len(l.watchedManifests) > 0 {
-		select {
-		case m := <-l.watchedManifests:
-			l.observeManifest(m)
-		case <-l.shard.index.ServingChanged:
-			if err := l.reloadSegments(ctx); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	m := l.latestManifest
-	segments, err := l.loadSegments(ctx, m)
-	if err != nil {
-		if l.discardReplicaIfExhausted() {
-			requestRebuild(errReplicaDiscarded)
-		}
-		return err
-	}
-	waitContext, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	l.shard.waitForRequirement(waitContext, requirement{position: m.Checkpoint, freshTime: replica.NeverFresh})
-	if err = l.installManifest(m, segments); errors.Is(err, replica.ErrCheckpointAhead) {
-		requestRebuild(errBehindCheckpoint)
-	}
-	return err
-}
-
-func (l *shardLoader) installManifest(m manifest.Manifest, segments []*replica.Segment) (err error) {
-	// Holding the previous view moves the release of its chunks out of the critical section.
-	var previous replica.View
-	l.shard.accessReplica(func(r *replica.Replica) {
-		previous = r.AcquireView()
-		err = r.Install(m, segments)
-	})
-	defer previous.Release()
-	if err != nil {
-		return err
-	}
-	l.installedVersion = m.Version
-	if m.Checkpoint > previous.Manifest().Checkpoint {
+func (l *shardLoader) ReportInstall(previous, installed manifest.Manifest) {
+	if installed.Checkpoint > previous.Checkpoint {
 		l.metrics.handoffs.Inc()
 	}
-	return nil
 }
 
-// loadSegments returns the segments of m in order. They are valid until the next call.
-func (l *shardLoader) loadSegments(ctx context.Context, m manifest.Manifest) ([]*replica.Segment, error) {
-	l.releaseSegmentsExcept(m)
+func (l *shardLoader) ReportSubscriptionEnd(cause error) {
+	l.logger.Info("log subscription ended", "applied", l.shard.applied.Load(), "cause", cause)
+}
+
+func (l *shardLoader) RetainSegments(m manifest.Manifest) {
 	if err := l.cache.RetainSegments(l.shard.id, m); err != nil {
 		l.logger.Warn("cache cleanup failed", "error", err)
 	}
-	segments := make([]*replica.Segment, len(m.Segments))
-	for index, entry := range m.Segments {
-		if l.segments[entry.SegmentID] == nil {
-			loaded, err := l.loadSegment(ctx, entry)
-			if err != nil {
-				return nil, err
-			}
-			l.segments[entry.SegmentID] = loaded
-			l.loadCount++
-		}
-		segments[index] = l.segments[entry.SegmentID]
-	}
-	return segments, nil
 }
 
-func (l *shardLoader) loadSegment(ctx context.Context, entry manifest.Segment) (*replica.Segment, error) {
+func (l *shardLoader) LoadSegment(ctx context.Context, entry manifest.Segment) (*replica.Segment, error) {
 	if l.reencodesSeals {
 		if loaded := l.reencodeSeal(ctx, entry); loaded != nil {
 			l.metrics.reencodedSeals.Inc()
@@ -323,20 +227,11 @@ func (l *shardLoader) reencodeSeal(ctx context.Context, entry manifest.Segment) 
 	return loaded
 }
 
-func (l *shardLoader) releaseSegmentsExcept(m manifest.Manifest) {
-	for id, loaded := range l.segments {
-		if !m.Contains(id) {
-			loaded.Release()
-			delete(l.segments, id)
-		}
-	}
-}
-
 // unloadShard releases the shard's memory. Its cache files remain for the next start.
 func (l *shardLoader) unloadShard() {
 	if detached := l.shard.swapReplica(nil); detached != nil {
 		detached.Close()
 	}
 	l.shard.index.Reset()
-	l.releaseSegmentsExcept(manifest.Manifest{})
+	l.loader.ReleaseSegments()
 }

@@ -40,7 +40,7 @@ func (l *shardLoader) reloadSegments(ctx context.Context) error {
 		if err := l.cache.RetainSegments(l.shard.id, manifest.Manifest{}); err != nil {
 			return err
 		}
-		l.releaseSegmentsExcept(manifest.Manifest{})
+		l.loader.ReleaseSegments()
 		l.omitsCodes = omitsCodes
 	}
 	var installed manifest.Manifest
@@ -48,7 +48,7 @@ func (l *shardLoader) reloadSegments(ctx context.Context) error {
 		r.SetOmitsCodes(l.omitsCodes)
 		installed = r.Manifest()
 	})
-	segments, err := l.loadSegments(ctx, installed)
+	segments, err := l.loader.LoadSegments(ctx, installed)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 const (
 	replicaDirectory  = "querynode/replica/"
+	loaderFile        = "querynode/loader/loader.go"
 	listDirectory     = "querynode/postings/"
 	ownerDirectory    = "flushnode/shardowner/"
 	snapshotDirectory = "flushnode/snapshots/"
@@ -21,6 +22,8 @@ var mutations = []harness.Mutation{
 	harness.Mutate("chunk freed under a view", replicaDirectory+"handoff.go", "chunks = chunks[1:]", "clear(chunks[0].data); chunks = chunks[1:]"),
 	harness.Mutate("rebuild keeps deleted keys", replicaDirectory+"rebuild.go", "r.unindexDroppedRows(previous)", ""),
 	harness.Mutate("fresh before the head is applied", replicaDirectory+"freshness.go", "if head <= applied {", "if head <= applied+1 {"),
+	harness.Mutate("lagging replica never rebuilt", loaderFile, "applied > 0 && applied >= m.Checkpoint", "applied > 0"),
+	harness.Mutate("segment references leaked", loaderFile, "loaded.Release()", "_ = loaded"),
 	harness.Mutate("compacted row taken as live", replicaDirectory+"stored_row.go", "return StoredRow{p, v, row}, isStored", "return StoredRow{p, v, row}, isStored || p != nil"),
 	harness.Mutate("own entries not rescored", listDirectory+"scan.go", "if s.blocks[index].rank == 0 {", "if false {"),
 	harness.Mutate("ties broken by slot", listDirectory+"matches.go", "return cmp.Or(cmp.Compare(f.views[", "return cmp.Or(cmp.Compare(left.reference, right.reference), cmp.Compare(f.views["),

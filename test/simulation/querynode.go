@@ -2,40 +2,39 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/loader"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/querynode/replica/replicatest"
-	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 	"github.com/gunnarsen-visual/veclog/test/simulation/harness"
 )
 
-// queryNode is a query process that drives one replica.Replica, in the order of the real shard loader.
+// queryNode is a query process that runs the real loader of one replica.Replica.
 type queryNode struct {
 	process
 	index     int
 	replica   *replica.Replica
 	lists     *nodeIndex
 	freshness replica.Freshness
-	segments  replicatest.SegmentSet
-	// receivedHead is the last position that the subscription has delivered.
-	receivedHead   uint64
-	latestManifest manifest.Manifest
-	isLoading      bool
+	// receivedHead is the last position that the log has sent.
+	receivedHead uint64
+	// watchedManifest is the zero value once the loader has received it.
+	watchedManifest manifest.Manifest
+	// failSubscription is nil unless the loader is subscribed.
+	failSubscription context.CancelCauseFunc
+	stopLoader       context.CancelFunc
 }
 
 func (c *cluster) startQueryNode(index int) *queryNode {
 	// The second mask makes the hashes of different keys collide.
 	hashMask := harness.DrawChoice(c.Random, ^uint64(0), 3<<30)
 	q := &queryNode{
-		process:  process{cluster: c},
-		index:    index,
-		segments: replicatest.SegmentSet{Allocator: &c.allocator, Space: space, ShardID: shardID},
+		process: process{cluster: c},
+		index:   index,
 		replica: replica.New(replica.Config{
 			Space: space, Allocator: &c.allocator, MinChunkSize: 512, MaxChunkSize: 1024,
 			HashKey: func(key []byte) uint64 { return xxhash.Sum64(key) & hashMask },
@@ -43,23 +42,32 @@ func (c *cluster) startQueryNode(index int) *queryNode {
 	}
 	q.lists = c.newNodeIndex(q.replica)
 	c.TraceEvent("query %d: start", index)
-	q.receiveRecords(c.log.Head())
-	q.requestManifest()
+	q.receivedHead = c.log.Head()
+	ctx, cancel := context.WithCancel(context.Background())
+	q.stopLoader = cancel
+	c.StartTask(func() {
+		shardLoader := loader.New(loaderDriver{q})
+		shardLoader.Run(ctx)
+		shardLoader.ReleaseSegments()
+		q.lists.close()
+		q.replica.Close()
+	})
 	return q
 }
 
 func (q *queryNode) crash() {
 	q.isCrashed = true
-	q.lists.close()
-	q.replica.Close()
-	q.segments.ReleaseExcept(manifest.Manifest{})
+	q.stopLoader()
 }
 
 func (q *queryNode) receiveRecords(head uint64) {
 	q.receivedHead = max(q.receivedHead, head)
+	if q.failSubscription == nil {
+		return
+	}
 	if q.replica.Applied() < q.truncatedPosition {
 		q.RecordBranchIf(q.replica.Applied() > 0, branchTruncatedReplica)
-		q.requestManifest()
+		q.failSubscription(logclient.ErrTruncated)
 	} else {
 		for applied := q.replica.Applied(); applied < q.receivedHead; applied = q.replica.Applied() {
 			q.lists.addNextRecord()
@@ -125,66 +133,10 @@ func (q *queryNode) startSpill() {
 	})
 }
 
-func (q *queryNode) requestManifest() {
-	current := q.committed
-	q.scheduleHandler(q.drawLatency(), func() { q.receiveManifest(current) })
-}
-
 func (q *queryNode) receiveManifest(m manifest.Manifest) {
-	if m.Version <= q.latestManifest.Version {
-		return
+	if m.Version > q.watchedManifest.Version {
+		q.watchedManifest = m
 	}
-	if q.latestManifest = m; !q.isLoading {
-		q.isLoading = true
-		q.StartTask(func() {
-			for !q.isCrashed && q.latestManifest.Version > q.replica.Manifest().Version {
-				q.loadManifest(q.latestManifest)
-			}
-			q.isLoading = false
-		})
-	}
-}
-
-func (q *queryNode) loadManifest(m manifest.Manifest) {
-	segments, err := q.segments.LoadManifest(m, func(id manifest.SegmentID) ([]byte, error) {
-		return remoteStore{process: &q.process}.readObject(context.Background(), id.GetObjectKey(shardID))
-	})
-	if err != nil {
-		q.RecordBranchIf(errors.Is(err, objectstore.ErrNotFound), branchCollectedSegment)
-		q.Sleep(time.Second)
-		return
-	}
-	if q.tryInstall(m, segments) {
-		return
-	}
-	q.RecordBranchIf(q.replica.Applied() >= q.truncatedPosition, branchCheckpointAhead)
-	if q.Sleep(q.DrawDuration(sealInterval)); q.isCrashed || q.tryInstall(m, segments) {
-		return
-	}
-	q.TraceEvent("query %d: rebuild from position %d at version %d", q.index, q.replica.Applied(), m.Version)
-	q.RecordBranchIf(q.replica.Applied() > 0, branchIncrementalRebuild)
-	q.replica.Rebuild(m, segments)
-	q.lists.addStoredRows()
-	q.readView()
-	q.receiveRecords(q.receivedHead)
-}
-
-// tryInstall returns false if the replica has not applied the checkpoint of m.
-func (q *queryNode) tryInstall(m manifest.Manifest, segments []*replica.Segment) bool {
-	previous := q.replica.Manifest()
-	err := q.replica.Install(m, segments)
-	if errors.Is(err, replica.ErrCheckpointAhead) {
-		return false
-	}
-	harness.CheckNoError(err)
-	q.TraceEvent("query %d: install version %d at position %d", q.index, m.Version, q.replica.Applied())
-	if m.Checkpoint > previous.Checkpoint {
-		q.result.HandoffCount++
-	}
-	q.RecordBranchIf(m.Version > previous.Version+1, branchSkippedVersion)
-	q.RecordBranchIf(q.countRowsAfter(m, previous.Checkpoint) < m.Checkpoint-previous.Checkpoint, branchCompactedGrowing)
-	q.readView()
-	return true
 }
 
 func (c *cluster) countRowsAfter(m manifest.Manifest, position uint64) (rowCount uint64) {

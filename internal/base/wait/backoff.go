@@ -6,7 +6,11 @@ import (
 )
 
 // Backoff is a delay that starts at Initial and doubles with each consecutive failure, up to Max.
-type Backoff struct{ Initial, Max time.Duration }
+type Backoff struct {
+	Initial, Max time.Duration
+	// Sleep, if not nil, replaces this package's Sleep in Retry.
+	Sleep func(context.Context, time.Duration) error
+}
 
 // GetDelay returns the delay after a failure that follows earlierFailureCount others.
 func (b Backoff) GetDelay(earlierFailureCount int) time.Duration {
@@ -30,6 +34,9 @@ const (
 
 // Retry calls runAttempt until it returns Done, or returns the error of ctx if that ends first.
 func (b Backoff) Retry(ctx context.Context, runAttempt func(earlierFailureCount int) Outcome) error {
+	if b.Sleep == nil {
+		b.Sleep = Sleep
+	}
 	for failureCount := 0; ctx.Err() == nil; failureCount++ {
 		switch runAttempt(failureCount) {
 		case Done:
@@ -37,7 +44,7 @@ func (b Backoff) Retry(ctx context.Context, runAttempt func(earlierFailureCount 
 		case FailedWithProgress:
 			failureCount = 0
 		}
-		_ = Sleep(ctx, b.GetDelay(failureCount))
+		_ = b.Sleep(ctx, b.GetDelay(failureCount))
 	}
 	return ctx.Err()
 }

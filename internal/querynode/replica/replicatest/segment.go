@@ -51,36 +51,38 @@ func (s *SegmentSet) LoadManifest(m manifest.Manifest, readObject func(manifest.
 	for _, entry := range m.Segments {
 		if s.loaded[entry.SegmentID] == nil {
 			data, err := readObject(entry.SegmentID)
-			if err == nil {
-				err = s.addSegment(entry, data)
-			}
 			if err != nil {
 				return nil, err
 			}
+			loaded, err := s.Allocator.LoadSegment(s.Space, s.ShardID, entry, data)
+			if err != nil {
+				return nil, err
+			}
+			if s.loaded == nil {
+				s.loaded = make(map[manifest.SegmentID]*replica.Segment)
+			}
+			s.loaded[entry.SegmentID] = loaded
 		}
 		segments = append(segments, s.loaded[entry.SegmentID])
 	}
 	return segments, nil
 }
 
-func (s *SegmentSet) addSegment(entry manifest.Segment, data []byte) error {
-	buffer, free := s.Allocator.Copy(data)
+// LoadSegment verifies data against entry, and returns the first reference to a segment over a copy of it.
+func (a *Allocator) LoadSegment(space vector.Space, shardID shard.ID, entry manifest.Segment, data []byte) (*replica.Segment, error) {
+	buffer, free := a.Copy(data)
 	file, err := segment.Decode(buffer)
 	if err == nil {
-		err = file.Verify(s.ShardID, s.Space.Dimension, s.Space.Type, entry)
+		err = file.Verify(shardID, space.Dimension, space.Type, entry)
 	}
 	var codes *bytes.Buffer
 	if err == nil {
-		codes = bytes.NewBuffer(make([]byte, 0, replica.GetSegmentCodeSize(s.Space, file)))
-		err = replica.WriteSegmentCodes(codes, s.Space, file)
+		codes = bytes.NewBuffer(make([]byte, 0, replica.GetSegmentCodeSize(space, file)))
+		err = replica.WriteSegmentCodes(codes, space, file)
 	}
 	if err != nil {
 		free()
-		return err
+		return nil, err
 	}
-	if s.loaded == nil {
-		s.loaded = make(map[manifest.SegmentID]*replica.Segment)
-	}
-	s.loaded[entry.SegmentID] = replica.NewSegment(s.Space, entry, file, codes.Bytes(), free)
-	return nil
+	return replica.NewSegment(space, entry, file, codes.Bytes(), free), nil
 }
