@@ -247,7 +247,7 @@ func TestRecoverReadsQuarantinedWALs(t *testing.T) {
 	cluster.KillNodes("log-0", "log-1")
 	cluster.DeleteNodeData("log-2")
 	for name, key := range markerKeys {
-		waltest.DamageBytes(t, filepath.Join(cluster.SelectNodes(name)[0].DataDirectory, "wal"), []byte(key))
+		waltest.CorruptBytes(t, filepath.Join(cluster.SelectNodes(name)[0].DataDirectory, "wal"), []byte(key))
 	}
 	cluster.StartNodes("log")
 	require.False(t, isNodeReady(t, cluster, "log-2"), "an operator would go on to replace the next disk")

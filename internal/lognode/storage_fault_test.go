@@ -125,14 +125,14 @@ func TestCorruptEntryStopsTheNodeAndIsQuarantinedAtRestart(t *testing.T) {
 	leader, lagging := c.nodes[0], c.nodes[2]
 	c.waitUntil("log-0 leads", func() bool { return c.findLeader(collection, 0) == leader })
 	c.stopNode(lagging)
-	c.appendWrite(collection, newWrite(0, "damaged-key"))
+	c.appendWrite(collection, newWrite(0, "corrupted-key"))
 	// These writes evict the first one from the cache.
 	var head uint64
 	for size := 0; size < 2*int(c.config.CacheSize); {
 		write := newLargeWrite(0, "key")
 		head, size = c.appendWrite(collection, write), size+write.EncodedSize()
 	}
-	waltest.DamageBytes(t, filepath.Join(leader.directory, walDirectoryName), []byte("damaged-key"))
+	waltest.CorruptBytes(t, filepath.Join(leader.directory, walDirectoryName), []byte("corrupted-key"))
 
 	// Only log-0 can now win an election, and it must read the entry for its follower.
 	c.stopNode(c.nodes[1])

@@ -50,8 +50,8 @@ func (m *stateMachine) addIndexEntry() {
 // getIndexInterval returns the distance at which the group needs another index entry.
 func (m *stateMachine) getIndexInterval() int64 { return indexIntervalPerShard * int64(len(m.shards)) }
 
-// thinSparseIndex makes the number of index entries depend on the retained bytes, and not on their age. It removes the index entries
-// whose neighbors are closest, which opens no gap wider than intervalBytes. The first and the last two index entries stay.
+// thinSparseIndex makes the size of the index depend on the retained bytes, and not on their age. It removes the entries
+// whose neighbors are closest, which opens no gap wider than intervalBytes. The first and the last two entries stay.
 func thinSparseIndex(sparseIndex []sparseIndexEntry, intervalBytes int64) []sparseIndexEntry {
 	maxCount := spareIndexEntryCount + 2*int((sparseIndex[len(sparseIndex)-1].appliedBytes-sparseIndex[0].appliedBytes)/intervalBytes)
 	getGap := func(index int) int64 { return sparseIndex[index+1].appliedBytes - sparseIndex[index-1].appliedBytes }

@@ -11,7 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
-// SalvagedGroup is the readable part of one replica in a WAL that may be damaged. Its log can have holes, but every
+// SalvagedGroup is the readable part of one replica in a WAL that may be corrupted. Its log can have holes, but every
 // entry at or below GetCommitIndex is the committed one. It is immutable.
 type SalvagedGroup struct {
 	group *Group

@@ -10,13 +10,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/waltest"
 )
 
-func TestSalvageSkipsDamagedFrame(t *testing.T) {
+func TestSalvageSkipsCorruptFrame(t *testing.T) {
 	for name, test := range map[string]struct {
 		lost, next *pb.Entry
 		expected   []string
 	}{
-		"lost append":      {newEntry(3, 1, "damaged"), newEntry(4, 1, "next"), []string{"1 committed", "2 uncommitted", "4 next"}},
-		"lost replacement": {newEntry(2, 2, "damaged"), newEntry(3, 2, "next"), []string{"1 committed", "3 next"}},
+		"lost append":      {newEntry(3, 1, "corrupted"), newEntry(4, 1, "next"), []string{"1 committed", "2 uncommitted", "4 next"}},
+		"lost replacement": {newEntry(2, 2, "corrupted"), newEntry(3, 2, "next"), []string{"1 committed", "3 next"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
@@ -28,7 +28,7 @@ func TestSalvageSkipsDamagedFrame(t *testing.T) {
 			appendAndWait(t, group, test.lost)
 			appendAndWait(t, group, test.next)
 			require.NoError(t, store.Close())
-			waltest.DamageBytes(t, directory, test.lost.Data)
+			waltest.CorruptBytes(t, directory, test.lost.Data)
 
 			groups, err := Salvage(directory)
 			require.NoError(t, err)

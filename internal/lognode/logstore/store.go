@@ -22,7 +22,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/wal"
 )
 
-// ErrCorrupt means that data that was once durable is damaged or missing.
+// ErrCorrupt means that data that was once durable is altered or missing.
 var ErrCorrupt = wal.ErrCorrupt
 
 // Identity lets a cluster recognize an empty, foreign or old disk.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// BlockSize is the alignment of frames. No write touches a block that holds an earlier frame,
-	// so a torn write cannot damage acknowledged data.
+	// so a torn write cannot corrupt acknowledged data.
 	BlockSize = 4096
 
 	frameHeaderSize  = 32

@@ -12,7 +12,7 @@ type Salvaged struct {
 }
 
 // Salvage replays the intact frames of a log that Open may reject, and modifies nothing. It calls reportGap before
-// each frame that follows damaged or missing ones.
+// each frame that follows corrupted or missing ones.
 func Salvage(directory string, apply ApplyFunc, reportGap func()) (*Salvaged, error) {
 	fileSystem := OSFileSystem{}
 	identity, err := readIdentity(fileSystem, directory)

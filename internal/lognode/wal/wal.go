@@ -38,7 +38,7 @@ const (
 )
 
 var (
-	// ErrCorrupt means that data that was once durable is damaged or missing.
+	// ErrCorrupt means that data that was once durable is altered or missing.
 	ErrCorrupt = errors.New("WAL is corrupt")
 	// ErrClosed is the error of every operation after Close.
 	ErrClosed = errors.New("WAL is closed")

@@ -178,13 +178,13 @@ func TestRepeatedPowerLossKeepsAcknowledgedPayloads(t *testing.T) {
 	require.Positive(t, survivedCount)
 }
 
-func TestDamageToAnyFrameIsCorruption(t *testing.T) {
+func TestChangeToAnyFrameIsCorruption(t *testing.T) {
 	fileSystem, log := writeClosedLog(t)
 	for _, span := range log.spans {
 		for _, offset := range []int64{-32, -24, -16, -8, 0, 2990} {
-			damaged := fileSystem.Crash(newRandom(0), 0)
-			overwriteBytes(t, damaged, getFilePath(span.File), int64(span.Offset)+offset, []byte("damage"))
-			_, err := tryOpenLog(t, newConfig(damaged))
+			corrupted := fileSystem.Crash(newRandom(0), 0)
+			overwriteBytes(t, corrupted, getFilePath(span.File), int64(span.Offset)+offset, []byte("change"))
+			_, err := tryOpenLog(t, newConfig(corrupted))
 			require.ErrorIs(t, err, wal.ErrCorrupt, "span %v, offset %d", span, offset)
 		}
 	}
@@ -193,12 +193,12 @@ func TestDamageToAnyFrameIsCorruption(t *testing.T) {
 func TestMissingOrErasedFileIsCorruption(t *testing.T) {
 	fileSystem, _ := writeClosedLog(t)
 	for _, path := range []string{getFilePath(1), getFilePath(2), filepath.Join(directory, "identity")} {
-		damaged := fileSystem.Crash(newRandom(0), 0)
-		overwriteBytes(t, damaged, path, 0, make([]byte, fileSize))
-		_, err := tryOpenLog(t, newConfig(damaged))
+		corrupted := fileSystem.Crash(newRandom(0), 0)
+		overwriteBytes(t, corrupted, path, 0, make([]byte, fileSize))
+		_, err := tryOpenLog(t, newConfig(corrupted))
 		require.ErrorIs(t, err, wal.ErrCorrupt, "erased %s", path)
-		require.NoError(t, damaged.Remove(path))
-		_, err = tryOpenLog(t, newConfig(damaged))
+		require.NoError(t, corrupted.Remove(path))
+		_, err = tryOpenLog(t, newConfig(corrupted))
 		require.ErrorIs(t, err, wal.ErrCorrupt, "removed %s", path)
 	}
 }
@@ -285,7 +285,7 @@ func TestCacheIsBoundedAndDiskReadsAreVerified(t *testing.T) {
 		data, err := log.Read(span)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(payload[index:], data))
-		overwriteBytes(t, fileSystem, getFilePath(span.File), int64(span.Offset), []byte("damage"))
+		overwriteBytes(t, fileSystem, getFilePath(span.File), int64(span.Offset), []byte("change"))
 	}
 	_, err := log.Read(log.spans[0])
 	require.ErrorIs(t, err, wal.ErrCorrupt)
@@ -293,18 +293,18 @@ func TestCacheIsBoundedAndDiskReadsAreVerified(t *testing.T) {
 	require.NoError(t, err, "the newest frame must come from memory")
 }
 
-// FuzzRecovery checks that arbitrary damage yields either every payload or ErrCorrupt. The damage
+// FuzzRecovery checks that an arbitrary overwrite yields either every payload or ErrCorrupt. The overwrite
 // stays within one block, because erasing a frame and all its successors produces a valid old disk.
 func FuzzRecovery(f *testing.F) {
 	f.Add(uint8(0), uint16(0), []byte{1})
 	f.Add(uint8(1), uint16(wal.BlockSize+16), []byte{255, 255, 255, 255})
 	f.Add(uint8(2), uint16(3*wal.BlockSize), []byte("after the last frame"))
 	fileSystem, original := writeClosedLog(f)
-	f.Fuzz(func(t *testing.T, file uint8, offset uint16, damage []byte) {
-		damaged := fileSystem.Crash(newRandom(0), 0)
-		damage = damage[:min(len(damage), wal.BlockSize-int(offset%wal.BlockSize))]
-		overwriteBytes(t, damaged, getFilePath(1+uint32(file%3)), int64(offset%fileSize), damage)
-		log, err := tryOpenLog(t, newConfig(damaged))
+	f.Fuzz(func(t *testing.T, file uint8, offset uint16, overwrite []byte) {
+		corrupted := fileSystem.Crash(newRandom(0), 0)
+		overwrite = overwrite[:min(len(overwrite), wal.BlockSize-int(offset%wal.BlockSize))]
+		overwriteBytes(t, corrupted, getFilePath(1+uint32(file%3)), int64(offset%fileSize), overwrite)
+		log, err := tryOpenLog(t, newConfig(corrupted))
 		if err != nil {
 			require.ErrorIs(t, err, wal.ErrCorrupt)
 			return

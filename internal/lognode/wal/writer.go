@@ -63,7 +63,7 @@ func (w *writer) writeBatch(next batch) error {
 	return w.log.apply(next.frame[frameHeaderSize:], start.Add(frameHeaderSize))
 }
 
-// confirmLastFrame gives the last payload a successor, so that recovery reports damage to it as
+// confirmLastFrame gives the last payload a successor, so that recovery reports a change to it as
 // corruption and does not discard it as a torn write.
 func (w *writer) confirmLastFrame() error {
 	if !w.isUnconfirmed {

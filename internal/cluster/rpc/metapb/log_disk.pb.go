@@ -26,9 +26,9 @@ const (
 type LogDisk struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// Counts the node's disks, from 1. Each replica ID that is not a founder's contains it.
+	// Counts the node's disks, from 1. Each replica ID that is not an initial voter's contains it.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The collections with a placement when this disk replaced another. Their founding replicas may have voted
+	// The collections with a placement when this disk replaced another. Their initial voters may have voted
 	// on the earlier disk, so this one must not create them.
 	EarlierCollectionIds []uint64 `protobuf:"fixed64,3,rep,packed,name=earlier_collection_ids,json=earlierCollectionIds,proto3" json:"earlier_collection_ids,omitempty"`
 	// The disk that this one replaced, which may only have been unmounted, and the sync counter that it needs

@@ -579,7 +579,7 @@ func (x *MirrorGroup) GetNodes() []string {
 
 type GroupPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The founding voters; initial_nodes[i] has Raft replica ID i+1. It never changes.
+	// The initial voters; initial_nodes[i] has Raft replica ID i+1. It never changes.
 	InitialNodes []string `protobuf:"bytes,1,rep,name=initial_nodes,json=initialNodes,proto3" json:"initial_nodes,omitempty"`
 	// The nodes that should hold a replica. The first is the preferred leader.
 	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`

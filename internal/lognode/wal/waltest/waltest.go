@@ -1,4 +1,4 @@
-// Package waltest damages WAL files for tests.
+// Package waltest corrupts WAL files for tests.
 package waltest
 
 import (
@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// DamageBytes flips one bit, in place, in the first occurrence of content in each WAL file of directory that has one.
-func DamageBytes(t testing.TB, directory string, content []byte) {
+// CorruptBytes flips one bit, in place, in the first occurrence of content in each WAL file of directory that has one.
+func CorruptBytes(t testing.TB, directory string, content []byte) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, "*.wal"))
 	require.NoError(t, err)
-	damagedCount := 0
+	corruptedCount := 0
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -28,7 +28,7 @@ func DamageBytes(t testing.TB, directory string, content []byte) {
 		_, err = file.WriteAt([]byte{content[0] ^ 1}, int64(offset))
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
-		damagedCount++
+		corruptedCount++
 	}
-	require.Positive(t, damagedCount, "no WAL file in %s contains %q", directory, content)
+	require.Positive(t, corruptedCount, "no WAL file in %s contains %q", directory, content)
 }
