@@ -55,6 +55,16 @@ func TestUpdatesBenchCountsUpdatedRows(t *testing.T) {
 	require.EqualValues(t, 202, report.Update.Count)
 }
 
+func TestRecoveryBenchRestoresInEachWay(t *testing.T) {
+	t.Parallel()
+	harness.ReserveCores(t)
+	report, _, err := runBench(t, "recovery --dimension 8 --duration 1s --preload-rows 1000"+lightBenchLoad)
+	require.NoError(t, err)
+	require.Positive(t, report.Recovery.Snapshot.Count)
+	require.Positive(t, report.Recovery.Backup.Bytes)
+	require.Len(t, report.Recovery.Restores, 3)
+}
+
 func TestProductionBenchMeasuresEachPhaseOnOnePreload(t *testing.T) {
 	t.Parallel()
 	harness.ReserveCores(t)

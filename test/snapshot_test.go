@@ -89,9 +89,9 @@ func TestSnapshotOutlastsCompactionAndRestoresUnderFaults(t *testing.T) {
 		})
 	}
 
-	// One node's copies hang until it is killed. The other then takes its shards.
+	// The copy of shard 0 hangs until its node is killed. The other node then takes it.
 	addStoreFaults(cluster)
-	cluster.AddFaults("flush-0", faults.Rule{Point: objectstore.FaultPut, Subject: ".arrow", Action: faults.Hang})
+	cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Subject: "/0000/", Action: faults.Hang})
 	waitForRestore := startInBackground(func() error {
 		_, err := cluster.RunCommand("restore", "--collection", collection.Name, "--snapshot", "first", "--as", "copy")
 		return err
@@ -100,6 +100,8 @@ func TestSnapshotOutlastsCompactionAndRestoresUnderFaults(t *testing.T) {
 	requireCollectionCount(t, cluster, 1)
 	cluster.KillNodes("flush-0")
 	cluster.RestartNodes("gateway")
+	cluster.ClearFaults()
+	addStoreFaults(cluster)
 	require.NoError(t, waitForRestore())
 	requireRows(t, cluster, "copy", expected)
 	requireRows(t, cluster, collection.Name, model)

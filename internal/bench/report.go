@@ -32,6 +32,8 @@ type Report struct {
 	Update         *Latency `json:"update,omitempty"`
 	RowCount       uint64   `json:"row_count"`
 	PreloadSeconds float64  `json:"preload_s,omitempty"`
+	// Recovery is nil in other workloads than that.
+	Recovery *Recovery `json:"recovery,omitempty"`
 	// Index is the state of the index at the end of the load.
 	Index               *client.Index `json:"index,omitempty"`
 	IndexWaitSeconds    float64       `json:"index_wait_s,omitempty"`
@@ -185,6 +187,9 @@ func (r *Report) WriteText(output io.Writer) error {
 			r.Index.State, r.Index.ListCount, r.Index.MeasuredRecall, r.ApproximateSearchCount, r.IndexWaitSeconds, r.PreloadSeconds)
 	}
 	r.writeRecall(table)
+	if r.Recovery != nil {
+		r.Recovery.writeText(table)
+	}
 	if r.CeilingRowsPerS > 0 {
 		fmt.Fprintf(table, "overload\tgoodput is %.0f%% of %.0f rows/s; refusal p99 %.1f ms\n",
 			100*r.AcknowledgedRowsPerS/r.CeilingRowsPerS, r.CeilingRowsPerS, r.RefusalP99Ms)

@@ -28,6 +28,9 @@ func ListWorkloads() []Workload {
 	updates := peak
 	updates.UpdateRate, updates.PreloadRowCount, updates.HasAttributes = 20_000, 1_000_000, true
 
+	recovery := peak768
+	recovery.PreloadRowCount, recovery.Duration = 1_000_000, 20*time.Second
+
 	ceiling := peak
 	ceiling.RowRate, ceiling.SingleRowFraction, ceiling.RetryWrites = 0, 0, false
 	ceiling.Duration, ceiling.TrialCount, ceiling.LatencyLimit = capacitySearchDuration, 4, time.Second
@@ -77,6 +80,7 @@ func ListWorkloads() []Workload {
 		{"peak", "40,000 rows/s at 64 dimensions, with searches and findability probes", peak, (*Config).registerLoadFlags, runFixedRate},
 		{"peak-768", "40,000 rows/s at 768 dimensions", peak768, (*Config).registerLoadFlags, runFixedRate},
 		{"updates", "peak beside 20,000 attribute updates/s", updates, (*Config).registerLoadFlags, runFixedRate},
+		{"recovery", "Snapshots and a backup during peak-768, then each kind of restore", recovery, (*Config).registerLoadFlags, runRecovery},
 		{"production", "40,000 rows/s and 3,000 searches/s over 10 million indexed rows of 768 dimensions", production, (*Config).registerProductionFlags, runProduction},
 		{"ceiling", "Find the highest sustained rate of 100-row requests", ceiling, (*Config).registerCapacityFlags, writeCapacity.findRate},
 		{"search", "3,000 searches/s over 4 million rows during 40,000 overwrites/s", search, (*Config).registerLoadFlags, runFixedRate},

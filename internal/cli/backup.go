@@ -20,7 +20,7 @@ func newBackupCommand() *cobra.Command {
 	targetURL := command.Flags().String("to", "", "file:// or s3:// `URL` that is empty or holds this cluster's earlier backups (required)")
 	command.Flags().IntVar(&config.Concurrency, "concurrency", 8, "number of shards that are copied at once; with S3, each spools up to 4 GiB in the temporary directory")
 	command.MarkFlagsOneRequired("to")
-	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, _ []string) (err error) {
+	return bindTransferAction(command, func(ctx context.Context, c *client.Client, output *printer, _ []string) (err error) {
 		if config.Concurrency < 1 {
 			return fmt.Errorf("--concurrency is %d, expected at least 1", config.Concurrency)
 		}

@@ -100,7 +100,7 @@ func newUndropCollectionCommand() *cobra.Command {
 		if err := rejectEmptyFlags(command.Flags(), "id", "as"); err != nil {
 			return err
 		}
-		collection, err := c.UndropCollection(ctx, arguments[0], *droppedID, buildRestoreOptions(*targetName))
+		collection, err := c.UndropCollection(ctx, arguments[0], *droppedID, client.RestoreOptions{TargetName: *targetName, OnProgress: printShardProgress})
 		if err != nil {
 			return err
 		}

@@ -51,7 +51,16 @@ type clientAction func(ctx context.Context, c *client.Client, output *printer, a
 
 // bindClientAction adds the connection flags and --json to command, and makes it run action.
 func bindClientAction(command *cobra.Command, action clientAction) *cobra.Command {
-	var flags clientFlags
+	return bindActionWithConfig(command, client.Config{}, action)
+}
+
+// bindTransferAction is bindClientAction with several connections, because one goroutine reads each.
+func bindTransferAction(command *cobra.Command, action clientAction) *cobra.Command {
+	return bindActionWithConfig(command, client.Config{ConnectionsPerGateway: 4}, action)
+}
+
+func bindActionWithConfig(command *cobra.Command, baseConfig client.Config, action clientAction) *cobra.Command {
+	flags := clientFlags{config: baseConfig}
 	var output printer
 	flags.register(command.Flags())
 	command.Flags().BoolVar(&output.useJSON, "json", false, "print the result as one line of JSON")

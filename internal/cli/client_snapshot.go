@@ -107,8 +107,6 @@ func newScheduleCommand() *cobra.Command {
 	})
 }
 
-func buildRestoreOptions(targetName string) client.RestoreOptions {
-	return client.RestoreOptions{TargetName: targetName, OnProgress: func(copiedShardCount, shardCount int) {
-		fmt.Fprintf(os.Stderr, "veclog: %d of %d shards are copied; the cluster continues if this command is interrupted\n", copiedShardCount, shardCount)
-	}}
+func printShardProgress(copiedShardCount, shardCount int) {
+	fmt.Fprintf(os.Stderr, "veclog: %d of %d shards are copied; the cluster continues if this command is interrupted\n", copiedShardCount, shardCount)
 }

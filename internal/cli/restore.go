@@ -32,7 +32,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&config.AcceptDataLoss, "accept-data-loss", false, "load the intact segments of an incomplete source; rows are missing, and deleted rows can return")
 	flags.IntVar(&config.Concurrency, "concurrency", 16, "number of shards that are copied at once")
 	command.MarkFlagsOneRequired("from", "snapshot")
-	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, _ []string) (err error) {
+	return bindTransferAction(command, func(ctx context.Context, c *client.Client, output *printer, _ []string) (err error) {
 		switch err = rejectEmptyFlags(flags, "from", "collection", "snapshot", "as", "target-store"); {
 		case err != nil:
 			return err
@@ -54,7 +54,8 @@ func newRestoreCommand() *cobra.Command {
 
 func runRestore(ctx context.Context, config restore.Config, sourceURL, targetStoreURL string) (report restore.Report, err error) {
 	if sourceURL == "" {
-		return restore.RestoreSnapshot(ctx, config, buildRestoreOptions(config.TargetName))
+		config.OnShardProgress = printShardProgress
+		return restore.Run(ctx, config)
 	}
 	if config.Source, err = objectstore.Open(sourceURL, nil); err != nil {
 		return report, fmt.Errorf("--from: %w", err)

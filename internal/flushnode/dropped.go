@@ -2,6 +2,7 @@ package flushnode
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
@@ -39,12 +40,11 @@ func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// An unreadable snapshot of one collection must not keep the others in the store.
 	for _, id := range collectionIDs {
 		if snapshot.Dropped[id] {
-			if err := n.snapshots.DeleteDroppedCollection(ctx, snapshot, id); err != nil {
-				return err
-			}
+			err = errors.Join(err, n.snapshots.DeleteDroppedCollection(ctx, snapshot, id))
 		}
 	}
-	return nil
+	return err
 }

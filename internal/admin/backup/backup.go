@@ -62,10 +62,10 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	if err := shardcopy.Retry(ctx, func() error { return bucket.ClaimForBackups(ctx, config.Target, status.ClusterId) }); err != nil {
+	report := Report{Name: "backup-" + bucket.FormatSnapshotTime(time.Now()), Collections: []Result{}}
+	if err := prepareTarget(ctx, config.Target, status.ClusterId, report.Name); err != nil {
 		return Report{}, fmt.Errorf("--to: %w", err)
 	}
-	report := Report{Name: "backup-" + bucket.FormatSnapshotTime(time.Now()), Collections: []Result{}}
 	collections, err := config.Source.ListCollections(ctx)
 	if err != nil {
 		return Report{}, err
@@ -91,6 +91,18 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		_, err := bucket.ReadBackup(ctx, config.Target, report.Name)
 		return err
 	})
+}
+
+// prepareTarget makes one attempt, so that a wrong URL or credential is reported at once.
+func prepareTarget(ctx context.Context, target objectstore.Store, clusterID, name string) error {
+	if err := bucket.ClaimForBackups(ctx, target, clusterID); err != nil {
+		return err
+	}
+	names, err := bucket.ListBackups(ctx, target)
+	if err == nil && len(names) > 0 && names[len(names)-1] >= name {
+		return fmt.Errorf("it holds %s, which a restore would prefer to this %s; check this machine's clock", names[len(names)-1], name)
+	}
+	return err
 }
 
 // collectionCopier copies one snapshot.

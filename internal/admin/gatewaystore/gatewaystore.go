@@ -14,8 +14,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
-	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+	"github.com/gunnarsen-visual/veclog/internal/storage/shardcopy"
 )
 
 // Store reads the objects of the snapshot SnapshotID, and creates those of the unfinished restore RestoreID. It cannot list or delete.
@@ -36,7 +36,7 @@ func convertError(key string, err error) error {
 	case failure.Code == codes.AlreadyExists:
 		return fmt.Errorf("%s in the cluster's store: %w", key, objectstore.ErrExists)
 	default:
-		return fmt.Errorf("the cluster's %w for %s: %w", bucket.ErrUnusable, key, err)
+		return fmt.Errorf("the cluster %w the transfer of %s: %w", shardcopy.ErrRefused, key, err)
 	}
 }
 

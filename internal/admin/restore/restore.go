@@ -19,6 +19,7 @@ const maxReportedCount = 20
 
 // Config holds the parameters of Run.
 type Config struct {
+	// Source is nil to make the flush nodes of Target copy one of its own snapshots, which requires Collection and Snapshot.
 	Source objectstore.Store
 	Target *client.Client
 	// TargetStore, if not nil, is the object store of Target, to which objects are then written directly.
@@ -35,6 +36,8 @@ type Config struct {
 	Concurrency int
 	// OnProgress receives the size of each copied segment. Calls are concurrent.
 	OnProgress func(size int64)
+	// OnShardProgress, which may be nil, replaces it without Source.
+	OnShardProgress func(copiedShardCount, shardCount int)
 }
 
 // Report is the outcome of a restore.
@@ -57,6 +60,9 @@ type Result struct {
 
 // Run copies each selected collection of the source to a new ID.
 func Run(ctx context.Context, config Config) (Report, error) {
+	if config.Source == nil {
+		return restoreOwnSnapshot(ctx, config)
+	}
 	plan, err := inspectSource(ctx, config)
 	if err != nil {
 		return Report{}, err
@@ -130,13 +136,12 @@ func loadCollection(ctx context.Context, config Config, target *targetCollection
 	return Result{Name: target.name, ID: id, RowCount: rowCount}, err
 }
 
-// RestoreSnapshot makes the flush nodes of Config.Target copy one of its own snapshots. It ignores Config.Source.
-func RestoreSnapshot(ctx context.Context, config Config, options client.RestoreOptions) (Report, error) {
+func restoreOwnSnapshot(ctx context.Context, config Config) (Report, error) {
 	snapshots, err := config.Target.ListSnapshots(ctx, config.Collection)
 	if err != nil {
 		return Report{}, err
 	}
-	collection, err := config.Target.RestoreSnapshot(ctx, config.Collection, config.Snapshot, options)
+	collection, err := config.Target.RestoreSnapshot(ctx, config.Collection, config.Snapshot, client.RestoreOptions{TargetName: config.TargetName, OnProgress: config.OnShardProgress})
 	if err != nil {
 		return Report{}, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
@@ -29,8 +30,8 @@ type targetCollection struct {
 
 // prepareTargets begins the restore of each collection. It changes nothing unless all may be loaded.
 func prepareTargets(ctx context.Context, config Config, sources []*sourceCollection) ([]*targetCollection, error) {
-	if err := checkTargetStore(ctx, config); err != nil {
-		return nil, fmt.Errorf("--target-store: %w", err)
+	if err := checkTargetCluster(ctx, config); err != nil {
+		return nil, err
 	}
 	var targets []*targetCollection
 	for _, source := range sources {
@@ -47,19 +48,25 @@ func prepareTargets(ctx context.Context, config Config, sources []*sourceCollect
 	return targets, nil
 }
 
-func checkTargetStore(ctx context.Context, config Config) error {
+func checkTargetCluster(ctx context.Context, config Config) error {
+	status, err := config.Target.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if version := max(feature.Version(status.FeatureVersion), feature.Version1); version < feature.Version2 {
+		return fmt.Errorf("the target cluster has feature version %d, expected at least %d; upgrade its nodes first", version, feature.Version2)
+	}
 	if config.TargetStore == nil {
 		return nil
 	}
 	identity, err := bucket.ReadIdentity(ctx, config.TargetStore)
 	if err != nil {
-		return err
+		return fmt.Errorf("--target-store: %w", err)
 	}
-	status, err := config.Target.GetStatus(ctx)
-	if err == nil && status.ClusterId != identity.ClusterID {
-		return fmt.Errorf("it belongs to cluster %s, but --address names cluster %s", identity.ClusterID, status.ClusterId)
+	if identity.ClusterID != status.ClusterId {
+		return fmt.Errorf("--target-store belongs to cluster %s, but --address names cluster %s", identity.ClusterID, status.ClusterId)
 	}
-	return err
+	return nil
 }
 
 // inspectCollection fails if loading the source could undo a write that another client made.

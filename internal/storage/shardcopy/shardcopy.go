@@ -21,11 +21,15 @@ import (
 
 const (
 	initialRetryDelay = 20 * time.Millisecond
-	// maxAttemptCount attempts take 20 s, which outlasts the failover of a node.
-	maxAttemptCount = 11
+	maxRetryDelay     = 3 * time.Second
+	// maxAttemptCount attempts take over a minute, which outlasts the restart of a node.
+	maxAttemptCount = 30
 	// maxDamageCount allows for corruption in transit.
 	maxDamageCount = 3
 )
+
+// ErrRefused is wrapped by the errors of a store that a retry cannot resolve.
+var ErrRefused = errors.New("refused")
 
 // Retry repeats operation, with a backoff, until it succeeds or the failure appears to be lasting.
 func Retry(ctx context.Context, operation func() error) error {
@@ -34,8 +38,8 @@ func Retry(ctx context.Context, operation func() error) error {
 		if bucket.IsDamage(err) || indexfile.IsLost(err) {
 			damageCount++
 		}
-		if err == nil || errors.Is(err, bucket.ErrUnusable) || attemptCount == maxAttemptCount || damageCount == maxDamageCount ||
-			wait.Sleep(ctx, initialRetryDelay<<(attemptCount-1)) != nil {
+		if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrUnusable) || attemptCount == maxAttemptCount || damageCount == maxDamageCount ||
+			wait.Sleep(ctx, min(initialRetryDelay<<(attemptCount-1), maxRetryDelay)) != nil {
 			return err
 		}
 	}
