@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -161,6 +162,11 @@ func (c *secureCluster) testScopedKeys(t *testing.T) {
 		"absent":      getError(scoped.Count(ctx, "absent")),
 		"alias to it": getError(scoped.SetAlias(ctx, "own", "owner")),
 		"its alias":   getError(scoped.SetAlias(ctx, "foreign", "team-a")),
+		"snapshots":   getError(scoped.ListSnapshots(ctx, "")),
+		"undrop it":   getError(scoped.UndropCollection(ctx, "owner", "", client.RestoreOptions{TargetName: "team-b"})),
+		"restore as":  getError(scoped.RestoreSnapshot(ctx, "team-a", "any", client.RestoreOptions{TargetName: "other"})),
+		"read object": getError(scoped.GetObjectTransfer().ReadSnapshotObject(ctx, &veclogv1.ReadSnapshotObjectRequest{})),
+		"upload":      scoped.GetObjectTransfer().WriteRestoreObject(ctx, 1, "key", func(io.Writer) error { return nil }),
 		"status":      getError(scoped.GetStatus(ctx)),
 		"export":      scoped.ExportShard(ctx, "owner", 0, func([]client.Row) error { return nil }),
 		"drop":        scoped.DropCollectionWithID(ctx, "owner", foreign.ID),

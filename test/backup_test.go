@@ -119,7 +119,7 @@ func TestBackupUnderLoadAndFaultsRestoresAnotherCluster(t *testing.T) {
 				background.StopAndVerify()
 			}))
 
-			cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+			cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, ObjectStore: createBucket(t)})
 			addStoreFaults(cluster)
 			cluster.AddFaults("flush", faults.Rule{Point: objectstore.FaultPut, Subject: "/0003/", Action: faults.Hang})
 			var report restore.Report
@@ -127,7 +127,7 @@ func TestBackupUnderLoadAndFaultsRestoresAnotherCluster(t *testing.T) {
 				report, err = runRestore(t, cluster, targetURL)
 				return err
 			})
-			waitForCopiedSegment(t, cluster, "busy")
+			waitForCommittedShard(t, cluster, "busy")
 			requireCollectionCount(t, cluster, 0)
 			cluster.RestartNodes("flush")
 			require.NoError(t, waitForRestore())

@@ -84,7 +84,7 @@ func TestHTTPContract(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Config{})
 	for name, check := range map[string]func(*testing.T, httpAPI){
 		"collections": checkHTTPCollections, "rows": checkHTTPRows, "distances": checkHTTPDistances,
-		"positions": checkHTTPPositions, "invalid_requests": checkHTTPInvalidRequests, "index": checkHTTPIndex,
+		"positions": checkHTTPPositions, "invalid_requests": checkHTTPInvalidRequests, "index": checkHTTPIndex, "snapshots": checkHTTPSnapshots,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, newHTTPAPI(t, cluster)) })
 	}

@@ -106,6 +106,8 @@ func (c *secureCluster) testHTTPPermissions(t *testing.T) {
 		{security.Public, "GET", "/", ""},
 		{security.Write, "POST", "/v1/collections/a/delete", `{"keys": ["k"]}`},
 		{security.Write, "POST", "/v1/collections/a/flush", "{}"},
+		{security.Admin, "POST", "/v1/collections/a/snapshots", "{}"},
+		{security.Read, "GET", "/v1/snapshots", ""},
 		{security.Admin, "DELETE", "/v1/collections/a", ""},
 	} {
 		c.requireHTTPPermission(t, call.required, "", call.method, c.GetHTTPAddresses()[0]+call.path, call.body)

@@ -2,7 +2,6 @@ package test
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -55,12 +54,12 @@ func startInBackground(run func() error) (waitForResult func() error) {
 	return func() error { return <-result }
 }
 
-func waitForCopiedSegment(t *testing.T, cluster *harness.Cluster, targetName string) {
+func waitForCommittedShard(t *testing.T, cluster *harness.Cluster, targetName string) {
 	t.Helper()
-	_, catalog := cluster.OpenMetadata()
-	harness.WaitUntil(t, "the restore has stored a segment", func() bool {
-		id := catalog.Snapshot().FindRestoreByName(targetName).GetSchema().GetId()
-		return len(listMatches(t, cluster.DataDirectory, fmt.Sprintf("objects/collections/%016x/*/*.arrow", id))) > 0
+	metadata, catalog := cluster.OpenMetadata()
+	harness.WaitUntil(t, "the restore has committed a shard", func() bool {
+		manifests, err := metadata.ListManifests(t.Context(), catalog.Snapshot().FindRestoreByName(targetName).GetSchema().GetId())
+		return err == nil && len(manifests) > 0
 	})
 }
 
@@ -96,7 +95,7 @@ func TestSnapshotOutlastsCompactionAndRestoresUnderFaults(t *testing.T) {
 		_, err := cluster.RunCommand("restore", "--collection", collection.Name, "--snapshot", "first", "--as", "copy")
 		return err
 	})
-	waitForCopiedSegment(t, cluster, "copy")
+	waitForCommittedShard(t, cluster, "copy")
 	requireCollectionCount(t, cluster, 1)
 	cluster.KillNodes("flush-0")
 	cluster.RestartNodes("gateway")

@@ -1,0 +1,45 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+func checkHTTPSnapshots(t *testing.T, api httpAPI) {
+	api.post("", `{"name": "pinned", "dimension": 1, "metric": "l2", "shard_count": 2}`, http.StatusOK)
+	api.post("/pinned/insert", `{"rows": [{"key": "a", "vector": [1]}]}`, http.StatusOK)
+	for _, name := range []string{"a.b", "../a", "-a", strings.Repeat("a", 65)} {
+		api.requireRejection("/pinned/snapshots", `{"name": "`+name+`"}`, http.StatusBadRequest, "name: value is")
+	}
+	api.requireRejection("/pinned/snapshots", `{"retention": "0s"}`, http.StatusBadRequest, "retention: value is 0s")
+	api.requireRejection("/missing/snapshots", `{}`, http.StatusNotFound, `"missing" does not exist`)
+	api.requireRejection("/pinned/snapshot-schedule", `{"schedule": {"interval": "60s"}}`, http.StatusBadRequest, "schedule.retention: value is 0s")
+	api.requireRejection("/pinned/drop", `{"keep_live": true}`, http.StatusBadRequest, "keep_live")
+	api.requireRejection("/pinned/undrop", `{}`, http.StatusNotFound, "no dropped collection")
+
+	created := api.post("/pinned/snapshots", `{"name": "first", "request_id": "1"}`, http.StatusOK).fields
+	require.Equal(t, created, api.post("/pinned/snapshots", `{"name": "first", "request_id": "1"}`, http.StatusOK).fields)
+	api.requireRejection("/pinned/snapshots", `{"name": "first"}`, http.StatusConflict, `already has a snapshot "first"`)
+	require.Equal(t, []any{created}, api.send(http.MethodGet, "/pinned/snapshots", "", http.StatusOK).fields["snapshots"])
+	api.requireRejection("/pinned/snapshots/first/restore", `{}`, http.StatusConflict, `"pinned" exists`)
+	api.requireRejection("/pinned/snapshots/first/restore", `{"target_name": "1"}`, http.StatusBadRequest, "target_name: value is")
+	api.requireRejection("/pinned/snapshots/second/restore", `{"target_name": "copy"}`, http.StatusNotFound, `snapshot "second"`)
+
+	api.post("/pinned/drop", "", http.StatusOK)
+	// The second round repeats a completed request.
+	for range 2 {
+		harness.WaitUntil(t, "the undrop is complete", func() bool {
+			return api.post("/pinned/undrop", `{"request_id": "2"}`, http.StatusOK).fields["is_complete"] == true
+		})
+	}
+	api.requireResult("/pinned/count", `{"consistency": "strong"}`, `{"row_count": "1"}`)
+	api.post("/pinned/drop", `{"purge": true, "keep_live": true}`, http.StatusOK)
+	api.send(http.MethodDelete, "/pinned/snapshots/first", "", http.StatusNotFound)
+	api.post("/pinned/drop", `{"purge": true}`, http.StatusOK)
+	api.send(http.MethodGet, "/pinned/snapshots", "", http.StatusNotFound)
+}
