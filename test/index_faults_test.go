@@ -56,7 +56,7 @@ func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
 	require.EqualValues(t, rowCount, d.sumListMetric("loaded_rows_total"))
 	require.Zero(t, d.sumListMetric("reassigned_rows_total"))
 	require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("entries"))
-	recall := d.MeasureRecall(50, checker.Filter{})
+	recall := d.MeasureRecall(200, checker.Filter{})
 
 	// No flush node replaces the files, so each restart meets the damage.
 	for index, damage := range []func(string) error{flipMiddleByte, truncateFile, os.Remove} {
@@ -65,7 +65,7 @@ func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
 		require.Positive(t, d.sumListMetric("reassigned_rows_total"), "damage %d", index)
 		require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("entries"))
 		require.False(t, d.isSearchExact())
-		require.InDelta(t, recall, d.MeasureRecall(50, checker.Filter{}), 0.03)
+		require.InDelta(t, recall, d.MeasureRecall(200, checker.Filter{}), 0.03)
 		d.cluster.StartNodes("flush")
 		harness.WaitUntil(t, "the files are written again", func() bool { return d.cluster.SumMetric("flush", "veclog_flush_index_files_written_total") > 0 })
 		d.waitForFiles(codebook, func(storedCount int) bool { return storedCount == rowCount })
@@ -78,7 +78,7 @@ func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
 		require.True(t, d.isSearchExact())
 		d.cluster.StartNodes("flush")
 		codebook = d.waitForNewCodebook(codebook)
-		require.Greater(t, d.MeasureRecall(100, checker.Filter{}), minRecall)
+		require.Greater(t, d.MeasureRecall(600, checker.Filter{}), minRecall)
 		d.cluster.KillNodes("flush")
 	}
 }

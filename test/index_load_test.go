@@ -23,7 +23,7 @@ func TestCheckedLoadOnIndexKeepsInvariantsAndRecall(t *testing.T) {
 	background.WaitForApproximateSearches(50)
 	background.StopAndVerify()
 	for _, filter := range []checker.Filter{{}, {EndRank: checker.RankCount / 2, IsCorrelated: true}} {
-		require.Greater(t, collection.MeasureRecall(100, filter), 0.9, "filter %q", filter.FormatExpression())
+		require.Greater(t, collection.MeasureRecall(200, filter), 0.9, "filter %q", filter.FormatExpression())
 	}
 	collection.VerifyHistory()
 }

@@ -110,7 +110,7 @@ func TestKillsDuringTrainingAndCodebookSwitches(t *testing.T) {
 		background.WaitForProgress()
 	}
 	background.StopAndVerify()
-	require.Greater(t, d.MeasureRecall(100, checker.Filter{}), minRecall)
+	require.Greater(t, d.MeasureRecall(600, checker.Filter{}), minRecall)
 }
 
 func TestShardMovesLeaveOneEntryForEachRow(t *testing.T) {
@@ -126,7 +126,7 @@ func TestShardMovesLeaveOneEntryForEachRow(t *testing.T) {
 		}
 	}
 	background.StopAndVerify()
-	require.Greater(t, d.MeasureRecall(100, checker.Filter{}), minRecall)
+	require.Greater(t, d.MeasureRecall(600, checker.Filter{}), minRecall)
 	harness.WaitUntil(t, "sweeps leave at most 2% of dead entries", func() bool {
 		liveShare := d.cluster.SumMetric("query", "veclog_query_live_rows") / d.sumListMetric("entries")
 		return liveShare >= 0.98 && liveShare <= 1

@@ -43,7 +43,7 @@ func TestIndexedShardsRegroupAfterAQueryNodeDies(t *testing.T) {
 	background.StopAndVerify()
 
 	collection.WaitUntilIndexReady()
-	const searchCount, searchMetric = 50, "veclog_query_list_searches_total"
+	const searchCount, searchMetric = 200, "veclog_query_list_searches_total"
 	harness.WaitUntil(t, "each search scans the lists of one node of each pair", func() bool {
 		previous := cluster.SumMetric("query", searchMetric)
 		require.Greater(t, collection.MeasureRecall(searchCount, checker.Filter{}), 0.9)
