@@ -35,4 +35,6 @@ http:
     - {selector: veclog.v1.Veclog.SetSnapshotSchedule, post: "/v1/collections/{collection}/snapshot-schedule", body: "*"}
     - {selector: veclog.v1.Veclog.ListShards, get: "/v1/collections/{collection}/shards"}
     - {selector: veclog.v1.Veclog.Explain, post: "/v1/collections/{collection}/explain", body: "*"}
-    - {selector: veclog.v1.Veclog.GetStatus, get: /v1/status}
+    - selector: veclog.v1.Veclog.GetStatus
+      get: /v1/status
+      additional_bindings: [{post: /v1/status, body: "*"}]

@@ -4764,7 +4764,9 @@ func (x *KeyReplica) GetSegment() string {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is set, even to an empty message, collections have no list of shards, so the response stays small.
+	Selection     *StatusSelection `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4799,6 +4801,68 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
+func (x *GetStatusRequest) GetSelection() *StatusSelection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+// StatusSelection selects the details of a status response. A collection or shard that does not exist selects none.
+type StatusSelection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the collection that gets a shard_map.
+	Collection string `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// The shard of that collection that is returned as selected_shard.
+	Shard         *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusSelection) Reset() {
+	*x = StatusSelection{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusSelection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusSelection) ProtoMessage() {}
+
+func (x *StatusSelection) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
+func (*StatusSelection) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *StatusSelection) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *StatusSelection) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
 type GetStatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -4816,7 +4880,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +4892,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +4905,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -4901,7 +4965,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4913,7 +4977,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4926,7 +4990,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -4967,6 +5031,8 @@ type NodeStatus struct {
 	State string `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
 	// The highest feature version that the node supported when it last started.
 	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	// What `veclog --version` printed when the node last started. Empty for the first release.
+	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
 	// Why the node could not answer. If it is set, the fields below are zero.
 	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// Anonymous memory, which excludes mapped segment files.
@@ -4983,7 +5049,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4995,7 +5061,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5008,7 +5074,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5051,6 +5117,13 @@ func (x *NodeStatus) GetFeatureVersion() uint32 {
 		return x.FeatureVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetError() string {
@@ -5097,18 +5170,23 @@ func (x *NodeStatus) GetCounters() *GatewayCounters {
 
 // GatewayCounters are totals since the process started.
 type GatewayCounters struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	AcknowledgedRowCount uint64                 `protobuf:"varint,1,opt,name=acknowledged_row_count,json=acknowledgedRowCount,proto3" json:"acknowledged_row_count,omitempty"`
-	RefusedRowCount      uint64                 `protobuf:"varint,2,opt,name=refused_row_count,json=refusedRowCount,proto3" json:"refused_row_count,omitempty"`
-	InsertLatency        []*LatencyBucket       `protobuf:"bytes,3,rep,name=insert_latency,json=insertLatency,proto3" json:"insert_latency,omitempty"`
-	SearchLatency        []*LatencyBucket       `protobuf:"bytes,4,rep,name=search_latency,json=searchLatency,proto3" json:"search_latency,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two include updates and deletes.
+	AcknowledgedRowCount uint64           `protobuf:"varint,1,opt,name=acknowledged_row_count,json=acknowledgedRowCount,proto3" json:"acknowledged_row_count,omitempty"`
+	RefusedRowCount      uint64           `protobuf:"varint,2,opt,name=refused_row_count,json=refusedRowCount,proto3" json:"refused_row_count,omitempty"`
+	InsertLatency        []*LatencyBucket `protobuf:"bytes,3,rep,name=insert_latency,json=insertLatency,proto3" json:"insert_latency,omitempty"`
+	SearchLatency        []*LatencyBucket `protobuf:"bytes,4,rep,name=search_latency,json=searchLatency,proto3" json:"search_latency,omitempty"`
+	// The gateway's monotonic clock when it read the counters. Divide by its increase to get a rate.
+	UptimeSeconds float64 `protobuf:"fixed64,5,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
+	// The calls that read or write rows, for each method and existing collection that has had one.
+	Calls         []*CallCounters `protobuf:"bytes,6,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5198,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5211,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -5164,6 +5242,184 @@ func (x *GatewayCounters) GetSearchLatency() []*LatencyBucket {
 	return nil
 }
 
+func (x *GatewayCounters) GetUptimeSeconds() float64 {
+	if x != nil {
+		return x.UptimeSeconds
+	}
+	return 0
+}
+
+func (x *GatewayCounters) GetCalls() []*CallCounters {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type CallCounters struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Method string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	// Empty for the calls that named no existing collection, or were refused before they were decoded.
+	Collection           string          `protobuf:"bytes,2,opt,name=collection,proto3" json:"collection,omitempty"`
+	SuccessCount         uint64          `protobuf:"varint,3,opt,name=success_count,json=successCount,proto3" json:"success_count,omitempty"`
+	AcknowledgedRowCount uint64          `protobuf:"varint,4,opt,name=acknowledged_row_count,json=acknowledgedRowCount,proto3" json:"acknowledged_row_count,omitempty"`
+	RefusedRowCount      uint64          `protobuf:"varint,5,opt,name=refused_row_count,json=refusedRowCount,proto3" json:"refused_row_count,omitempty"`
+	UnknownRowCount      uint64          `protobuf:"varint,6,opt,name=unknown_row_count,json=unknownRowCount,proto3" json:"unknown_row_count,omitempty"`
+	Errors               []*ErrorCounter `protobuf:"bytes,7,rep,name=errors,proto3" json:"errors,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *CallCounters) Reset() {
+	*x = CallCounters{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallCounters) ProtoMessage() {}
+
+func (x *CallCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
+func (*CallCounters) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *CallCounters) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *CallCounters) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *CallCounters) GetSuccessCount() uint64 {
+	if x != nil {
+		return x.SuccessCount
+	}
+	return 0
+}
+
+func (x *CallCounters) GetAcknowledgedRowCount() uint64 {
+	if x != nil {
+		return x.AcknowledgedRowCount
+	}
+	return 0
+}
+
+func (x *CallCounters) GetRefusedRowCount() uint64 {
+	if x != nil {
+		return x.RefusedRowCount
+	}
+	return 0
+}
+
+func (x *CallCounters) GetUnknownRowCount() uint64 {
+	if x != nil {
+		return x.UnknownRowCount
+	}
+	return 0
+}
+
+func (x *CallCounters) GetErrors() []*ErrorCounter {
+	if x != nil {
+		return x.Errors
+	}
+	return nil
+}
+
+// ErrorCounter counts the calls that failed with one gRPC status code.
+type ErrorCounter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For example "ResourceExhausted".
+	Code  string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Count uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The time since the latest of these errors, and its message if that is less than a minute.
+	AgeSeconds    uint32 `protobuf:"varint,3,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErrorCounter) Reset() {
+	*x = ErrorCounter{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErrorCounter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErrorCounter) ProtoMessage() {}
+
+func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
+func (*ErrorCounter) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *ErrorCounter) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *ErrorCounter) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ErrorCounter) GetAgeSeconds() uint32 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
+func (x *ErrorCounter) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type LatencyBucket struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	UpperBoundSeconds float64                `protobuf:"fixed64,1,opt,name=upper_bound_seconds,json=upperBoundSeconds,proto3" json:"upper_bound_seconds,omitempty"`
@@ -5175,7 +5431,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5443,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5200,7 +5456,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -5218,16 +5474,23 @@ func (x *LatencyBucket) GetCumulativeCount() uint64 {
 }
 
 type CollectionStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collection    *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	Shards        []*ShardStatus         `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection *Collection            `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	Shards     []*ShardStatus         `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Summary    *CollectionSummary     `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Absent if the collection has no index.
+	Index   *Index   `protobuf:"bytes,4,opt,name=index,proto3" json:"index,omitempty"`
+	Aliases []string `protobuf:"bytes,5,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// These two are set as the request's selection asks.
+	ShardMap      *ShardMap    `protobuf:"bytes,6,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	SelectedShard *ShardDetail `protobuf:"bytes,7,opt,name=selected_shard,json=selectedShard,proto3" json:"selected_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5502,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5515,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -5267,6 +5530,391 @@ func (x *CollectionStatus) GetShards() []*ShardStatus {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *CollectionStatus) GetSummary() *CollectionSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *CollectionStatus) GetIndex() *Index {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *CollectionStatus) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *CollectionStatus) GetShardMap() *ShardMap {
+	if x != nil {
+		return x.ShardMap
+	}
+	return nil
+}
+
+func (x *CollectionStatus) GetSelectedShard() *ShardDetail {
+	if x != nil {
+		return x.SelectedShard
+	}
+	return nil
+}
+
+// CollectionSummary aggregates the shards of a collection.
+type CollectionSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state of worst_shard, as in ShardDetail.
+	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The shard with the worst state. Among equals, it is the stalest, or else the one with the oldest checkpoint.
+	WorstShard uint32 `protobuf:"varint,2,opt,name=worst_shard,json=worstShard,proto3" json:"worst_shard,omitempty"`
+	// The shards whose state is not "healthy", and those of them on which writes or reads fail now.
+	UnhealthyShardCount  uint32 `protobuf:"varint,3,opt,name=unhealthy_shard_count,json=unhealthyShardCount,proto3" json:"unhealthy_shard_count,omitempty"`
+	UnwritableShardCount uint32 `protobuf:"varint,4,opt,name=unwritable_shard_count,json=unwritableShardCount,proto3" json:"unwritable_shard_count,omitempty"`
+	UnreadableShardCount uint32 `protobuf:"varint,5,opt,name=unreadable_shard_count,json=unreadableShardCount,proto3" json:"unreadable_shard_count,omitempty"`
+	LiveRowCount         uint64 `protobuf:"varint,6,opt,name=live_row_count,json=liveRowCount,proto3" json:"live_row_count,omitempty"`
+	// The highest values of any shard, and the shards that have them.
+	StalenessSeconds      float64 `protobuf:"fixed64,7,opt,name=staleness_seconds,json=stalenessSeconds,proto3" json:"staleness_seconds,omitempty"`
+	StalestShard          uint32  `protobuf:"varint,8,opt,name=stalest_shard,json=stalestShard,proto3" json:"stalest_shard,omitempty"`
+	CheckpointAgeSeconds  float64 `protobuf:"fixed64,9,opt,name=checkpoint_age_seconds,json=checkpointAgeSeconds,proto3" json:"checkpoint_age_seconds,omitempty"`
+	OldestCheckpointShard uint32  `protobuf:"varint,10,opt,name=oldest_checkpoint_shard,json=oldestCheckpointShard,proto3" json:"oldest_checkpoint_shard,omitempty"`
+	// The names of the fields above that lack the value of a shard, and so are only lower bounds.
+	UnknownValues []string `protobuf:"bytes,11,rep,name=unknown_values,json=unknownValues,proto3" json:"unknown_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectionSummary) Reset() {
+	*x = CollectionSummary{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectionSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectionSummary) ProtoMessage() {}
+
+func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
+func (*CollectionSummary) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+}
+
+func (x *CollectionSummary) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *CollectionSummary) GetWorstShard() uint32 {
+	if x != nil {
+		return x.WorstShard
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetUnhealthyShardCount() uint32 {
+	if x != nil {
+		return x.UnhealthyShardCount
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetUnwritableShardCount() uint32 {
+	if x != nil {
+		return x.UnwritableShardCount
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetUnreadableShardCount() uint32 {
+	if x != nil {
+		return x.UnreadableShardCount
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetLiveRowCount() uint64 {
+	if x != nil {
+		return x.LiveRowCount
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetStalenessSeconds() float64 {
+	if x != nil {
+		return x.StalenessSeconds
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetStalestShard() uint32 {
+	if x != nil {
+		return x.StalestShard
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetCheckpointAgeSeconds() float64 {
+	if x != nil {
+		return x.CheckpointAgeSeconds
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetOldestCheckpointShard() uint32 {
+	if x != nil {
+		return x.OldestCheckpointShard
+	}
+	return 0
+}
+
+func (x *CollectionSummary) GetUnknownValues() []string {
+	if x != nil {
+		return x.UnknownValues
+	}
+	return nil
+}
+
+// ShardMap has one element for each shard in each list. Values are rounded up, and -1 if unknown.
+type ShardMap struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for "healthy", 1 for "warning" and 2 for "critical".
+	States               []uint32  `protobuf:"varint,1,rep,packed,name=states,proto3" json:"states,omitempty"`
+	StalenessSeconds     []float64 `protobuf:"fixed64,2,rep,packed,name=staleness_seconds,json=stalenessSeconds,proto3" json:"staleness_seconds,omitempty"`
+	CheckpointAgeSeconds []float64 `protobuf:"fixed64,3,rep,packed,name=checkpoint_age_seconds,json=checkpointAgeSeconds,proto3" json:"checkpoint_age_seconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ShardMap) Reset() {
+	*x = ShardMap{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMap) ProtoMessage() {}
+
+func (x *ShardMap) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
+func (*ShardMap) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+}
+
+func (x *ShardMap) GetStates() []uint32 {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *ShardMap) GetStalenessSeconds() []float64 {
+	if x != nil {
+		return x.StalenessSeconds
+	}
+	return nil
+}
+
+func (x *ShardMap) GetCheckpointAgeSeconds() []float64 {
+	if x != nil {
+		return x.CheckpointAgeSeconds
+	}
+	return nil
+}
+
+type ShardDetail struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *ShardStatus           `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// "healthy", or the highest severity of a problem's consequence for this shard.
+	State        string   `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Consequences []string `protobuf:"bytes,3,rep,name=consequences,proto3" json:"consequences,omitempty"`
+	// The log replicas, the query replicas and the flush node.
+	Replicas      []*ShardReplica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardDetail) Reset() {
+	*x = ShardDetail{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardDetail) ProtoMessage() {}
+
+func (x *ShardDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
+func (*ShardDetail) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+}
+
+func (x *ShardDetail) GetStatus() *ShardStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *ShardDetail) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ShardDetail) GetConsequences() []string {
+	if x != nil {
+		return x.Consequences
+	}
+	return nil
+}
+
+func (x *ShardDetail) GetReplicas() []*ShardReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ShardReplica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Role  string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	// "down" for any role. Otherwise "leader", "synced", "behind" or "unknown" (no leader reports it) for a log node;
+	// "fresh", "stale" or "loading" for a query node; and "sealing" or "overdue" for a flush node.
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// Why the node does not answer, or cannot load the shard.
+	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// These are set for a query replica that has loaded the shard.
+	Applied          *uint64  `protobuf:"varint,5,opt,name=applied,proto3,oneof" json:"applied,omitempty"`
+	StalenessSeconds *float64 `protobuf:"fixed64,6,opt,name=staleness_seconds,json=stalenessSeconds,proto3,oneof" json:"staleness_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ShardReplica) Reset() {
+	*x = ShardReplica{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReplica) ProtoMessage() {}
+
+func (x *ShardReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
+func (*ShardReplica) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+}
+
+func (x *ShardReplica) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ShardReplica) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ShardReplica) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ShardReplica) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *ShardReplica) GetApplied() uint64 {
+	if x != nil && x.Applied != nil {
+		return *x.Applied
+	}
+	return 0
+}
+
+func (x *ShardReplica) GetStalenessSeconds() float64 {
+	if x != nil && x.StalenessSeconds != nil {
+		return *x.StalenessSeconds
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -5285,6 +5933,8 @@ type ShardStatus struct {
 	LiveRowCount      uint64 `protobuf:"varint,9,opt,name=live_row_count,json=liveRowCount,proto3" json:"live_row_count,omitempty"`
 	// For how long the checkpoint has been behind the head without advancing.
 	CheckpointAgeSeconds float64 `protobuf:"fixed64,10,opt,name=checkpoint_age_seconds,json=checkpointAgeSeconds,proto3" json:"checkpoint_age_seconds,omitempty"`
+	// The slowest answering query replica has applied every write that was acknowledged this long ago.
+	StalenessSeconds float64 `protobuf:"fixed64,12,opt,name=staleness_seconds,json=stalenessSeconds,proto3" json:"staleness_seconds,omitempty"`
 	// The names of the fields above that no node could supply. Their values are only lower bounds.
 	UnknownValues []string `protobuf:"bytes,11,rep,name=unknown_values,json=unknownValues,proto3" json:"unknown_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5293,7 +5943,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5955,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5968,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -5391,6 +6041,13 @@ func (x *ShardStatus) GetCheckpointAgeSeconds() float64 {
 	return 0
 }
 
+func (x *ShardStatus) GetStalenessSeconds() float64 {
+	if x != nil {
+		return x.StalenessSeconds
+	}
+	return 0
+}
+
 func (x *ShardStatus) GetUnknownValues() []string {
 	if x != nil {
 		return x.UnknownValues
@@ -5415,7 +6072,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5427,7 +6084,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5440,7 +6097,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -5895,8 +6552,15 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12!\n" +
 	"\frow_position\x18\x05 \x01(\x04R\vrowPosition\x12\x12\n" +
 	"\x04copy\x18\x06 \x01(\tR\x04copy\x12\x18\n" +
-	"\asegment\x18\a \x01(\tR\asegment\"\x12\n" +
-	"\x10GetStatusRequest\"\xa0\x02\n" +
+	"\asegment\x18\a \x01(\tR\asegment\"L\n" +
+	"\x10GetStatusRequest\x128\n" +
+	"\tselection\x18\x01 \x01(\v2\x1a.veclog.v1.StatusSelectionR\tselection\"V\n" +
+	"\x0fStatusSelection\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x12\x19\n" +
+	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"\xa0\x02\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -5909,7 +6573,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12 \n" +
 	"\vconsequence\x18\x03 \x01(\tR\vconsequence\x12\x14\n" +
-	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\x99\x03\n" +
+	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\xb3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5917,27 +6581,84 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\v \x01(\tR\x05state\x12'\n" +
-	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x12\x14\n" +
+	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x12\x18\n" +
+	"\aversion\x18\r \x01(\tR\aversion\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12!\n" +
 	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\x122\n" +
 	"\x15resident_memory_bytes\x18\a \x01(\x04R\x13residentMemoryBytes\x12,\n" +
 	"\x12memory_limit_bytes\x18\b \x01(\x04R\x10memoryLimitBytes\x12#\n" +
 	"\rsearch_kernel\x18\t \x01(\tR\fsearchKernel\x126\n" +
 	"\bcounters\x18\n" +
-	" \x01(\v2\x1a.veclog.v1.GatewayCountersR\bcounters\"\xf5\x01\n" +
+	" \x01(\v2\x1a.veclog.v1.GatewayCountersR\bcounters\"\xcb\x02\n" +
 	"\x0fGatewayCounters\x124\n" +
 	"\x16acknowledged_row_count\x18\x01 \x01(\x04R\x14acknowledgedRowCount\x12*\n" +
 	"\x11refused_row_count\x18\x02 \x01(\x04R\x0frefusedRowCount\x12?\n" +
 	"\x0einsert_latency\x18\x03 \x03(\v2\x18.veclog.v1.LatencyBucketR\rinsertLatency\x12?\n" +
-	"\x0esearch_latency\x18\x04 \x03(\v2\x18.veclog.v1.LatencyBucketR\rsearchLatency\"j\n" +
+	"\x0esearch_latency\x18\x04 \x03(\v2\x18.veclog.v1.LatencyBucketR\rsearchLatency\x12%\n" +
+	"\x0euptime_seconds\x18\x05 \x01(\x01R\ruptimeSeconds\x12-\n" +
+	"\x05calls\x18\x06 \x03(\v2\x17.veclog.v1.CallCountersR\x05calls\"\xaa\x02\n" +
+	"\fCallCounters\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x02 \x01(\tR\n" +
+	"collection\x12#\n" +
+	"\rsuccess_count\x18\x03 \x01(\x04R\fsuccessCount\x124\n" +
+	"\x16acknowledged_row_count\x18\x04 \x01(\x04R\x14acknowledgedRowCount\x12*\n" +
+	"\x11refused_row_count\x18\x05 \x01(\x04R\x0frefusedRowCount\x12*\n" +
+	"\x11unknown_row_count\x18\x06 \x01(\x04R\x0funknownRowCount\x12/\n" +
+	"\x06errors\x18\a \x03(\v2\x17.veclog.v1.ErrorCounterR\x06errors\"s\n" +
+	"\fErrorCounter\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1f\n" +
+	"\vage_seconds\x18\x03 \x01(\rR\n" +
+	"ageSeconds\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"j\n" +
 	"\rLatencyBucket\x12.\n" +
 	"\x13upper_bound_seconds\x18\x01 \x01(\x01R\x11upperBoundSeconds\x12)\n" +
-	"\x10cumulative_count\x18\x02 \x01(\x04R\x0fcumulativeCount\"y\n" +
+	"\x10cumulative_count\x18\x02 \x01(\x04R\x0fcumulativeCount\"\xe4\x02\n" +
 	"\x10CollectionStatus\x125\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\v2\x15.veclog.v1.CollectionR\n" +
 	"collection\x12.\n" +
-	"\x06shards\x18\x02 \x03(\v2\x16.veclog.v1.ShardStatusR\x06shards\"\x8d\x03\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.veclog.v1.ShardStatusR\x06shards\x126\n" +
+	"\asummary\x18\x03 \x01(\v2\x1c.veclog.v1.CollectionSummaryR\asummary\x12&\n" +
+	"\x05index\x18\x04 \x01(\v2\x10.veclog.v1.IndexR\x05index\x12\x18\n" +
+	"\aaliases\x18\x05 \x03(\tR\aaliases\x120\n" +
+	"\tshard_map\x18\x06 \x01(\v2\x13.veclog.v1.ShardMapR\bshardMap\x12=\n" +
+	"\x0eselected_shard\x18\a \x01(\v2\x16.veclog.v1.ShardDetailR\rselectedShard\"\xf7\x03\n" +
+	"\x11CollectionSummary\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x1f\n" +
+	"\vworst_shard\x18\x02 \x01(\rR\n" +
+	"worstShard\x122\n" +
+	"\x15unhealthy_shard_count\x18\x03 \x01(\rR\x13unhealthyShardCount\x124\n" +
+	"\x16unwritable_shard_count\x18\x04 \x01(\rR\x14unwritableShardCount\x124\n" +
+	"\x16unreadable_shard_count\x18\x05 \x01(\rR\x14unreadableShardCount\x12$\n" +
+	"\x0elive_row_count\x18\x06 \x01(\x04R\fliveRowCount\x12+\n" +
+	"\x11staleness_seconds\x18\a \x01(\x01R\x10stalenessSeconds\x12#\n" +
+	"\rstalest_shard\x18\b \x01(\rR\fstalestShard\x124\n" +
+	"\x16checkpoint_age_seconds\x18\t \x01(\x01R\x14checkpointAgeSeconds\x126\n" +
+	"\x17oldest_checkpoint_shard\x18\n" +
+	" \x01(\rR\x15oldestCheckpointShard\x12%\n" +
+	"\x0eunknown_values\x18\v \x03(\tR\runknownValues\"\x85\x01\n" +
+	"\bShardMap\x12\x16\n" +
+	"\x06states\x18\x01 \x03(\rR\x06states\x12+\n" +
+	"\x11staleness_seconds\x18\x02 \x03(\x01R\x10stalenessSeconds\x124\n" +
+	"\x16checkpoint_age_seconds\x18\x03 \x03(\x01R\x14checkpointAgeSeconds\"\xac\x01\n" +
+	"\vShardDetail\x12.\n" +
+	"\x06status\x18\x01 \x01(\v2\x16.veclog.v1.ShardStatusR\x06status\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\"\n" +
+	"\fconsequences\x18\x03 \x03(\tR\fconsequences\x123\n" +
+	"\breplicas\x18\x04 \x03(\v2\x17.veclog.v1.ShardReplicaR\breplicas\"\xd5\x01\n" +
+	"\fShardReplica\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1d\n" +
+	"\aapplied\x18\x05 \x01(\x04H\x00R\aapplied\x88\x01\x01\x120\n" +
+	"\x11staleness_seconds\x18\x06 \x01(\x01H\x01R\x10stalenessSeconds\x88\x01\x01B\n" +
+	"\n" +
+	"\b_appliedB\x14\n" +
+	"\x12_staleness_seconds\"\xba\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -5954,7 +6675,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x13fresh_replica_count\x18\b \x01(\rR\x11freshReplicaCount\x12$\n" +
 	"\x0elive_row_count\x18\t \x01(\x04R\fliveRowCount\x124\n" +
 	"\x16checkpoint_age_seconds\x18\n" +
-	" \x01(\x01R\x14checkpointAgeSeconds\x12%\n" +
+	" \x01(\x01R\x14checkpointAgeSeconds\x12+\n" +
+	"\x11staleness_seconds\x18\f \x01(\x01R\x10stalenessSeconds\x12%\n" +
 	"\x0eunknown_values\x18\v \x03(\tR\runknownValues\"\xa7\x01\n" +
 	"\vErrorDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x1c\n" +
@@ -6014,7 +6736,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
@@ -6094,38 +6816,45 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*ExplainResponse)(nil),             // 75: veclog.v1.ExplainResponse
 	(*KeyReplica)(nil),                  // 76: veclog.v1.KeyReplica
 	(*GetStatusRequest)(nil),            // 77: veclog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),           // 78: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                     // 79: veclog.v1.Problem
-	(*NodeStatus)(nil),                  // 80: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),             // 81: veclog.v1.GatewayCounters
-	(*LatencyBucket)(nil),               // 82: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),            // 83: veclog.v1.CollectionStatus
-	(*ShardStatus)(nil),                 // 84: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                 // 85: veclog.v1.ErrorDetail
-	(*timestamppb.Timestamp)(nil),       // 86: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 87: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 88: google.protobuf.Struct
+	(*StatusSelection)(nil),             // 78: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),           // 79: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                     // 80: veclog.v1.Problem
+	(*NodeStatus)(nil),                  // 81: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),             // 82: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                // 83: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                // 84: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),               // 85: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),            // 86: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),           // 87: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                    // 88: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                 // 89: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                // 90: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                 // 91: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                 // 92: veclog.v1.ErrorDetail
+	(*timestamppb.Timestamp)(nil),       // 93: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 94: google.protobuf.Duration
+	(*structpb.Struct)(nil),             // 95: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	86, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	86, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	87, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	87, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	87, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	93, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	93, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	94, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	94, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	94, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	0,  // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	2,  // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	2,  // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	26, // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	87, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	87, // 10: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	94, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	94, // 10: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	26, // 11: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
 	36, // 12: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	88, // 13: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	88, // 14: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	95, // 13: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	95, // 14: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
 	44, // 15: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	45, // 16: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	88, // 17: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	88, // 18: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	95, // 17: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	95, // 18: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
 	49, // 19: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
 	45, // 20: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
 	45, // 21: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
@@ -6133,103 +6862,112 @@ var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	55, // 23: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
 	57, // 24: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
 	53, // 25: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	85, // 26: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	88, // 27: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	88, // 28: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	92, // 26: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	95, // 27: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	95, // 28: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
 	59, // 29: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
 	44, // 30: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
 	44, // 31: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
 	44, // 32: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
 	72, // 33: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	84, // 34: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	91, // 34: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
 	76, // 35: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	80, // 36: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	83, // 37: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	79, // 38: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	81, // 39: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	82, // 40: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	82, // 41: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	26, // 42: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	84, // 43: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	27, // 44: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	28, // 45: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	30, // 46: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	31, // 47: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	37, // 48: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	38, // 49: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	40, // 50: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	48, // 51: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	50, // 52: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	51, // 53: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	54, // 54: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	46, // 55: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	58, // 56: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	61, // 57: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	63, // 58: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	65, // 59: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	67, // 60: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	69, // 61: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	34, // 62: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	35, // 63: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	42, // 64: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	71, // 65: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	74, // 66: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	77, // 67: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	24, // 68: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,  // 69: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,  // 70: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,  // 71: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,  // 72: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,  // 73: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10, // 74: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12, // 75: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14, // 76: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	16, // 77: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	18, // 78: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	20, // 79: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	22, // 80: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	26, // 81: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	29, // 82: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	26, // 83: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	32, // 84: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	36, // 85: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	39, // 86: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	41, // 87: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	53, // 88: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	53, // 89: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	53, // 90: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	56, // 91: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	47, // 92: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	60, // 93: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	62, // 94: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	64, // 95: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	66, // 96: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	68, // 97: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	70, // 98: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	33, // 99: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	33, // 100: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	43, // 101: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	73, // 102: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	75, // 103: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	78, // 104: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	25, // 105: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,  // 106: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,  // 107: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,  // 108: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,  // 109: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11, // 110: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11, // 111: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13, // 112: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15, // 113: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	17, // 114: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	19, // 115: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	21, // 116: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	23, // 117: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	81, // [81:118] is the sub-list for method output_type
-	44, // [44:81] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	78, // 36: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	81, // 37: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	86, // 38: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	80, // 39: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	82, // 40: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	85, // 41: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	85, // 42: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	83, // 43: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	84, // 44: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	26, // 45: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	91, // 46: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	87, // 47: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	33, // 48: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	88, // 49: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	89, // 50: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	91, // 51: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	90, // 52: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	27, // 53: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	28, // 54: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	30, // 55: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	31, // 56: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	37, // 57: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	38, // 58: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	40, // 59: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	48, // 60: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	50, // 61: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	51, // 62: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	54, // 63: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	46, // 64: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	58, // 65: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	61, // 66: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	63, // 67: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	65, // 68: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	67, // 69: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	69, // 70: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	34, // 71: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	35, // 72: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	42, // 73: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	71, // 74: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	74, // 75: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	77, // 76: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	24, // 77: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,  // 78: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,  // 79: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,  // 80: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,  // 81: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,  // 82: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10, // 83: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12, // 84: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14, // 85: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	16, // 86: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	18, // 87: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	20, // 88: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	22, // 89: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	26, // 90: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	29, // 91: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	26, // 92: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	32, // 93: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	36, // 94: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	39, // 95: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	41, // 96: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	53, // 97: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	53, // 98: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	53, // 99: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	56, // 100: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	47, // 101: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	60, // 102: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	62, // 103: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	64, // 104: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	66, // 105: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	68, // 106: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	70, // 107: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	33, // 108: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	33, // 109: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	43, // 110: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	73, // 111: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	75, // 112: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	79, // 113: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	25, // 114: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,  // 115: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,  // 116: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,  // 117: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,  // 118: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11, // 119: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11, // 120: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13, // 121: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15, // 122: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	17, // 123: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	19, // 124: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	21, // 125: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	23, // 126: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	90, // [90:127] is the sub-list for method output_type
+	53, // [53:90] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -6241,13 +6979,15 @@ func file_api_veclogv1_veclog_proto_init() {
 	file_api_veclogv1_veclog_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[58].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[63].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[78].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[90].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   86,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

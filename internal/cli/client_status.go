@@ -33,13 +33,16 @@ func printStatus(ctx context.Context, c *client.Client, output *printer, _ []str
 	if err != nil {
 		return err
 	}
-	table := [][]any{{"NODE", "ROLE", "ZONE", "ADDRESS", "STATE", "MEMORY", "SEARCH KERNEL", "FEATURE VERSION"}}
+	table := [][]any{{"NODE", "ROLE", "ZONE", "ADDRESS", "STATE", "MEMORY", "SEARCH KERNEL", "FEATURE VERSION", "VERSION"}}
 	for _, node := range status.Nodes {
 		memory := humanize.IBytes(node.MemoryBytes) + " of " + humanize.IBytes(node.MemoryLimitBytes)
 		if node.Error != "" {
 			memory = "-"
 		}
-		table = append(table, []any{node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, node.State, memory, cmp.Or(node.SearchKernel, "-"), node.FeatureVersion})
+		table = append(table, []any{
+			node.Name, node.Role, cmp.Or(node.Zone, "-"), node.Address, node.State, memory, cmp.Or(node.SearchKernel, "-"),
+			node.FeatureVersion, cmp.Or(node.Version, "unknown"),
+		})
 	}
 	table = append(table, nil, []any{"COLLECTION", "SHARDS", "LIVE ROWS", "UNSEALED WRITES", "UNAPPLIED WRITES"})
 	for _, collection := range status.Collections {

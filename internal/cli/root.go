@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/buildinfo"
 )
 
 // Execute runs the command line and returns the exit status. The first SIGINT or SIGTERM ends the
@@ -34,7 +35,7 @@ func newRootCommand() *cobra.Command {
 		Short: "A distributed vector store with a replicated log and exact search",
 		Long: "A distributed vector store with a replicated log and exact search.\n\n" +
 			"A flag that is not given takes its value from the environment: VECLOG_DATA_DIR sets --data-dir.",
-		Version:           getVersion(),
+		Version:           buildinfo.GetVersion(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
@@ -82,12 +83,4 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		}
 	})
 	return errors.Join(failures...)
-}
-
-// getVersion returns the module version, which the go command derives from the git tag or commit.
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "unknown"
 }

@@ -321,7 +321,7 @@ func newRestartedService(fake *fakeCluster, maxInFlightBytes int64, strongReadDe
 	factory := promauto.With(prometheus.NewRegistry())
 	cluster := &backend.Cluster{
 		Catalog: fake, Store: fake, Log: fake, Logger: slog.New(slog.DiscardHandler),
-		Collections: backend.NewCollectionCache(fake), Metrics: backend.NewMetrics(factory),
+		Collections: backend.NewCollectionCache(fake), Metrics: backend.NewMetrics(prometheus.NewRegistry(), fake),
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			return fakeConnection{cluster: fake, nodeName: nodeName}, nil
 		},

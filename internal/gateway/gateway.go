@@ -92,7 +92,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	var searchStreams searchstream.Pool
 	cluster := &backend.Cluster{
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Logger: runtime.Logger,
-		Collections: backend.NewCollectionCache(runtime.Catalog), Metrics: backend.NewMetrics(runtime.Metrics),
+		Collections: backend.NewCollectionCache(runtime.Catalog), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
 		Recovery: metastore.Recovery{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
@@ -107,7 +107,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	runtime.AddHealthReporter(api.ReportOutcomes)
 	runtime.ReportUnreachableNodes(metapb.RoleLog, metapb.RoleQuery, metapb.RoleFlush)
-	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{catalog: runtime.Catalog})
+	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{catalog: runtime.Catalog, calls: cluster.Metrics.Calls})
 	if err := runtime.Serve(); err != nil {
 		return err
 	}

@@ -2,18 +2,26 @@ package gateway
 
 import (
 	"context"
+	"time"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/callstats"
 )
 
-// peerService answers syncGateways on the internal listener.
+// peerService answers other gateways on the internal listener.
 type peerService struct {
 	gatewaypb.UnimplementedGatewayServer
 	catalog backend.Catalog
+	calls   *callstats.Table
 }
 
 func (p *peerService) SyncCatalog(ctx context.Context, _ *gatewaypb.SyncCatalogRequest) (*gatewaypb.SyncCatalogResponse, error) {
 	_, err := p.catalog.Sync(ctx)
 	return &gatewaypb.SyncCatalogResponse{}, err
+}
+
+func (p *peerService) GetCounters(context.Context, *gatewaypb.GetCountersRequest) (*veclogv1.GatewayCounters, error) {
+	return p.calls.BuildReport(time.Now()), nil
 }

@@ -87,6 +87,9 @@ func (n *queryNode) LocateKey(_ context.Context, request *querypb.LocateKeyReque
 
 func (n *queryNode) newShardStatus(served *servedShard) *querypb.ShardStatus {
 	shardStatus := &querypb.ShardStatus{CollectionId: served.id.Collection, Shard: served.id.Index, IsFresh: n.isFresh(served), Head: served.getHead()}
+	if freshTime := served.getFreshTime(); freshTime != replica.NeverFresh {
+		shardStatus.StalenessNs = new(int64(n.readClock() - freshTime))
+	}
 	if err := served.loadError.Load(); err != nil {
 		shardStatus.LoadError = strings.ToValidUTF8((*err).Error(), "?")
 	} else if err := n.memory.checkIndexLimit(served.id.Collection); err != nil {

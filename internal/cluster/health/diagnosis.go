@@ -17,6 +17,7 @@ const (
 
 // impact is something that users lose. Equal impacts on several shards are reported once.
 type impact struct {
+	// severity is Critical, or zero for a warning.
 	severity     Severity
 	description  string
 	failingClass requestClass
@@ -45,6 +46,8 @@ type diagnosis struct {
 	metadataCauses []*finding
 	// faultyDisks holds the log nodes whose disk fails, hangs or is slow.
 	faultyDisks map[string]bool
+	// verdict belongs to the shard that is being judged.
+	verdict ShardVerdict
 }
 
 // addFault keeps the first cause that is found for a node, because later ones are likely its effects.
@@ -95,7 +98,11 @@ func addImpact(findings []*finding, added impact) {
 }
 
 // addShardImpact must be called for one collection after another.
-func addShardImpact(findings []*finding, added impact, collectionName string) {
+func (d *diagnosis) addShardImpact(findings []*finding, added impact, collectionName string) {
+	if v := &d.verdict; len(findings) > 0 {
+		v.Severity, v.Consequences = max(v.Severity, added.severity, Warning), append(v.Consequences, added.description)
+		v.FailsWrites, v.FailsReads = v.FailsWrites || added.failingClass == writes, v.FailsReads || added.failingClass == reads
+	}
 	for _, f := range findings {
 		scoped := f.addImpact(added)
 		scoped.shardCount, scoped.collections = scoped.shardCount+1, slices.Compact(append(scoped.collections, collectionName))
@@ -103,7 +110,7 @@ func addShardImpact(findings []*finding, added impact, collectionName string) {
 }
 
 func (f *finding) buildProblem() Problem {
-	problem := Problem{Cause: f.cause, Nodes: f.nodes}
+	problem := Problem{Severity: Warning, Cause: f.cause, Nodes: f.nodes}
 	slices.SortStableFunc(f.impacts, func(a, b *scopedImpact) int { return cmp.Compare(b.severity, a.severity) })
 	var consequences []string
 	for _, scoped := range f.impacts {

@@ -64,13 +64,15 @@ type Shard struct {
 type Severity int
 
 const (
+	// Healthy is the severity of a shard that no problem affects.
+	Healthy Severity = iota
 	// Warning means that redundancy or speed is reduced.
-	Warning Severity = iota
+	Warning
 	// Critical means that requests fail or will fail.
 	Critical
 )
 
-func (s Severity) String() string { return [...]string{"warning", "critical"}[s] }
+func (s Severity) String() string { return [...]string{"healthy", "warning", "critical"}[s] }
 
 // Problem is one cause with all its effects.
 type Problem struct {
@@ -82,35 +84,43 @@ type Problem struct {
 
 func (p Problem) String() string { return p.Cause + ". Consequence: " + p.Consequence }
 
-// FindProblems returns the problems of a cluster, critical ones first.
-func FindProblems(observations Observations) []Problem {
-	if isGatewayIsolated(observations) {
-		return []Problem{{
-			Severity: Critical, Nodes: []string{observations.Gateway}, Cause: "node " + observations.Gateway + " reaches no other node",
-			Consequence: "its requests fail, and the state of the other nodes is unknown; ask another gateway",
-		}}
-	}
+// ShardVerdict is what the problems of a cluster mean for one shard.
+type ShardVerdict struct {
+	Severity                Severity
+	Consequences            []string
+	FailsWrites, FailsReads bool
+}
+
+// Diagnose returns the problems of a cluster, critical ones first, and the verdicts on its shards by collection name.
+func Diagnose(observations Observations) (problems []Problem, verdicts map[string][]ShardVerdict) {
 	d := &diagnosis{Observations: observations, faults: map[string]*finding{}, unexplained: map[string]*finding{}, faultyDisks: map[string]bool{}}
 	d.findNodeFaults()
 	d.findLinkFaults()
 	d.addMetadataImpacts()
+	verdicts = map[string][]ShardVerdict{}
 	for _, collection := range d.Collections {
 		for _, shard := range collection.Shards {
 			d.addShardImpacts(collection, shard)
+			verdicts[collection.Name] = append(verdicts[collection.Name], d.verdict)
 		}
 		d.addIndexImpacts(collection)
+	}
+	if isGatewayIsolated(observations) {
+		return []Problem{{
+			Severity: Critical, Nodes: []string{observations.Gateway}, Cause: "node " + observations.Gateway + " reaches no other node",
+			Consequence: "its requests fail, and the state of the other nodes is unknown; ask another gateway",
+		}}, verdicts
 	}
 	d.findUnreadyNodes()
 	d.addRequestImpacts()
 
-	var problems []Problem
 	for _, f := range d.findings {
 		problems = append(problems, f.buildProblem())
 	}
 	slices.SortFunc(problems, func(a, b Problem) int {
 		return cmp.Or(cmp.Compare(b.Severity, a.Severity), strings.Compare(a.Cause, b.Cause))
 	})
-	return problems
+	return problems, verdicts
 }
 
 func isGatewayIsolated(observations Observations) bool {

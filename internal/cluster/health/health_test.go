@@ -87,7 +87,8 @@ func TestEachStoppedNodeIsOneProblem(t *testing.T) {
 		}
 		c.stopNodes(stopped...)
 		var named []string
-		for _, problem := range FindProblems(c.Observations) {
+		problems, _ := Diagnose(c.Observations)
+		for _, problem := range problems {
 			require.Len(t, problem.Nodes, 1, problem)
 			require.NotEmpty(t, problem.Consequence)
 			named = append(named, problem.Nodes[0])
@@ -152,7 +153,7 @@ func TestSingleProblems(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			c := newTestCluster()
 			test.apply(c)
-			problems := FindProblems(c.Observations)
+			problems, _ := Diagnose(c.Observations)
 			if test.expected == "" {
 				require.Empty(t, problems)
 				return

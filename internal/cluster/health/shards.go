@@ -5,15 +5,17 @@ import (
 	"slices"
 )
 
+// addShardImpacts also sets d.verdict.
 func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
+	d.verdict = ShardVerdict{}
 	if len(shard.LogNodes) == 0 {
 		causes := d.explainBy(d.metadataCauses, "collection "+collection.Name+" has no placement, which needs enough live log nodes")
-		addShardImpact(causes, impact{Critical, "writes fail", writes}, collection.Name)
-		addShardImpact(causes, impact{Critical, "reads fail", reads}, collection.Name)
+		d.addShardImpact(causes, impact{Critical, "writes fail", writes}, collection.Name)
+		d.addShardImpact(causes, impact{Critical, "reads fail", reads}, collection.Name)
 		return
 	}
 	if collection.IsFrozen {
-		addShardImpact(d.explainBy(nil, "`veclog recover` has not finished with collection "+collection.Name), impact{Critical, "writes fail", writes}, collection.Name)
+		d.addShardImpact(d.explainBy(nil, "`veclog recover` has not finished with collection "+collection.Name), impact{Critical, "writes fail", writes}, collection.Name)
 		return
 	}
 	logCauses := d.addLogImpacts(collection.Name, shard)
@@ -21,7 +23,7 @@ func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 	sealingCauses := d.addSealingImpacts(collection.Name, shard, logCauses)
 	if shard.InsertRefusal != "" {
 		causes := d.explainBy(sealingCauses, "inserts are refused: "+shard.InsertRefusal, shard.LogLeader)
-		addShardImpact(causes, impact{Critical, "inserts are refused, and clients retry them", writes}, collection.Name)
+		d.addShardImpact(causes, impact{Critical, "inserts are refused, and clients retry them", writes}, collection.Name)
 	}
 }
 
@@ -29,7 +31,7 @@ func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 func (d *diagnosis) addLogImpacts(collectionName string, shard Shard) []*finding {
 	if shard.LogLeader == "" {
 		causes := d.explainBy(d.listFaults(shard.LogNodes...), "log groups have no leader")
-		addShardImpact(causes, impact{Critical, "writes fail: there is no log leader", writes}, collectionName)
+		d.addShardImpact(causes, impact{Critical, "writes fail: there is no log leader", writes}, collectionName)
 		return causes
 	}
 	// An idle replica has every entry even if its disk hangs.
@@ -46,10 +48,10 @@ func (d *diagnosis) addLogImpacts(collectionName string, shard Shard) []*finding
 	}
 	counts := fmt.Sprintf("%d of %d replicas", len(synced), len(shard.LogNodes))
 	if 2*len(synced) <= len(shard.LogNodes) {
-		addShardImpact(causes, impact{Critical, "writes are delayed or fail: only " + counts + " sync promptly", writes}, collectionName)
+		d.addShardImpact(causes, impact{Critical, "writes are delayed or fail: only " + counts + " sync promptly", writes}, collectionName)
 		return causes
 	}
-	addShardImpact(causes, impact{description: "writes continue on " + counts + "; do not stop another log node"}, collectionName)
+	d.addShardImpact(causes, impact{description: "writes continue on " + counts + "; do not stop another log node"}, collectionName)
 	return nil
 }
 
@@ -66,18 +68,18 @@ func (d *diagnosis) addQueryImpacts(collectionName string, shard Shard, logCause
 	}
 	causes := d.explainBy(append(d.listFaults(staleNodes...), logCauses...), "no query node is assigned")
 	if len(shard.FreshQueryNodes) == 0 {
-		addShardImpact(causes, impact{Critical, "reads fail: there is no fresh query replica", reads}, collectionName)
+		d.addShardImpact(causes, impact{Critical, "reads fail: there is no fresh query replica", reads}, collectionName)
 		return
 	}
 	description := fmt.Sprintf("reads continue on %d of %d replicas; do not stop another query node", len(shard.FreshQueryNodes), len(shard.QueryNodes))
-	addShardImpact(causes, impact{description: description}, collectionName)
+	d.addShardImpact(causes, impact{description: description}, collectionName)
 }
 
 // addSealingImpacts returns why the shard's checkpoint does not advance, or nil if it does.
 func (d *diagnosis) addSealingImpacts(collectionName string, shard Shard, logCauses []*finding) []*finding {
 	causes := d.listFaults(shard.FlushNode)
 	if !shard.IsCheckpointOverdue && shard.FlushNode != "" {
-		addShardImpact(causes, impact{description: "sealing may be delayed until the node recovers or is replaced"}, collectionName)
+		d.addShardImpact(causes, impact{description: "sealing may be delayed until the node recovers or is replaced"}, collectionName)
 		return causes
 	}
 	if causes == nil {
@@ -87,6 +89,6 @@ func (d *diagnosis) addSealingImpacts(collectionName string, shard Shard, logCau
 		causes = []*finding{d.addFault(shard.FlushNode, "does not seal its shards within their seal interval")}
 	}
 	causes = d.explainBy(causes, "no flush node is assigned")
-	addShardImpact(causes, impact{severity: Critical, description: "new rows do not reach the object store, and inserts are refused once the log backlog is full"}, collectionName)
+	d.addShardImpact(causes, impact{severity: Critical, description: "new rows do not reach the object store, and inserts are refused once the log backlog is full"}, collectionName)
 	return causes
 }

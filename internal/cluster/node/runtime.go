@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/buildinfo"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
@@ -87,6 +88,9 @@ func Open(config Config) (*Runtime, error) {
 	r.Server = grpc.NewServer(append(rpc.ServerOptions(), rpc.RejectMisdirectedCalls(func() rpc.Identity { return r.GetIdentity(r.Name) })...)...)
 	r.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r.Metrics = promauto.With(r.Registry)
+	r.Metrics.NewGauge(prometheus.GaugeOpts{
+		Name: "veclog_build_info", Help: "Always 1. The label is the version of the node's executable.", ConstLabels: prometheus.Labels{"version": buildinfo.GetVersion()},
+	}).Set(1)
 	if config.FaultInjection {
 		r.Faults = new(faults.Injector)
 	}
@@ -195,6 +199,7 @@ func (r *Runtime) ServeUnready() error {
 	r.Registration = r.Meta.RegisterNode(registration, &metapb.Node{
 		Name: r.Name, Role: r.Role, Address: r.AdvertiseAddress, AdminAddress: r.AdminAddress, Zone: r.Zone, Capacity: uint32(r.Capacity),
 		AddressGeneration: r.AddressGeneration, MemoryLimitBytes: int64(r.MemoryLimit), FeatureVersion: uint32(feature.Latest),
+		Version: buildinfo.GetVersion(),
 	})
 	r.delayReadinessUntilResolved(registration)
 	r.Logger.Info("serving", "role", r.Role, "address", r.AdvertiseAddress, "admin_address", r.AdminAddress, "memory_limit", r.MemoryLimit)

@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/health"
@@ -15,7 +16,7 @@ import (
 
 func TestEveryMethodHasPermission(t *testing.T) {
 	factory := promauto.With(nil)
-	api := service.New(&backend.Cluster{Metrics: backend.NewMetrics(factory)}, nil, factory, 0)
+	api := service.New(&backend.Cluster{Metrics: backend.NewMetrics(prometheus.NewRegistry(), nil)}, nil, factory, 0)
 	permissions := indexPermissions(api)
 	for serviceName, info := range NewServer(api, health.NewServer(), security.Policy{}, transfer.DefaultTimeouts, nil).GetServiceInfo() {
 		for _, method := range info.Methods {

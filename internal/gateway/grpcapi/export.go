@@ -22,7 +22,7 @@ func (s *server) ExportShard(request *veclogv1.ExportShardRequest, stream veclog
 		return err
 	}
 	if err := admission.GetReservation(stream.Context()).GrowTo(source.(service.ExportSource).GetBufferSize()); err != nil {
-		return method.RecordFailure(err)
+		return method.RecordFailure(request.Collection, err)
 	}
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()

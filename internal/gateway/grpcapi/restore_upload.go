@@ -12,7 +12,7 @@ func (s *server) WriteRestoreObject(stream veclogv1.Veclog_WriteRestoreObjectSer
 	defer reservation.Release()
 	// The reservation keeps the size of the largest part, so an upload that has begun is not refused later.
 	err := s.service.Recovery.WriteRestoreObject(stream.Context(), stream.Recv)
-	if failure := s.service.Methods["WriteRestoreObject"].RecordOutcome(startTime, err); failure != nil {
+	if failure := s.service.Methods["WriteRestoreObject"].RecordOutcome("", startTime, err); failure != nil {
 		return failure
 	}
 	return stream.SendAndClose(&veclogv1.WriteRestoreObjectResponse{})

@@ -108,11 +108,11 @@ func (s *server) receiveRequest(ctx context.Context, method *service.Method, req
 	})
 	receiving.Stop()
 	if err != nil {
-		return method.RecordRefusal(err)
+		return method.RecordRefusal("", err)
 	}
 	if err := s.service.UnmarshalRequest(body, request, time.Now()); err != nil {
 		refusedBodies.Put(new(buffer))
-		return method.RecordRefusal(err)
+		return method.RecordRefusal(service.GetCollectionName(request), err)
 	}
 	return nil
 }

@@ -30,9 +30,10 @@ type writeStream struct {
 
 // streamedWrite is one write of a stream, from its receipt to its result.
 type streamedWrite struct {
-	owner     *writeStream
-	method    *service.Method
-	startTime time.Time
+	owner          *writeStream
+	method         *service.Method
+	collectionName string
+	startTime      time.Time
 	// isAdmitted is true once the write holds reservation.
 	isAdmitted  bool
 	reservation admission.Reservation
@@ -115,7 +116,8 @@ func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
 	}
 	request := w.method.NewRequest().(service.WriteRequest)
 	// The request aliases a copy, so that one slow write does not retain its whole frame.
-	if err := api.UnmarshalRequest(slices.Concat(message.InsertRequest, message.DeleteRequest), request, w.startTime); err != nil {
+	err = api.UnmarshalRequest(slices.Concat(message.InsertRequest, message.DeleteRequest), request, w.startTime)
+	if w.collectionName = request.GetCollection(); err != nil {
 		return err
 	}
 	if err := service.CheckScope(w.owner.stream.Context(), request); err != nil {
@@ -149,9 +151,9 @@ func (w *streamedWrite) complete(response *veclogv1.WriteResponse, err error) {
 	var failure *apierror.Error
 	if w.isAdmitted {
 		w.reservation.Release()
-		failure = w.method.RecordOutcome(w.startTime, err)
+		failure = w.method.RecordOutcome(w.collectionName, w.startTime, err)
 	} else {
-		failure = w.method.RecordFailure(err)
+		failure = w.method.RecordFailure(w.collectionName, err)
 	}
 	if w.result.Response = response; failure != nil {
 		w.result.Code, w.result.Error = uint32(failure.Code), failure.BuildDetail()

@@ -76,7 +76,7 @@ func (h *callHandler) serveCall(writer http.ResponseWriter, httpRequest *http.Re
 	}
 	if err != nil {
 		reservation.Release()
-		refuseBody(writer, httpRequest, h.method.RecordRefusal(err))
+		refuseBody(writer, httpRequest, h.method.RecordRefusal(pathParameters["collection"], err))
 		return
 	}
 	// From now on, an expired read deadline would cancel ctx.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/klauspost/compress/gzhttp"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -38,6 +39,7 @@ func NewServer(api *service.Service, policy security.Policy, timeouts transfer.T
 	// The static files hold no cluster data, and need no key.
 	routes := http.NewServeMux()
 	routes.Handle("/", requireAPIKey(policy, calls))
+	routes.Handle("/v1/status", requireAPIKey(policy, gzhttp.GzipHandler(calls)))
 	routes.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeContent(writer, request, "openapi.json", time.Time{}, strings.NewReader(veclogv1.OpenAPI))
 	})

@@ -54,7 +54,7 @@ func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collect
 	if err != nil {
 		return nil, err
 	}
-	prepared := preparedWrite{target: target, hasExpectedID: request.GetExpectedId() != "", rows: parsed.Rows}
+	prepared := preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != "", rows: parsed.Rows}
 	header, err := w.buildWriteHeader(&prepared, request.GetRequestId(), request.GetProducer())
 	if err != nil {
 		return nil, err

@@ -140,7 +140,10 @@ func (d *filterDelete) deleteBatch(ctx context.Context, matches []*querypb.Row) 
 	}
 	header := record.WriteHeader{Producer: d.producer.ID, Sequence: d.producer.BeginWrite(), LowestPendingSequence: d.producer.GetLowestPendingSequence()}
 	defer d.producer.FinishWrite(header.Sequence)
-	prepared := preparedWrite{target: d.target, hasExpectedID: d.hasExpectedID, rows: request.Rows, writes: partitionRows(request.Rows, d.target.Schema.ShardCount, header)}
+	prepared := preparedWrite{
+		target: d.target, calls: d.deleteCalls, hasExpectedID: d.hasExpectedID,
+		rows: request.Rows, writes: partitionRows(request.Rows, d.target.Schema.ShardCount, header),
+	}
 	return d.runStep(ctx, func(ctx context.Context) error {
 		outcome, err := d.executor.Run(ctx, d.target, &request, header, heldBytes)
 		if err == nil {

@@ -17,21 +17,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/status"
 )
 
 const (
 	defaultTargetRecall = 0.95
 	// indexStatusTimeout bounds the wait for a query node that is paused or unreachable.
 	indexStatusTimeout = time.Second
-
-	indexStateUntrained = "untrained"
-	indexStateBuilding  = "building"
-	indexStateReady     = "ready"
-
-	// The shares of the progress that the stages of a build have. Calibration has the rest.
-	trainingProgressShare = 0.2
-	backfillProgressShare = 0.5
-	listProgressShare     = 0.25
 )
 
 func validateTargetRecall(targetRecall *float64) error {
@@ -104,7 +96,7 @@ func (a *administrator) inspectIndex(ctx context.Context, snapshot *metastore.Sn
 	if index.GetCodebook() != nil {
 		statuses = a.readIndexStatuses(ctx, collectionID, snapshot.Placements[collectionID])
 	}
-	return summarizeIndex(index, statuses)
+	return status.SummarizeIndex(index, statuses)
 }
 
 // readIndexStatuses returns one status for each serving query node that answers.
@@ -123,10 +115,10 @@ func (a *administrator) readIndexStatuses(ctx context.Context, collectionID uint
 		calls.Go(func() { statuses[nodeIndex] = a.readIndexStatus(ctx, collectionID, nodeName) })
 	}
 	calls.Wait()
-	return slices.DeleteFunc(statuses, func(status *querypb.IndexStatus) bool { return status == nil })
+	return slices.DeleteFunc(statuses, func(reported *querypb.IndexStatus) bool { return reported == nil })
 }
 
-// readIndexStatus returns nil if the node does not answer, and an empty status if it does not know the index yet.
+// readIndexStatus returns nil if the node does not answer.
 func (a *administrator) readIndexStatus(ctx context.Context, collectionID uint64, nodeName string) *querypb.IndexStatus {
 	connection, err := a.Connect(nodeName)
 	if err != nil {
@@ -136,41 +128,5 @@ func (a *administrator) readIndexStatus(ctx context.Context, collectionID uint64
 	if err != nil {
 		return nil
 	}
-	for _, status := range response.Indexes {
-		if status.CollectionId == collectionID {
-			return status
-		}
-	}
-	return &querypb.IndexStatus{}
-}
-
-// summarizeIndex derives the public state of index, which may be nil, from the statuses of the query nodes.
-func summarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclogv1.Index {
-	description := &veclogv1.Index{
-		State:          indexStateBuilding,
-		TargetRecall:   index.GetTargetRecall(),
-		MeasuredRecall: index.GetCalibration().GetMeasuredRecall(),
-		ListCount:      index.GetCodebook().GetListCount(),
-	}
-	var builtNodeCount int
-	var listProgress float64
-	for _, status := range statuses {
-		description.Error = cmp.Or(description.Error, status.Error)
-		listProgress += status.Progress / float64(len(statuses))
-		if status.CodebookId == index.GetCodebook().GetId() {
-			builtNodeCount++
-		}
-	}
-	switch {
-	case index.GetNextCodebook() != nil:
-		description.Progress = trainingProgressShare + backfillProgressShare*index.BackfillProgress
-	case index.GetTrainingRequest() != nil:
-	case index.GetCodebook() == nil:
-		description.State = indexStateUntrained
-	case builtNodeCount > 0 && builtNodeCount == len(statuses) && index.Calibration.GetCodebookId() == index.Codebook.Id:
-		description.State, description.Progress = indexStateReady, 1
-	default:
-		description.Progress = trainingProgressShare + backfillProgressShare + listProgressShare*listProgress
-	}
-	return description
+	return status.FindIndexStatus(response, collectionID)
 }

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
@@ -13,7 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/callstats"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 )
@@ -49,8 +48,7 @@ type Method struct {
 
 	name     string
 	logger   *slog.Logger
-	metrics  *backend.Metrics
-	duration prometheus.Observer
+	calls    *callstats.Method
 	outcomes sensor.Window
 }
 
@@ -73,11 +71,12 @@ func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response,
 	if _, isObjectRead := request.(*veclogv1.ReadSnapshotObjectRequest); m.Permission == security.Admin && !isObjectRead {
 		defer func(ctx context.Context) { m.logAdministrativeCall(ctx, request, err) }(ctx)
 	}
+	collectionName := GetCollectionName(request)
 	if err := CheckScope(ctx, request); err != nil {
-		return nil, m.RecordFailure(err)
+		return nil, m.RecordFailure(collectionName, err)
 	}
 	if err := ReserveRequest(admission.GetReservation(ctx), request); err != nil {
-		return nil, m.RecordFailure(err)
+		return nil, m.RecordFailure(collectionName, err)
 	}
 	startTime := time.Now()
 	class := m.requestClass
@@ -95,7 +94,7 @@ func (m *Method) Serve(ctx context.Context, request decode.Request) (_ Response,
 	if err == nil {
 		err = encode.CheckResponseSize(response.SizeVT())
 	}
-	if err := m.RecordOutcome(startTime, err); err != nil {
+	if err := m.RecordOutcome(collectionName, startTime, err); err != nil {
 		return nil, err
 	}
 	return response, nil
@@ -122,32 +121,40 @@ func (c requestClass) adjustTimeout(clientTimeout time.Duration) time.Duration {
 }
 
 // RecordOutcome counts an admitted call that ended with err, and returns its public error or nil.
-func (m *Method) RecordOutcome(startTime time.Time, err error) *apierror.Error {
-	m.duration.Observe(time.Since(startTime).Seconds())
+func (m *Method) RecordOutcome(collectionName string, startTime time.Time, err error) *apierror.Error {
+	counters := m.calls.ResolveCounters(collectionName)
+	counters.RecordDuration(time.Since(startTime))
 	if err != nil {
-		return m.RecordFailure(err)
+		return m.RecordFailure(collectionName, err)
 	}
+	counters.RecordSuccess()
 	m.outcomes.RecordSuccess(startTime)
 	return nil
 }
 
 // RecordFailure counts a failed call and returns its public error.
-func (m *Method) RecordFailure(err error) *apierror.Error {
-	failure := apierror.Convert(err)
-	m.metrics.RequestErrors.WithLabelValues(m.name, failure.Code.String()).Inc()
-	m.metrics.RefusedRows.Add(float64(len(failure.RefusedRows)))
-	m.metrics.UnknownRows.Add(float64(len(failure.UnknownRows)))
+func (m *Method) RecordFailure(collectionName string, err error) *apierror.Error {
+	failure, now := apierror.Convert(err), time.Now()
+	m.calls.ResolveCounters(collectionName).RecordFailure(now, failure)
 	// The health report ignores a failure that the request itself caused.
 	if failure.IsRetryable() {
-		m.outcomes.RecordFailure(time.Now(), failure.Message)
+		m.outcomes.RecordFailure(now, failure.Message)
 	}
 	return failure
 }
 
+// GetCollectionName returns the collection field of request, or "" if it has none.
+func GetCollectionName(request any) string {
+	if named, hasCollection := request.(interface{ GetCollection() string }); hasCollection {
+		return named.GetCollection()
+	}
+	return ""
+}
+
 // RecordRefusal counts an error in receiving a request as a failed call if it is a refusal. Other errors are the client's own.
-func (m *Method) RecordRefusal(err error) error {
+func (m *Method) RecordRefusal(collectionName string, err error) error {
 	if apierror.Convert(err).Code == codes.ResourceExhausted {
-		return m.RecordFailure(err)
+		return m.RecordFailure(collectionName, err)
 	}
 	return err
 }

@@ -15,10 +15,12 @@ import (
 
 // UnmarshalRequest decodes a protobuf request. It refuses an insert first if its gate would, which saves decoding it.
 func (s *Service) UnmarshalRequest(data []byte, request decode.Request, now time.Time) error {
-	if _, isInsert := request.(*decode.Insert); isInsert {
+	if insert, isInsert := request.(*decode.Insert); isInsert {
 		name, rowCount := decode.PeekInsert(data)
 		if target := s.Writer.Collections.FindCached(string(name)); rowCount > 0 && target != nil {
 			if err := target.InsertGate.CheckOpen(now); err != nil {
+				// The metrics attribute the refusal to this name.
+				insert.Collection = target.Schema.Name
 				return apierror.RefuseAllRows(err, rowCount)
 			}
 		}

@@ -86,9 +86,9 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"CompleteRestore":     newMethod(security.Admin, longControl, recovery.completeRestore),
 	}
 	for name, method := range methods {
-		method.logger = cluster.Logger
-		method.name, method.metrics, method.duration = name, &cluster.Metrics, cluster.Metrics.RequestDuration.WithLabelValues(name)
+		method.name, method.logger, method.calls = name, cluster.Logger, cluster.Metrics.Calls.GetMethod(name)
 	}
+	writer.insertCalls, writer.updateCalls, writer.deleteCalls = methods["Insert"].calls, methods["Update"].calls, methods["Delete"].calls
 	return &Service{methods, writer, recovery}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/callstats"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
@@ -31,7 +32,8 @@ var ErrMustBlock = errors.New("the write cannot start without blocking")
 type Writer struct {
 	*backend.Cluster
 	// producer identifies the writes that have no ID of their own.
-	producer *producer.Producer
+	producer                              *producer.Producer
+	insertCalls, updateCalls, deleteCalls *callstats.Method
 	// The remaining fields serve the writes that depend on stored rows.
 	reader          *fanout.Reader
 	executor        *conditional.Executor
@@ -51,6 +53,7 @@ type WriteRequest interface {
 // preparedWrite is a validated and admitted request. It holds resources until finishWrite.
 type preparedWrite struct {
 	target *backend.Collection
+	calls  *callstats.Method
 	// hasExpectedID means that a retry cannot reach a successor of target.
 	hasExpectedID bool
 	// ticket is zero for a delete.
@@ -110,7 +113,7 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 	if err := w.Collections.CheckNotFrozen(target); err != nil {
 		return preparedWrite{}, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
-	prepared = preparedWrite{target: target, hasExpectedID: request.GetExpectedId() != ""}
+	prepared = preparedWrite{target: target, calls: w.getCalls(request), hasExpectedID: request.GetExpectedId() != ""}
 	switch typed := request.(type) {
 	case *decode.Insert:
 		if prepared.ticket, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
@@ -132,6 +135,17 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 	}
 	prepared.writes = partitionRows(prepared.rows, target.Schema.ShardCount, header)
 	return prepared, nil
+}
+
+func (w *Writer) getCalls(request WriteRequest) *callstats.Method {
+	switch request.(type) {
+	case *decode.Insert:
+		return w.insertCalls
+	case *decode.Update:
+		return w.updateCalls
+	default:
+		return w.deleteCalls
+	}
 }
 
 // buildWriteHeader identifies the write for deduplication. It sets ownSequence if the request has no ID.
@@ -179,7 +193,7 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 			acknowledgedRowCount += len(writes[index].Rows)
 		}
 	}
-	w.Metrics.AcknowledgedRows.Add(float64(acknowledgedRowCount))
+	prepared.calls.GetCounters(target.Schema).RecordAcknowledgedRows(acknowledgedRowCount)
 	succeeded := acknowledgedRowCount == len(prepared.rows)
 	w.releaseWrite(prepared, succeeded)
 	if succeeded {

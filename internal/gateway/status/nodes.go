@@ -18,10 +18,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
 
 const (
@@ -77,7 +77,7 @@ func (i *Inspector) inspectNodes(ctx context.Context, nodes map[string]*metapb.N
 	for index, name := range slices.Sorted(maps.Keys(nodes)) {
 		report := &reports[index]
 		report.NodeStatus = &veclogv1.NodeStatus{Name: name, Role: nodes[name].Role, Zone: nodes[name].Zone, Address: nodes[name].Address}
-		report.FeatureVersion = uint32(metastore.GetSupportedFeatureVersion(nodes[name]))
+		report.FeatureVersion, report.Version = uint32(metastore.GetSupportedFeatureVersion(nodes[name])), nodes[name].Version
 		calls.Go(func() { report.Error = status.Convert(i.inspectNode(ctx, report)).Message() })
 	}
 	calls.Wait()
@@ -90,13 +90,17 @@ func (i *Inspector) inspectNode(ctx context.Context, report *nodeReport) error {
 		return err
 	}
 	var calls errgroup.Group
-	calls.Go(func() error { return report.readMetrics(ctx, connection) })
+	calls.Go(func() error { return report.readMemory(ctx, connection) })
 	calls.Go(func() (err error) {
-		if report.observed, err = nodepb.NewMonitorClient(connection).GetHealth(ctx, &nodepb.GetHealthRequest{}); status.Code(err) == codes.Unimplemented {
-			return nil
-		}
-		return err
+		report.observed, err = nodepb.NewMonitorClient(connection).GetHealth(ctx, &nodepb.GetHealthRequest{})
+		return ignoreUnimplemented(err)
 	})
+	if report.Role == metapb.RoleGateway {
+		calls.Go(func() (err error) {
+			report.Counters, err = gatewaypb.NewGatewayClient(connection).GetCounters(ctx, &gatewaypb.GetCountersRequest{})
+			return ignoreUnimplemented(err)
+		})
+	}
 	if report.Role == metapb.RoleQuery {
 		calls.Go(func() (err error) {
 			report.query, err = querypb.NewQueryClient(connection).GetStatus(ctx, &querypb.GetStatusRequest{})
@@ -107,55 +111,41 @@ func (i *Inspector) inspectNode(ctx context.Context, report *nodeReport) error {
 	return calls.Wait()
 }
 
-func (r *nodeReport) readMetrics(ctx context.Context, connection grpc.ClientConnInterface) error {
+// ignoreUnimplemented accepts that a node of the first release lacks a call.
+func ignoreUnimplemented(err error) error {
+	if status.Code(err) == codes.Unimplemented {
+		return nil
+	}
+	return err
+}
+
+func (r *nodeReport) readMemory(ctx context.Context, connection grpc.ClientConnInterface) error {
 	response, err := nodepb.NewMonitorClient(connection).GetMetrics(ctx, &nodepb.GetMetricsRequest{FamilyNames: []string{
-		obtainedMemoryMetricName, releasedMemoryMetricName, residentMemoryMetricName, memoryLimitMetricName, backend.RowsMetricName, backend.DurationMetricName,
+		obtainedMemoryMetricName, releasedMemoryMetricName, residentMemoryMetricName, memoryLimitMetricName,
 	}})
 	if err != nil {
 		return err
 	}
-	values, err := decodeMetrics(response.Families)
+	values, err := decodeGauges(response.Families)
 	if err != nil {
 		return err
 	}
-	if r.Role == metapb.RoleGateway {
-		r.Counters = &veclogv1.GatewayCounters{
-			AcknowledgedRowCount: uint64(values[metricKey{backend.RowsMetricName, "acknowledged"}].GetCounter().GetValue()),
-			RefusedRowCount:      uint64(values[metricKey{backend.RowsMetricName, "refused"}].GetCounter().GetValue()),
-			InsertLatency:        convertHistogram(values[metricKey{backend.DurationMetricName, "Insert"}]),
-			SearchLatency:        convertHistogram(values[metricKey{backend.DurationMetricName, "Search"}]),
-		}
-	}
-	getGauge := func(name string) uint64 { return uint64(values[metricKey{name: name}].GetGauge().GetValue()) }
-	r.MemoryBytes = cmp.Or(response.AnonymousMemoryBytes, getGauge(obtainedMemoryMetricName)-getGauge(releasedMemoryMetricName))
-	r.ResidentMemoryBytes, r.MemoryLimitBytes = getGauge(residentMemoryMetricName), getGauge(memoryLimitMetricName)
+	r.MemoryBytes = cmp.Or(response.AnonymousMemoryBytes, values[obtainedMemoryMetricName]-values[releasedMemoryMetricName])
+	r.ResidentMemoryBytes, r.MemoryLimitBytes = values[residentMemoryMetricName], values[memoryLimitMetricName]
 	return nil
 }
 
-// metricKey identifies a metric that has at most one label.
-type metricKey struct{ name, labelValue string }
-
-func decodeMetrics(families [][]byte) (map[metricKey]*dto.Metric, error) {
-	values := map[metricKey]*dto.Metric{}
+// decodeGauges returns the value of each family by name. Each must have one series.
+func decodeGauges(families [][]byte) (map[string]uint64, error) {
+	values := map[string]uint64{}
 	for _, encoded := range families {
 		family := &dto.MetricFamily{}
 		if err := proto.Unmarshal(encoded, family); err != nil {
 			return nil, err
 		}
 		for _, metric := range family.Metric {
-			key := metricKey{name: family.GetName()}
-			if len(metric.Label) > 0 {
-				key.labelValue = metric.Label[0].GetValue()
-			}
-			values[key] = metric
+			values[family.GetName()] = uint64(metric.GetGauge().GetValue())
 		}
 	}
 	return values, nil
-}
-
-func convertHistogram(metric *dto.Metric) (buckets []*veclogv1.LatencyBucket) {
-	for _, bucket := range metric.GetHistogram().GetBucket() {
-		buckets = append(buckets, &veclogv1.LatencyBucket{UpperBoundSeconds: bucket.GetUpperBound(), CumulativeCount: bucket.GetCumulativeCount()})
-	}
-	return buckets
 }

@@ -17,9 +17,11 @@ import (
 
 // shardReport accumulates what the nodes say about one shard.
 type shardReport struct {
-	status                             *veclogv1.ShardStatus
-	observation                        health.Shard
-	hasManifest, hasReplica, hasLeader bool
+	status      *veclogv1.ShardStatus
+	observation health.Shard
+	// replicas is parallel to status.QueryNodes. An element is nil if the node sent no report.
+	replicas                                         []*querypb.ShardStatus
+	hasManifest, hasReplica, hasLeader, hasStaleness bool
 }
 
 // inspectShards returns the placement, head and checkpoint of shards, as far as they can be read in time.
@@ -51,7 +53,7 @@ func (i *Inspector) inspectShards(ctx context.Context, schema *metapb.Collection
 		if groups := placement.GetGroups(); len(groups) > 0 {
 			observation.LogNodes = groups[int(shardIndex)%len(groups)].Nodes
 		}
-		reports[index] = shardReport{status: status, observation: observation, hasManifest: manifestErr == nil}
+		reports[index] = shardReport{status: status, observation: observation, replicas: make([]*querypb.ShardStatus, len(status.QueryNodes)), hasManifest: manifestErr == nil}
 	}
 	return reports
 }
@@ -59,10 +61,14 @@ func (i *Inspector) inspectShards(ctx context.Context, schema *metapb.Collection
 // addReplica merges the report of one query replica, which is nil if it did not answer.
 func (r *shardReport) addReplica(nodeName string, replica *querypb.ShardStatus) {
 	target := r.status
-	if replica == nil || !slices.Contains(target.QueryNodes, nodeName) {
+	index := slices.Index(target.QueryNodes, nodeName)
+	if replica == nil || index < 0 {
 		return
 	}
-	r.hasReplica = true
+	r.replicas[index], r.hasReplica = replica, true
+	if replica.StalenessNs != nil {
+		r.hasStaleness, target.StalenessSeconds = true, max(target.StalenessSeconds, convertToSeconds(*replica.StalenessNs))
+	}
 	if target.LogLeader == "" {
 		target.Head = max(target.Head, replica.Head, replica.Applied)
 	}
@@ -82,7 +88,7 @@ func (r *shardReport) addLeader(nodeName string, syncedNodes []string, led *node
 	if nodeName != r.status.LogLeader {
 		return
 	}
-	r.hasLeader, r.status.CheckpointAgeSeconds = true, time.Duration(led.CheckpointAgeNs).Seconds()
+	r.hasLeader, r.status.CheckpointAgeSeconds = true, convertToSeconds(led.CheckpointAgeNs)
 	r.observation.SyncedLogNodes, r.observation.InsertRefusal = syncedNodes, led.InsertRefusal
 	r.observation.IsCheckpointOverdue = led.IsCheckpointOverdue
 }
@@ -95,11 +101,16 @@ func (r *shardReport) describe() *veclogv1.ShardStatus {
 		isKnown bool
 	}{
 		{"head", hasHead}, {"checkpoint", r.hasManifest || hasFreshReplica}, {"lag_row_count", hasHead && r.hasReplica},
-		{"live_row_count", hasFreshReplica}, {"checkpoint_age_seconds", r.hasLeader},
+		{"live_row_count", hasFreshReplica}, {"checkpoint_age_seconds", r.hasLeader}, {"staleness_seconds", r.hasStaleness},
 	} {
 		if !value.isKnown {
 			r.status.UnknownValues = append(r.status.UnknownValues, value.name)
 		}
 	}
 	return r.status
+}
+
+// convertToSeconds rounds to milliseconds, which keeps the JSON short.
+func convertToSeconds(nanoseconds int64) float64 {
+	return float64(time.Duration(nanoseconds).Milliseconds()) / 1000
 }

@@ -22,7 +22,7 @@ const inspectionTimeout = time.Second
 type Inspector struct{ *backend.Cluster }
 
 // GetStatus only collects observations. Package health decides which of them are problems.
-func (i *Inspector) GetStatus(ctx context.Context, _ *veclogv1.GetStatusRequest) (*veclogv1.GetStatusResponse, error) {
+func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRequest) (*veclogv1.GetStatusResponse, error) {
 	snapshot := i.Catalog.Snapshot()
 	observations := health.Observations{Gateway: i.NodeName}
 	shardsByCollection := i.inspectCollections(ctx, snapshot, &observations)
@@ -40,16 +40,20 @@ func (i *Inspector) GetStatus(ctx context.Context, _ *veclogv1.GetStatusRequest)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(snapshot.CollectionsByName)) {
-		schema := snapshot.CollectionsByName[name]
-		collectionStatus := &veclogv1.CollectionStatus{Collection: backend.DescribeSchema(schema)}
-		observed := health.Collection{Name: name, IsFrozen: snapshot.Frozen[schema.Id], Index: snapshot.Indexes[schema.Id]}
-		for _, report := range shardsByCollection[schema.Id] {
-			collectionStatus.Shards = append(collectionStatus.Shards, report.describe())
+		id := snapshot.CollectionsByName[name].Id
+		observed := health.Collection{Name: name, IsFrozen: snapshot.Frozen[id], Index: snapshot.Indexes[id]}
+		for _, report := range shardsByCollection[id] {
 			observed.Shards = append(observed.Shards, report.observation)
 		}
-		response.Collections, observations.Collections = append(response.Collections, collectionStatus), append(observations.Collections, observed)
+		observations.Collections = append(observations.Collections, observed)
 	}
-	for _, problem := range health.FindProblems(observations) {
+	problems, verdicts := health.Diagnose(observations)
+	for _, observed := range observations.Collections {
+		schema := snapshot.CollectionsByName[observed.Name]
+		report := collectionReport{schema: schema, shards: shardsByCollection[schema.Id], verdicts: verdicts[schema.Name], nodes: nodes}
+		response.Collections = append(response.Collections, report.describe(snapshot, request.Selection))
+	}
+	for _, problem := range problems {
 		response.Problems = append(response.Problems, problem.String())
 		response.ProblemDetails = append(response.ProblemDetails, &veclogv1.Problem{
 			Severity: problem.Severity.String(), Cause: problem.Cause, Consequence: problem.Consequence, Nodes: problem.Nodes,
@@ -76,14 +80,17 @@ func (i *Inspector) inspectCollections(ctx context.Context, snapshot *metastore.
 	return shardsByCollection
 }
 
-const nodeStateDrained = "drained"
+const (
+	nodeStateDown    = "down"
+	nodeStateDrained = "drained"
+)
 
 func describeNodeState(isAnswering, hasDrainMark bool, assignmentCount int) string {
 	switch {
 	case hasDrainMark && assignmentCount == 0:
 		return nodeStateDrained
 	case !isAnswering:
-		return "down"
+		return nodeStateDown
 	case hasDrainMark:
 		return "draining"
 	default:

@@ -775,8 +775,18 @@ class KeyReplica(_message.Message):
     def __init__(self, node: _Optional[str] = ..., error: _Optional[str] = ..., is_fresh: bool = ..., applied: _Optional[int] = ..., row_position: _Optional[int] = ..., copy: _Optional[str] = ..., segment: _Optional[str] = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("selection",)
+    SELECTION_FIELD_NUMBER: _ClassVar[int]
+    selection: StatusSelection
+    def __init__(self, selection: _Optional[_Union[StatusSelection, _Mapping]] = ...) -> None: ...
+
+class StatusSelection(_message.Message):
+    __slots__ = ("collection", "shard")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    shard: int
+    def __init__(self, collection: _Optional[str] = ..., shard: _Optional[int] = ...) -> None: ...
 
 class GetStatusResponse(_message.Message):
     __slots__ = ("cluster_id", "problems", "nodes", "collections", "feature_version", "problem_details")
@@ -807,13 +817,14 @@ class Problem(_message.Message):
     def __init__(self, severity: _Optional[str] = ..., cause: _Optional[str] = ..., consequence: _Optional[str] = ..., nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("name", "role", "zone", "address", "state", "feature_version", "error", "memory_bytes", "resident_memory_bytes", "memory_limit_bytes", "search_kernel", "counters")
+    __slots__ = ("name", "role", "zone", "address", "state", "feature_version", "version", "error", "memory_bytes", "resident_memory_bytes", "memory_limit_bytes", "search_kernel", "counters")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     ZONE_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     FEATURE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
     RESIDENT_MEMORY_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -826,25 +837,60 @@ class NodeStatus(_message.Message):
     address: str
     state: str
     feature_version: int
+    version: str
     error: str
     memory_bytes: int
     resident_memory_bytes: int
     memory_limit_bytes: int
     search_kernel: str
     counters: GatewayCounters
-    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., zone: _Optional[str] = ..., address: _Optional[str] = ..., state: _Optional[str] = ..., feature_version: _Optional[int] = ..., error: _Optional[str] = ..., memory_bytes: _Optional[int] = ..., resident_memory_bytes: _Optional[int] = ..., memory_limit_bytes: _Optional[int] = ..., search_kernel: _Optional[str] = ..., counters: _Optional[_Union[GatewayCounters, _Mapping]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., role: _Optional[str] = ..., zone: _Optional[str] = ..., address: _Optional[str] = ..., state: _Optional[str] = ..., feature_version: _Optional[int] = ..., version: _Optional[str] = ..., error: _Optional[str] = ..., memory_bytes: _Optional[int] = ..., resident_memory_bytes: _Optional[int] = ..., memory_limit_bytes: _Optional[int] = ..., search_kernel: _Optional[str] = ..., counters: _Optional[_Union[GatewayCounters, _Mapping]] = ...) -> None: ...
 
 class GatewayCounters(_message.Message):
-    __slots__ = ("acknowledged_row_count", "refused_row_count", "insert_latency", "search_latency")
+    __slots__ = ("acknowledged_row_count", "refused_row_count", "insert_latency", "search_latency", "uptime_seconds", "calls")
     ACKNOWLEDGED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     REFUSED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     INSERT_LATENCY_FIELD_NUMBER: _ClassVar[int]
     SEARCH_LATENCY_FIELD_NUMBER: _ClassVar[int]
+    UPTIME_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    CALLS_FIELD_NUMBER: _ClassVar[int]
     acknowledged_row_count: int
     refused_row_count: int
     insert_latency: _containers.RepeatedCompositeFieldContainer[LatencyBucket]
     search_latency: _containers.RepeatedCompositeFieldContainer[LatencyBucket]
-    def __init__(self, acknowledged_row_count: _Optional[int] = ..., refused_row_count: _Optional[int] = ..., insert_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., search_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ...) -> None: ...
+    uptime_seconds: float
+    calls: _containers.RepeatedCompositeFieldContainer[CallCounters]
+    def __init__(self, acknowledged_row_count: _Optional[int] = ..., refused_row_count: _Optional[int] = ..., insert_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., search_latency: _Optional[_Iterable[_Union[LatencyBucket, _Mapping]]] = ..., uptime_seconds: _Optional[float] = ..., calls: _Optional[_Iterable[_Union[CallCounters, _Mapping]]] = ...) -> None: ...
+
+class CallCounters(_message.Message):
+    __slots__ = ("method", "collection", "success_count", "acknowledged_row_count", "refused_row_count", "unknown_row_count", "errors")
+    METHOD_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    SUCCESS_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ACKNOWLEDGED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    REFUSED_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ERRORS_FIELD_NUMBER: _ClassVar[int]
+    method: str
+    collection: str
+    success_count: int
+    acknowledged_row_count: int
+    refused_row_count: int
+    unknown_row_count: int
+    errors: _containers.RepeatedCompositeFieldContainer[ErrorCounter]
+    def __init__(self, method: _Optional[str] = ..., collection: _Optional[str] = ..., success_count: _Optional[int] = ..., acknowledged_row_count: _Optional[int] = ..., refused_row_count: _Optional[int] = ..., unknown_row_count: _Optional[int] = ..., errors: _Optional[_Iterable[_Union[ErrorCounter, _Mapping]]] = ...) -> None: ...
+
+class ErrorCounter(_message.Message):
+    __slots__ = ("code", "count", "age_seconds", "message")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    AGE_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    code: str
+    count: int
+    age_seconds: int
+    message: str
+    def __init__(self, code: _Optional[str] = ..., count: _Optional[int] = ..., age_seconds: _Optional[int] = ..., message: _Optional[str] = ...) -> None: ...
 
 class LatencyBucket(_message.Message):
     __slots__ = ("upper_bound_seconds", "cumulative_count")
@@ -855,15 +901,89 @@ class LatencyBucket(_message.Message):
     def __init__(self, upper_bound_seconds: _Optional[float] = ..., cumulative_count: _Optional[int] = ...) -> None: ...
 
 class CollectionStatus(_message.Message):
-    __slots__ = ("collection", "shards")
+    __slots__ = ("collection", "shards", "summary", "index", "aliases", "shard_map", "selected_shard")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     SHARDS_FIELD_NUMBER: _ClassVar[int]
+    SUMMARY_FIELD_NUMBER: _ClassVar[int]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    ALIASES_FIELD_NUMBER: _ClassVar[int]
+    SHARD_MAP_FIELD_NUMBER: _ClassVar[int]
+    SELECTED_SHARD_FIELD_NUMBER: _ClassVar[int]
     collection: Collection
     shards: _containers.RepeatedCompositeFieldContainer[ShardStatus]
-    def __init__(self, collection: _Optional[_Union[Collection, _Mapping]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ...) -> None: ...
+    summary: CollectionSummary
+    index: Index
+    aliases: _containers.RepeatedScalarFieldContainer[str]
+    shard_map: ShardMap
+    selected_shard: ShardDetail
+    def __init__(self, collection: _Optional[_Union[Collection, _Mapping]] = ..., shards: _Optional[_Iterable[_Union[ShardStatus, _Mapping]]] = ..., summary: _Optional[_Union[CollectionSummary, _Mapping]] = ..., index: _Optional[_Union[Index, _Mapping]] = ..., aliases: _Optional[_Iterable[str]] = ..., shard_map: _Optional[_Union[ShardMap, _Mapping]] = ..., selected_shard: _Optional[_Union[ShardDetail, _Mapping]] = ...) -> None: ...
+
+class CollectionSummary(_message.Message):
+    __slots__ = ("state", "worst_shard", "unhealthy_shard_count", "unwritable_shard_count", "unreadable_shard_count", "live_row_count", "staleness_seconds", "stalest_shard", "checkpoint_age_seconds", "oldest_checkpoint_shard", "unknown_values")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    WORST_SHARD_FIELD_NUMBER: _ClassVar[int]
+    UNHEALTHY_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNWRITABLE_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNREADABLE_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    LIVE_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    STALEST_SHARD_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_AGE_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    OLDEST_CHECKPOINT_SHARD_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_VALUES_FIELD_NUMBER: _ClassVar[int]
+    state: str
+    worst_shard: int
+    unhealthy_shard_count: int
+    unwritable_shard_count: int
+    unreadable_shard_count: int
+    live_row_count: int
+    staleness_seconds: float
+    stalest_shard: int
+    checkpoint_age_seconds: float
+    oldest_checkpoint_shard: int
+    unknown_values: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, state: _Optional[str] = ..., worst_shard: _Optional[int] = ..., unhealthy_shard_count: _Optional[int] = ..., unwritable_shard_count: _Optional[int] = ..., unreadable_shard_count: _Optional[int] = ..., live_row_count: _Optional[int] = ..., staleness_seconds: _Optional[float] = ..., stalest_shard: _Optional[int] = ..., checkpoint_age_seconds: _Optional[float] = ..., oldest_checkpoint_shard: _Optional[int] = ..., unknown_values: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class ShardMap(_message.Message):
+    __slots__ = ("states", "staleness_seconds", "checkpoint_age_seconds")
+    STATES_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_AGE_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    states: _containers.RepeatedScalarFieldContainer[int]
+    staleness_seconds: _containers.RepeatedScalarFieldContainer[float]
+    checkpoint_age_seconds: _containers.RepeatedScalarFieldContainer[float]
+    def __init__(self, states: _Optional[_Iterable[int]] = ..., staleness_seconds: _Optional[_Iterable[float]] = ..., checkpoint_age_seconds: _Optional[_Iterable[float]] = ...) -> None: ...
+
+class ShardDetail(_message.Message):
+    __slots__ = ("status", "state", "consequences", "replicas")
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    CONSEQUENCES_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    status: ShardStatus
+    state: str
+    consequences: _containers.RepeatedScalarFieldContainer[str]
+    replicas: _containers.RepeatedCompositeFieldContainer[ShardReplica]
+    def __init__(self, status: _Optional[_Union[ShardStatus, _Mapping]] = ..., state: _Optional[str] = ..., consequences: _Optional[_Iterable[str]] = ..., replicas: _Optional[_Iterable[_Union[ShardReplica, _Mapping]]] = ...) -> None: ...
+
+class ShardReplica(_message.Message):
+    __slots__ = ("node", "role", "state", "error", "applied", "staleness_seconds")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    APPLIED_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    role: str
+    state: str
+    error: str
+    applied: int
+    staleness_seconds: float
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[str] = ..., state: _Optional[str] = ..., error: _Optional[str] = ..., applied: _Optional[int] = ..., staleness_seconds: _Optional[float] = ...) -> None: ...
 
 class ShardStatus(_message.Message):
-    __slots__ = ("shard", "log_leader", "flush_node", "query_nodes", "head", "checkpoint", "lag_row_count", "fresh_replica_count", "live_row_count", "checkpoint_age_seconds", "unknown_values")
+    __slots__ = ("shard", "log_leader", "flush_node", "query_nodes", "head", "checkpoint", "lag_row_count", "fresh_replica_count", "live_row_count", "checkpoint_age_seconds", "staleness_seconds", "unknown_values")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     LOG_LEADER_FIELD_NUMBER: _ClassVar[int]
     FLUSH_NODE_FIELD_NUMBER: _ClassVar[int]
@@ -874,6 +994,7 @@ class ShardStatus(_message.Message):
     FRESH_REPLICA_COUNT_FIELD_NUMBER: _ClassVar[int]
     LIVE_ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_AGE_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_SECONDS_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN_VALUES_FIELD_NUMBER: _ClassVar[int]
     shard: int
     log_leader: str
@@ -885,8 +1006,9 @@ class ShardStatus(_message.Message):
     fresh_replica_count: int
     live_row_count: int
     checkpoint_age_seconds: float
+    staleness_seconds: float
     unknown_values: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, shard: _Optional[int] = ..., log_leader: _Optional[str] = ..., flush_node: _Optional[str] = ..., query_nodes: _Optional[_Iterable[str]] = ..., head: _Optional[int] = ..., checkpoint: _Optional[int] = ..., lag_row_count: _Optional[int] = ..., fresh_replica_count: _Optional[int] = ..., live_row_count: _Optional[int] = ..., checkpoint_age_seconds: _Optional[float] = ..., unknown_values: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., log_leader: _Optional[str] = ..., flush_node: _Optional[str] = ..., query_nodes: _Optional[_Iterable[str]] = ..., head: _Optional[int] = ..., checkpoint: _Optional[int] = ..., lag_row_count: _Optional[int] = ..., fresh_replica_count: _Optional[int] = ..., live_row_count: _Optional[int] = ..., checkpoint_age_seconds: _Optional[float] = ..., staleness_seconds: _Optional[float] = ..., unknown_values: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ErrorDetail(_message.Message):
     __slots__ = ("message", "retryable", "refused_rows", "unknown_rows", "position")

@@ -7,6 +7,7 @@
 package gatewaypb
 
 import (
+	veclogv1 "github.com/gunnarsen-visual/veclog/api/veclogv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -93,15 +94,53 @@ func (*SyncCatalogResponse) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescGZIP(), []int{1}
 }
 
+type GetCountersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCountersRequest) Reset() {
+	*x = GetCountersRequest{}
+	mi := &file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCountersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCountersRequest) ProtoMessage() {}
+
+func (x *GetCountersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCountersRequest.ProtoReflect.Descriptor instead.
+func (*GetCountersRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescGZIP(), []int{2}
+}
+
 var File_internal_cluster_rpc_gatewaypb_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDesc = "" +
 	"\n" +
-	",internal/cluster/rpc/gatewaypb/gateway.proto\x12\x0eveclog.gateway\"\x14\n" +
+	",internal/cluster/rpc/gatewaypb/gateway.proto\x12\x0eveclog.gateway\x1a\x19api/veclogv1/veclog.proto\"\x14\n" +
 	"\x12SyncCatalogRequest\"\x15\n" +
-	"\x13SyncCatalogResponse2a\n" +
+	"\x13SyncCatalogResponse\"\x14\n" +
+	"\x12GetCountersRequest2\xb0\x01\n" +
 	"\aGateway\x12V\n" +
-	"\vSyncCatalog\x12\".veclog.gateway.SyncCatalogRequest\x1a#.veclog.gateway.SyncCatalogResponseBCZAgithub.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypbb\x06proto3"
+	"\vSyncCatalog\x12\".veclog.gateway.SyncCatalogRequest\x1a#.veclog.gateway.SyncCatalogResponse\x12M\n" +
+	"\vGetCounters\x12\".veclog.gateway.GetCountersRequest\x1a\x1a.veclog.v1.GatewayCountersBCZAgithub.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescOnce sync.Once
@@ -115,16 +154,20 @@ func file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_cluster_rpc_gatewaypb_gateway_proto_goTypes = []any{
-	(*SyncCatalogRequest)(nil),  // 0: veclog.gateway.SyncCatalogRequest
-	(*SyncCatalogResponse)(nil), // 1: veclog.gateway.SyncCatalogResponse
+	(*SyncCatalogRequest)(nil),       // 0: veclog.gateway.SyncCatalogRequest
+	(*SyncCatalogResponse)(nil),      // 1: veclog.gateway.SyncCatalogResponse
+	(*GetCountersRequest)(nil),       // 2: veclog.gateway.GetCountersRequest
+	(*veclogv1.GatewayCounters)(nil), // 3: veclog.v1.GatewayCounters
 }
 var file_internal_cluster_rpc_gatewaypb_gateway_proto_depIdxs = []int32{
 	0, // 0: veclog.gateway.Gateway.SyncCatalog:input_type -> veclog.gateway.SyncCatalogRequest
-	1, // 1: veclog.gateway.Gateway.SyncCatalog:output_type -> veclog.gateway.SyncCatalogResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 1: veclog.gateway.Gateway.GetCounters:input_type -> veclog.gateway.GetCountersRequest
+	1, // 2: veclog.gateway.Gateway.SyncCatalog:output_type -> veclog.gateway.SyncCatalogResponse
+	3, // 3: veclog.gateway.Gateway.GetCounters:output_type -> veclog.v1.GatewayCounters
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -141,7 +184,7 @@ func file_internal_cluster_rpc_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDesc), len(file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

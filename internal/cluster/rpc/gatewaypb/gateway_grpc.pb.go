@@ -8,6 +8,7 @@ package gatewaypb
 
 import (
 	context "context"
+	veclogv1 "github.com/gunnarsen-visual/veclog/api/veclogv1"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -20,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Gateway_SyncCatalog_FullMethodName = "/veclog.gateway.Gateway/SyncCatalog"
+	Gateway_GetCounters_FullMethodName = "/veclog.gateway.Gateway/GetCounters"
 )
 
 // GatewayClient is the client API for Gateway service.
@@ -30,6 +32,7 @@ const (
 type GatewayClient interface {
 	// Returns once the gateway's catalog includes every metadata change committed before the call.
 	SyncCatalog(ctx context.Context, in *SyncCatalogRequest, opts ...grpc.CallOption) (*SyncCatalogResponse, error)
+	GetCounters(ctx context.Context, in *GetCountersRequest, opts ...grpc.CallOption) (*veclogv1.GatewayCounters, error)
 }
 
 type gatewayClient struct {
@@ -50,6 +53,16 @@ func (c *gatewayClient) SyncCatalog(ctx context.Context, in *SyncCatalogRequest,
 	return out, nil
 }
 
+func (c *gatewayClient) GetCounters(ctx context.Context, in *GetCountersRequest, opts ...grpc.CallOption) (*veclogv1.GatewayCounters, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(veclogv1.GatewayCounters)
+	err := c.cc.Invoke(ctx, Gateway_GetCounters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // GatewayServer is the server API for Gateway service.
 // All implementations must embed UnimplementedGatewayServer
 // for forward compatibility.
@@ -58,6 +71,7 @@ func (c *gatewayClient) SyncCatalog(ctx context.Context, in *SyncCatalogRequest,
 type GatewayServer interface {
 	// Returns once the gateway's catalog includes every metadata change committed before the call.
 	SyncCatalog(context.Context, *SyncCatalogRequest) (*SyncCatalogResponse, error)
+	GetCounters(context.Context, *GetCountersRequest) (*veclogv1.GatewayCounters, error)
 	mustEmbedUnimplementedGatewayServer()
 }
 
@@ -70,6 +84,9 @@ type UnimplementedGatewayServer struct{}
 
 func (UnimplementedGatewayServer) SyncCatalog(context.Context, *SyncCatalogRequest) (*SyncCatalogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SyncCatalog not implemented")
+}
+func (UnimplementedGatewayServer) GetCounters(context.Context, *GetCountersRequest) (*veclogv1.GatewayCounters, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCounters not implemented")
 }
 func (UnimplementedGatewayServer) mustEmbedUnimplementedGatewayServer() {}
 func (UnimplementedGatewayServer) testEmbeddedByValue()                 {}
@@ -110,6 +127,24 @@ func _Gateway_SyncCatalog_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Gateway_GetCounters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCountersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).GetCounters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_GetCounters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).GetCounters(ctx, req.(*GetCountersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Gateway_ServiceDesc is the grpc.ServiceDesc for Gateway service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +155,10 @@ var Gateway_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SyncCatalog",
 			Handler:    _Gateway_SyncCatalog_Handler,
+		},
+		{
+			MethodName: "GetCounters",
+			Handler:    _Gateway_GetCounters_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

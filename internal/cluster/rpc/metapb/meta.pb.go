@@ -198,8 +198,10 @@ type Node struct {
 	AddressGeneration uint32 `protobuf:"varint,15,opt,name=address_generation,json=addressGeneration,proto3" json:"address_generation,omitempty"`
 	// The node's --memory-limit. Zero means unknown.
 	MemoryLimitBytes int64 `protobuf:"varint,16,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The version of the node's executable. Empty for the first release.
+	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -300,6 +302,13 @@ func (x *Node) GetMemoryLimitBytes() int64 {
 		return x.MemoryLimitBytes
 	}
 	return 0
+}
+
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // Collection is an immutable schema.
@@ -816,7 +825,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"&internal/cluster/rpc/metapb/meta.proto\x12\vveclog.meta\"B\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xd4\x02\n" +
+	"\x0ffeature_version\x18\x02 \x01(\rR\x0efeatureVersion\"\xee\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -827,7 +836,8 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x13storage_unreachable\x18\a \x01(\bR\x12storageUnreachable\x12'\n" +
 	"\x0ffeature_version\x18\b \x01(\rR\x0efeatureVersion\x12-\n" +
 	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\x12,\n" +
-	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\"\xd5\x02\n" +
+	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\x12\x18\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\"\xd5\x02\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

@@ -1225,7 +1225,9 @@ type ShardStatus struct {
 	ResidentBytes uint64 `protobuf:"varint,9,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	SpilledBytes  uint64 `protobuf:"varint,10,opt,name=spilled_bytes,json=spilledBytes,proto3" json:"spilled_bytes,omitempty"`
 	// Why the latest load or handoff failed. Empty if it succeeded.
-	LoadError     string `protobuf:"bytes,11,opt,name=load_error,json=loadError,proto3" json:"load_error,omitempty"`
+	LoadError string `protobuf:"bytes,11,opt,name=load_error,json=loadError,proto3" json:"load_error,omitempty"`
+	// Every write that was acknowledged this long ago is applied. Absent until the shard has caught up once.
+	StalenessNs   *int64 `protobuf:"varint,15,opt,name=staleness_ns,json=stalenessNs,proto3,oneof" json:"staleness_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,6 +1337,13 @@ func (x *ShardStatus) GetLoadError() string {
 		return x.LoadError
 	}
 	return ""
+}
+
+func (x *ShardStatus) GetStalenessNs() int64 {
+	if x != nil && x.StalenessNs != nil {
+		return *x.StalenessNs
+	}
+	return 0
 }
 
 type GetStatusResponse struct {
@@ -1781,7 +1790,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xed\x02\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"\xa6\x03\n" +
 	"\vShardStatus\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x19\n" +
@@ -1797,7 +1806,9 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\rspilled_bytes\x18\n" +
 	" \x01(\x04R\fspilledBytes\x12\x1d\n" +
 	"\n" +
-	"load_error\x18\v \x01(\tR\tloadError\"\x9c\x01\n" +
+	"load_error\x18\v \x01(\tR\tloadError\x12&\n" +
+	"\fstaleness_ns\x18\x0f \x01(\x03H\x00R\vstalenessNs\x88\x01\x01B\x0f\n" +
+	"\r_staleness_ns\"\x9c\x01\n" +
 	"\x11GetStatusResponse\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.veclog.query.ShardStatusR\x06shards\x12\x1f\n" +
 	"\vkernel_name\x18\x02 \x01(\tR\n" +
@@ -1928,6 +1939,7 @@ func file_internal_cluster_rpc_querypb_query_proto_init() {
 		return
 	}
 	file_internal_cluster_rpc_querypb_query_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_cluster_rpc_querypb_query_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

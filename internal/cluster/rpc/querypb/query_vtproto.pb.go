@@ -488,6 +488,10 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.ResidentBytes = m.ResidentBytes
 	r.SpilledBytes = m.SpilledBytes
 	r.LoadError = m.LoadError
+	if rhs := m.StalenessNs; rhs != nil {
+		tmpVal := *rhs
+		r.StalenessNs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1279,6 +1283,9 @@ func (this *ShardStatus) EqualVT(that *ShardStatus) bool {
 		return false
 	}
 	if this.LoadError != that.LoadError {
+		return false
+	}
+	if p, q := this.StalenessNs, that.StalenessNs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2677,6 +2684,11 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StalenessNs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StalenessNs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.LoadError) > 0 {
 		i -= len(m.LoadError)
 		copy(dAtA[i:], m.LoadError)
@@ -3539,6 +3551,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	l = len(m.LoadError)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StalenessNs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StalenessNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6778,6 +6793,26 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LoadError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalenessNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StalenessNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10642,6 +10677,26 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LoadError = stringValue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalenessNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StalenessNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

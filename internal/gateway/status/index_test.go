@@ -1,4 +1,4 @@
-package service
+package status
 
 import (
 	"testing"
@@ -29,9 +29,9 @@ func TestIndexStateFollowsTheBuild(t *testing.T) {
 		"retraining":          {&metapb.Index{Codebook: first, Calibration: calibration, TrainingRequest: request}, []*querypb.IndexStatus{built}, "building", 0},
 		"earlier calibration": {&metapb.Index{Codebook: second, Calibration: calibration}, []*querypb.IndexStatus{{CodebookId: 2, Progress: 1}}, "building", 0.95},
 	} {
-		actual := summarizeIndex(test.index, test.statuses)
+		actual := SummarizeIndex(test.index, test.statuses)
 		require.Equal(t, test.expectedState, actual.State, name)
 		require.InDelta(t, test.expectedProgress, actual.Progress, 1e-9, name)
 	}
-	require.Equal(t, "no memory", summarizeIndex(&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, {Error: "no memory"}, built}).Error)
+	require.Equal(t, "no memory", SummarizeIndex(&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, {Error: "no memory"}, built}).Error)
 }

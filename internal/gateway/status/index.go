@@ -1,0 +1,61 @@
+package status
+
+import (
+	"cmp"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+)
+
+const (
+	indexStateUntrained = "untrained"
+	indexStateBuilding  = "building"
+	indexStateReady     = "ready"
+
+	// The shares of the progress that the stages of a build have. Calibration has the rest.
+	trainingProgressShare = 0.2
+	backfillProgressShare = 0.5
+	listProgressShare     = 0.25
+)
+
+// FindIndexStatus returns an empty status if the query node that sent response does not know the index yet.
+func FindIndexStatus(response *querypb.GetStatusResponse, collectionID uint64) *querypb.IndexStatus {
+	for _, status := range response.Indexes {
+		if status.CollectionId == collectionID {
+			return status
+		}
+	}
+	return &querypb.IndexStatus{}
+}
+
+// SummarizeIndex derives the public state of index, which may be nil, from the statuses of the query nodes.
+func SummarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclogv1.Index {
+	description := &veclogv1.Index{
+		State:          indexStateBuilding,
+		TargetRecall:   index.GetTargetRecall(),
+		MeasuredRecall: index.GetCalibration().GetMeasuredRecall(),
+		ListCount:      index.GetCodebook().GetListCount(),
+	}
+	var builtNodeCount int
+	var listProgress float64
+	for _, status := range statuses {
+		description.Error = cmp.Or(description.Error, status.Error)
+		listProgress += status.Progress / float64(len(statuses))
+		if status.CodebookId == index.GetCodebook().GetId() {
+			builtNodeCount++
+		}
+	}
+	switch {
+	case index.GetNextCodebook() != nil:
+		description.Progress = trainingProgressShare + backfillProgressShare*index.BackfillProgress
+	case index.GetTrainingRequest() != nil:
+	case index.GetCodebook() == nil:
+		description.State = indexStateUntrained
+	case builtNodeCount > 0 && builtNodeCount == len(statuses) && index.Calibration.GetCodebookId() == index.Codebook.Id:
+		description.State, description.Progress = indexStateReady, 1
+	default:
+		description.Progress = trainingProgressShare + backfillProgressShare + listProgressShare*listProgress
+	}
+	return description
+}
