@@ -88,7 +88,7 @@ func (c *Config) getModelConfig() checker.Config {
 	}
 	return checker.Config{
 		Source: source, HasAttributes: c.HasAttributes || c.FilteredSearchFraction > 0,
-		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, VectorType: c.VectorType, KeyPrefix: "image-",
+		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, VectorType: c.VectorType.String(), KeyPrefix: "image-",
 		MinRank: int(c.FilteredOutFraction * checker.RankCount),
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
-	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // Collection is a collection with a model of its contents. Requests through Session are checked
@@ -47,10 +46,8 @@ func (c *Cluster) createCollection(schema client.Collection, hasAttributes bool)
 	schema.SealInterval = cmp.Or(schema.SealInterval, 200*time.Millisecond)
 	created, err := c.Client.CreateCollection(c.t.Context(), schema)
 	require.NoError(c.t, err)
-	vectorType, err := vectortype.Parse(string(created.VectorType))
-	require.NoError(c.t, err)
 	config := checker.Config{
-		Seed: 1, Dimension: schema.Dimension, ShardCount: schema.ShardCount, Metric: string(schema.Metric), VectorType: vectorType,
+		Seed: 1, Dimension: schema.Dimension, ShardCount: schema.ShardCount, Metric: string(schema.Metric), VectorType: string(created.VectorType),
 		KeyPrefix: "key-", HasAttributes: hasAttributes,
 	}
 	return &Collection{Collection: created, Session: load.NewSession(c.Client, schema.Name, config), cluster: c}

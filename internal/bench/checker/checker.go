@@ -14,8 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // FreshnessBound is the age at which an acknowledged write must be visible to every read.
@@ -33,8 +31,8 @@ type Config struct {
 	Source VectorSource
 	// Metric is "l2" (the default), "cosine" or "dot".
 	Metric string
-	// VectorType is the type to which the vectors of Source are rounded.
-	VectorType vectortype.Type
+	// VectorType is "float32" (the default), "float16" or "bfloat16", to which the vectors of Source are rounded.
+	VectorType string
 	// KeyPrefix precedes the decimal index in every key.
 	KeyPrefix string
 	// SharedCollection permits rows with other key prefixes. They are checked only for uniqueness and order.

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-
-	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
 // VectorSource derives unit vectors from indexes. Different indexes give different rows, and no query is a row.
@@ -24,7 +22,7 @@ type Dataset struct {
 	dimension         int
 	metric, keyPrefix string
 	source            VectorSource
-	vectorType        vectortype.Type
+	precision         precision
 	// firstRowIndex is the index in source of the version with sequence 1.
 	firstRowIndex uint64
 	drifts        atomic.Pointer[drift]
@@ -40,7 +38,7 @@ type drift struct {
 }
 
 func newDataset(config Config) *Dataset {
-	d := &Dataset{seed: config.Seed, dimension: config.Dimension, metric: config.Metric, keyPrefix: config.KeyPrefix, source: config.Source, vectorType: config.VectorType}
+	d := &Dataset{seed: config.Seed, dimension: config.Dimension, metric: config.Metric, keyPrefix: config.KeyPrefix, source: config.Source, precision: precisionsByVectorType[config.VectorType]}
 	for _, character := range config.KeyPrefix {
 		d.seed = mixBits(d.seed + uint64(character))
 	}
@@ -83,7 +81,7 @@ func (d *Dataset) FillVector(output []float32, key, sequence uint64) {
 	} else {
 		d.selectSource(sequence, hash).FillRow(output, d.firstRowIndex+sequence-1)
 	}
-	d.vectorType.Round(output)
+	d.precision.roundValues(output)
 }
 
 // selectSource returns the source of a row or query at sequence. The top bits of hash make the random choice.
@@ -120,7 +118,7 @@ func (d *Dataset) ComputeDistance(first, second []float32) float64 {
 // getMaxRoundingEffect bounds the error of convertCosine on a dot product, which rounding causes by changing the norms.
 // It exceeds four times the relative error of a component.
 func (d *Dataset) getMaxRoundingEffect() float64 {
-	return [...]float64{vectortype.Float32: 0, vectortype.Float16: 5 * 0x1p-11, vectortype.BFloat16: 5 * 0x1p-8}[d.vectorType]
+	return 5 * d.precision.getRelativeError()
 }
 
 // GetTolerance returns a bound on the float32 rounding error of a distance between unit vectors.

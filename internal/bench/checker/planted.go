@@ -37,7 +37,7 @@ func (c *Checker) NewPlantedSet(rowCount uint64) *PlantedSet {
 			p.directions[index] = append(p.directions[index], float32(random.NormFloat64()))
 		}
 		NormalizeVector(p.directions[index])
-		c.vectorType.Round(p.directions[index])
+		c.precision.roundValues(p.directions[index])
 	}
 	return p
 }
@@ -59,7 +59,7 @@ func (p *PlantedSet) FillVector(output []float32, key uint64) {
 		output[index] = value + float32(float32(rank+1)*plantedOffset*direction[index])
 	}
 	NormalizeVector(output)
-	p.checker.vectorType.Round(output)
+	p.checker.precision.roundValues(output)
 }
 
 // CheckSearch checks that hits are exactly the planted neighbors of a query, in order.

@@ -49,7 +49,7 @@ func (c *Checker) NewQuery(random *rand.Rand, topK int) Query {
 func (c *Checker) NewHeldOutQuery(random *rand.Rand, topK int) Query {
 	query := Query{Vector: make([]float32, c.dimension), TopK: topK, Filter: c.getDefaultFilter()}
 	c.selectSource(math.MaxUint64, random.Uint64()).FillQuery(query.Vector, random.Uint64())
-	c.vectorType.Round(query.Vector)
+	c.precision.roundValues(query.Vector)
 	return query
 }
 
