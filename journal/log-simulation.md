@@ -45,6 +45,6 @@ Options for the first:
 
 ## Not covered
 
-`logclient`, the gateway and the coordinator are modeled, not run. No run lasts the five minutes after which retry entries expire, and none
-has a claim, a producer's close or a drop. A round is atomic, so the races between a round and a head read on another goroutine remain
+`logclient`, the gateway and the coordinator are modeled, not run. No run has a request ID's claim, a second collection
+or a drop. A round is atomic, so the races between a round and a head read on another goroutine remain
 the job of the race detector and the multi-process tests.

@@ -23,6 +23,8 @@ var (
 	branchUnknownOutcome = harness.RegisterBranch("append: outcome is unknown")
 	branchOverloaded     = harness.RegisterBranch("append: admission control refuses a write")
 	branchRefusedWrite   = harness.RegisterBranch("append: client is told that nothing was written")
+	branchOldAttempt     = harness.RegisterBranch("append: retry is too old for the retry table")
+	branchClosedProducer = harness.RegisterBranch("append: producer is closed")
 	branchExpiredAttempt = harness.RegisterBranch("append: late attempt is below the lowest pending sequence")
 
 	branchConflict          = harness.RegisterBranch("condition: a key was written after the read")

@@ -13,7 +13,7 @@ var faultKinds = []func(*cluster){
 	(*cluster).crashNode, (*cluster).crashAllNodes, (*cluster).stopNode, (*cluster).pauseNode,
 	(*cluster).cutLink, (*cluster).splitNetwork, (*cluster).moveGroup, (*cluster).restartConsumer,
 	(*cluster).eraseDisk, (*cluster).loseSyncs, (*cluster).detachDisk, (*cluster).detachAllDisks,
-	(*cluster).loseQuorum,
+	(*cluster).loseQuorum, (*cluster).closeProducer,
 }
 
 // drawFaultKinds returns a multiset, so that a run has few kinds and repeats them.
@@ -103,6 +103,8 @@ func (c *cluster) restartConsumer() {
 		c.owners[index].restart()
 	}
 }
+
+func (c *cluster) closeProducer() { harness.DrawChoice(c.Random, c.gateways...).closeProducer() }
 
 // beginDiskLoss reports whether every group can survive the loss of one disk, which the caller must then cause.
 func (c *cluster) beginDiskLoss() bool {

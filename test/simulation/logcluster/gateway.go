@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
@@ -19,6 +20,8 @@ const (
 	retryInterval = 50 * time.Millisecond
 	// maxAttemptTimeout is the time after which a write is sent again although its attempt is still unanswered.
 	maxAttemptTimeout = time.Second
+	// longPauseRate is low, because a run with such a pause costs as much as 20 others.
+	longPauseRate = 0.0001
 )
 
 // gateway sends writes and retries them, by the rules of logclient.Client.Append. Half of its writes come from one
@@ -58,6 +61,20 @@ func (g *gateway) startWrite(shardIndex uint32) {
 		w.skippedKey = g.drawKey()
 	}
 	s.writes, g.pending = append(s.writes, w), append(g.pending, w)
+}
+
+// closeProducer abandons the producer's pending writes, whose attempts may still be in transit, and begins another.
+func (g *gateway) closeProducer() {
+	for _, w := range slices.Clone(g.pending) {
+		if w.Sequence != 0 {
+			g.finishWrite(w)
+		}
+	}
+	for _, s := range g.shards[:g.schema.LogGroupCount] {
+		g.pending = append(g.pending, &write{Write: record.Write{WriteHeader: record.NewProducerClose(g.producer)}, id: -1, shard: s, startTime: g.Now})
+	}
+	g.producer[0]++
+	g.lastSequence = 0
 }
 
 func (g *gateway) drawKey() []byte { return []byte{byte('a' + g.Random.IntN(keyCount))} }
@@ -105,6 +122,11 @@ func (g *gateway) sendWrites(leader *machine, s *shardModel, writes []*write) {
 			c.close()
 		}
 	}
+	if g.DrawFault(longPauseRate) {
+		// The answer is lost, and the retry comes at about the time that the retry table forgets the write.
+		g.pause(limits.MaxRetryAge - time.Minute/2 + g.DrawDuration(3*time.Minute))
+		c.isClosed = true
+	}
 	c.sendRequest(func(n *logNode) {
 		wakeup := wait.NewSignal()
 		stream := group.NewAppendStream(wakeup)
@@ -141,6 +163,11 @@ func (g *gateway) handleResponse(writes []*write, response *logpb.AppendResponse
 func (g *gateway) handleAcknowledgement(w *write, position uint64) {
 	g.TraceEvent("gateway: write %d of shard %d has position %d", w.id, w.shard.index, position)
 	g.RecordBranchIf(w.isFinished, branchDuplicateWrite)
+	if len(w.Rows) == 0 {
+		g.RecordBranch(branchClosedProducer)
+		g.finishWrite(w)
+		return
+	}
 	w.observePosition(position)
 	g.result.AcknowledgedCount++
 	w.isAcknowledged = w.isAcknowledged || !g.metadata.isFrozen
@@ -157,9 +184,11 @@ func (g *gateway) handleFailure(w *write, code logpb.Code) {
 		g.RecordBranchIf(code == logpb.Code_CODE_OVERLOADED, branchOverloaded)
 		w.unresolvedCount--
 	default:
-		isLate := code == logpb.Code_CODE_EXPIRED && w.isFinished && w.Sequence != 0
-		harness.CheckCondition(isLate, "write %d to shard %d fails with %s", w.id, w.shard.index, code)
-		g.RecordBranch(branchExpiredAttempt)
+		isLate, isOld := w.isFinished && w.Sequence != 0, g.Now-w.startTime >= limits.MaxRetryAge
+		harness.CheckCondition(code == logpb.Code_CODE_EXPIRED && (isLate || isOld), "write %d to shard %d fails with %s", w.id, w.shard.index, code)
+		g.RecordBranchIf(isLate, branchExpiredAttempt)
+		g.RecordBranchIf(isOld, branchOldAttempt)
+		g.finishWrite(w)
 	}
 	g.scheduleRetry(w)
 }

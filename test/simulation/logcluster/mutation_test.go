@@ -33,6 +33,8 @@ var mutations = []harness.Mutation{
 
 // rareMutations need thousands of schedules.
 var rareMutations = []harness.Mutation{
+	harness.Mutate("forgotten write taken as new", "lognode/retrytable/table.go", "int64(header.RetryAgeMillis) >= limits.MaxRetryAge.Milliseconds()", "false"),
+	harness.Mutate("closed producer's attempt taken as new", groupDirectory+"proposals.go", "g.state.isProducerClosed(header.Producer)", "false"),
 	harness.Mutate("reinstatement refused for an earlier disk's record", checkFile, "recorded.StoreId == c.Registered.StoreId", "recorded.StoreId != 0 && recorded.StoreId != identity.StoreID"),
 	harness.Mutate("reinstated disk creates no initial voter", checkFile, "range previous.EarlierCollectionIds", "range []uint64{}"),
 	harness.Mutate("restarted leader votes at once", groupDirectory+"former_leader.go", "e.voterLogs == nil ||", "true ||"),

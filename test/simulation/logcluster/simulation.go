@@ -123,6 +123,9 @@ func Run(seed uint64, trace func(line string)) (result Result, err error) {
 	c.RepeatEvent(c.parameters.faultPhaseDuration, c.parameters.faultInterval, c.injectFault)
 	c.AdvanceClock(c.parameters.faultPhaseDuration)
 	c.IsHealed = true
+	for _, g := range c.gateways {
+		c.AdvanceClock(max(g.resumeTime-c.Now, 0))
+	}
 	c.awaitConvergence()
 	return c.result, nil
 }
