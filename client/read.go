@@ -9,40 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
-
-// Query describes a search. Exactly one of Vector and Key is required.
-type Query struct {
-	Vector []float32
-	// Key searches with the vector of a stored row, which is itself a hit.
-	Key string
-	// TopK is the maximum number of hits. Zero selects the default of 10.
-	TopK int
-	// Filter is a CEL expression over attributes and key, applied before top-k.
-	Filter string
-	// MaxDistance, if set, is an inclusive upper bound on the distance of a hit.
-	MaxDistance *float32
-	// Exact bypasses the collection's index.
-	Exact bool
-	// TargetRecall, above 0 and at most 1, replaces the index's for this search. Zero selects the index's.
-	TargetRecall float64
-}
-
-// Hit is one result of a search.
-type Hit struct {
-	Key        string         `json:"key"`
-	Distance   float32        `json:"distance"`
-	Attributes map[string]any `json:"attributes,omitempty"`
-}
-
-// SearchResult holds hits ordered by distance, then by key, and the position token of the state that was read.
-type SearchResult struct {
-	Hits     []Hit  `json:"hits"`
-	Position string `json:"position"`
-	// Exact is false if the index was used, so that Hits may omit a neighbor.
-	Exact bool `json:"exact"`
-}
 
 // GetResult holds the rows that exist, in request order, and the position token of the state that was read.
 type GetResult struct {
@@ -54,27 +21,6 @@ type GetResult struct {
 type CountResult struct {
 	RowCount uint64 `json:"row_count"`
 	Position string `json:"position"`
-}
-
-// Search returns the nearest neighbors of the query. They are exact unless the collection has an index.
-func (c *Client) Search(ctx context.Context, collection string, query Query, options ...ReadOption) (SearchResult, error) {
-	if err := checkCount("top_k", query.TopK); err != nil {
-		return SearchResult{}, err
-	}
-	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Search, func(positions []string, consistency string) *veclogv1.SearchRequest {
-		return &veclogv1.SearchRequest{
-			Collection: collection, Vector: query.Vector, Key: query.Key, TopK: encodeOptionalCount(query.TopK),
-			Filter: query.Filter, MaxDistance: query.MaxDistance, Positions: positions, Consistency: consistency,
-			Exact: query.Exact, TargetRecall: encodeTargetRecall(query.TargetRecall),
-		}
-	})
-	if err != nil {
-		return SearchResult{}, err
-	}
-	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
-		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(attributes.FromMessage(hit))}
-	})
-	return SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact}, nil
 }
 
 // Get returns the rows that exist among keys, with their vectors as stored.

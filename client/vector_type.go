@@ -59,13 +59,20 @@ func accept16BitVectors(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, veclogv1.Accept16BitVectorsKey, "true")
 }
 
-func decodeVector(row *veclogv1.Row) []float32 {
+// vectorMessage is a Row or a Hit.
+type vectorMessage interface {
+	GetVector() []float32
+	GetFloat16Vector() []byte
+	GetBfloat16Vector() []byte
+}
+
+func decodeVector(row vectorMessage) []float32 {
 	switch {
-	case len(row.Float16Vector) > 0:
-		return vectortype.Float16.AppendDecoded(nil, row.Float16Vector)
-	case len(row.Bfloat16Vector) > 0:
-		return vectortype.BFloat16.AppendDecoded(nil, row.Bfloat16Vector)
+	case len(row.GetFloat16Vector()) > 0:
+		return vectortype.Float16.AppendDecoded(nil, row.GetFloat16Vector())
+	case len(row.GetBfloat16Vector()) > 0:
+		return vectortype.BFloat16.AppendDecoded(nil, row.GetBfloat16Vector())
 	default:
-		return row.Vector
+		return row.GetVector()
 	}
 }

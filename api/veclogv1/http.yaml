@@ -17,6 +17,7 @@ http:
     - {selector: veclog.v1.Veclog.Delete, post: "/v1/collections/{collection}/delete", body: "*"}
     - {selector: veclog.v1.Veclog.CloseProducer, post: "/v1/collections/{collection}/close-producer", body: "*"}
     - {selector: veclog.v1.Veclog.Search, post: "/v1/collections/{collection}/search", body: "*"}
+    - {selector: veclog.v1.Veclog.BatchSearch, post: "/v1/collections/{collection}/batch-search", body: "*"}
     - {selector: veclog.v1.Veclog.Get, post: "/v1/collections/{collection}/get", body: "*"}
     - {selector: veclog.v1.Veclog.Scan, post: "/v1/collections/{collection}/scan", body: "*"}
     - {selector: veclog.v1.Veclog.Count, post: "/v1/collections/{collection}/count", body: "*"}

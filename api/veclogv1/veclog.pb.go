@@ -3473,6 +3473,19 @@ type SearchRequest struct {
 	Exact bool `protobuf:"varint,9,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Above 0 and at most 1; default: the index's. It has no effect on an exact search.
 	TargetRecall *float64 `protobuf:"fixed64,10,opt,name=target_recall,json=targetRecall,proto3,oneof" json:"target_recall,omitempty"`
+	// Skips this many hits. offset + top_k is at most 16,384.
+	Offset uint32 `protobuf:"varint,11,opt,name=offset,proto3" json:"offset,omitempty"`
+	// An attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest group_size are hits.
+	// A row without a string, number or boolean there belongs to no group, and is not limited.
+	GroupBy string `protobuf:"bytes,12,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	// 1 to 16,384; default 1. It needs group_by.
+	GroupSize *uint32 `protobuf:"varint,13,opt,name=group_size,json=groupSize,proto3,oneof" json:"group_size,omitempty"`
+	// Returns the stored vector of each hit.
+	IncludeVector bool `protobuf:"varint,14,opt,name=include_vector,json=includeVector,proto3" json:"include_vector,omitempty"`
+	// Up to 256 attributes to return, such as "title" or "camera.make"; default all. In JSON, [] is omit_attributes.
+	OutputAttributes []string `protobuf:"bytes,16,rep,name=output_attributes,json=outputAttributes,proto3" json:"output_attributes,omitempty"`
+	// Returns no attributes. Exclusive with output_attributes.
+	OmitAttributes bool `protobuf:"varint,17,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
 	// If set, the call fails with NOT_FOUND unless the collection, or a target of the alias, has this ID.
 	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3579,6 +3592,48 @@ func (x *SearchRequest) GetTargetRecall() float64 {
 	return 0
 }
 
+func (x *SearchRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetGroupBy() string {
+	if x != nil {
+		return x.GroupBy
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetGroupSize() uint32 {
+	if x != nil && x.GroupSize != nil {
+		return *x.GroupSize
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetIncludeVector() bool {
+	if x != nil {
+		return x.IncludeVector
+	}
+	return false
+}
+
+func (x *SearchRequest) GetOutputAttributes() []string {
+	if x != nil {
+		return x.OutputAttributes
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetOmitAttributes() bool {
+	if x != nil {
+		return x.OmitAttributes
+	}
+	return false
+}
+
 func (x *SearchRequest) GetExpectedId() string {
 	if x != nil {
 		return x.ExpectedId
@@ -3593,8 +3648,13 @@ type Hit struct {
 	Attributes *structpb.Struct       `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// For gRPC only. See Row.exact_integers.
 	ExactIntegers *structpb.Struct `protobuf:"bytes,4,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Present only with include_vector.
+	Vector []float32 `protobuf:"fixed32,5,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	// For gRPC only. See Row.float16_vector.
+	Float16Vector  []byte `protobuf:"bytes,6,opt,name=float16_vector,json=float16Vector,proto3" json:"float16_vector,omitempty"`
+	Bfloat16Vector []byte `protobuf:"bytes,7,opt,name=bfloat16_vector,json=bfloat16Vector,proto3" json:"bfloat16_vector,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hit) Reset() {
@@ -3651,6 +3711,27 @@ func (x *Hit) GetAttributes() *structpb.Struct {
 func (x *Hit) GetExactIntegers() *structpb.Struct {
 	if x != nil {
 		return x.ExactIntegers
+	}
+	return nil
+}
+
+func (x *Hit) GetVector() []float32 {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *Hit) GetFloat16Vector() []byte {
+	if x != nil {
+		return x.Float16Vector
+	}
+	return nil
+}
+
+func (x *Hit) GetBfloat16Vector() []byte {
+	if x != nil {
+		return x.Bfloat16Vector
 	}
 	return nil
 }
@@ -3717,6 +3798,139 @@ func (x *SearchResponse) GetExact() bool {
 	return false
 }
 
+type BatchSearchRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// 1 to 1,024, whose offset + top_k add up to at most 65,536. Their collection and expected_id are empty or equal to
+	// the batch's. The positions and strong consistency of any of them apply to all.
+	Searches    []*SearchRequest `protobuf:"bytes,2,rep,name=searches,proto3" json:"searches,omitempty"`
+	Positions   []string         `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty"`
+	Consistency string           `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// As in SearchRequest.
+	ExpectedId    string `protobuf:"bytes,15,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchSearchRequest) Reset() {
+	*x = BatchSearchRequest{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchSearchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchSearchRequest) ProtoMessage() {}
+
+func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
+func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *BatchSearchRequest) GetCollection() string {
+	if x != nil {
+		return x.Collection
+	}
+	return ""
+}
+
+func (x *BatchSearchRequest) GetSearches() []*SearchRequest {
+	if x != nil {
+		return x.Searches
+	}
+	return nil
+}
+
+func (x *BatchSearchRequest) GetPositions() []string {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *BatchSearchRequest) GetConsistency() string {
+	if x != nil {
+		return x.Consistency
+	}
+	return ""
+}
+
+func (x *BatchSearchRequest) GetExpectedId() string {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return ""
+}
+
+type BatchSearchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of searches.
+	Results []*SearchResponse `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// Includes the positions of all results.
+	Position      string `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchSearchResponse) Reset() {
+	*x = BatchSearchResponse{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchSearchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchSearchResponse) ProtoMessage() {}
+
+func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
+func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *BatchSearchResponse) GetResults() []*SearchResponse {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *BatchSearchResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
 type GetRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Collection  string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -3731,7 +3945,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3957,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3970,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -3805,7 +4019,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +4031,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +4044,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -3869,7 +4083,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +4095,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +4108,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -3975,7 +4189,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4201,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4214,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -4046,7 +4260,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4272,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4285,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -4119,7 +4333,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4345,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4358,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -4175,7 +4389,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4401,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4414,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -4249,7 +4463,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4261,7 +4475,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4274,7 +4488,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -4300,7 +4514,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4526,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4325,7 +4539,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -4344,7 +4558,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4570,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4583,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -4388,7 +4602,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4614,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4627,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -4440,7 +4654,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4666,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4679,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -4526,7 +4740,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4538,7 +4752,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4551,7 +4765,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -4571,7 +4785,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4797,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4810,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -4623,7 +4837,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4635,7 +4849,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4648,7 +4862,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -4686,7 +4900,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4912,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4925,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -4773,7 +4987,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4999,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +5012,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -4821,7 +5035,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4833,7 +5047,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4846,7 +5060,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *StatusSelection) GetCollection() string {
@@ -4880,7 +5094,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5106,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5119,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -4965,7 +5179,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4977,7 +5191,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4990,7 +5204,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -5049,7 +5263,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5061,7 +5275,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5074,7 +5288,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5186,7 +5400,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5412,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5425,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -5272,7 +5486,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5284,7 +5498,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5297,7 +5511,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -5364,7 +5578,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5590,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5603,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -5431,7 +5645,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5657,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5670,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -5490,7 +5704,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5502,7 +5716,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5515,7 +5729,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -5592,7 +5806,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5604,7 +5818,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5617,7 +5831,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -5710,7 +5924,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5722,7 +5936,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5735,7 +5949,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -5773,7 +5987,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5785,7 +5999,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5798,7 +6012,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -5847,7 +6061,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5859,7 +6073,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5872,7 +6086,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -5943,7 +6157,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5955,7 +6169,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5968,7 +6182,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -6072,7 +6286,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6084,7 +6298,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6097,7 +6311,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -6423,7 +6637,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bresponse\x18\x02 \x01(\v2\x18.veclog.v1.WriteResponseR\bresponse\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12,\n" +
 	"\x05error\x18\x04 \x01(\v2\x16.veclog.v1.ErrorDetailR\x05error\x12$\n" +
-	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\x81\x03\n" +
+	"\x0eretry_delay_ms\x18\x05 \x01(\rR\fretryDelayMs\"\xe4\x04\n" +
 	"\rSearchRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -6437,23 +6651,46 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\vconsistency\x18\b \x01(\tR\vconsistency\x12\x14\n" +
 	"\x05exact\x18\t \x01(\bR\x05exact\x12(\n" +
 	"\rtarget_recall\x18\n" +
-	" \x01(\x01H\x02R\ftargetRecall\x88\x01\x01\x12\x1f\n" +
+	" \x01(\x01H\x02R\ftargetRecall\x88\x01\x01\x12\x16\n" +
+	"\x06offset\x18\v \x01(\rR\x06offset\x12\x19\n" +
+	"\bgroup_by\x18\f \x01(\tR\agroupBy\x12\"\n" +
+	"\n" +
+	"group_size\x18\r \x01(\rH\x03R\tgroupSize\x88\x01\x01\x12%\n" +
+	"\x0einclude_vector\x18\x0e \x01(\bR\rincludeVector\x12+\n" +
+	"\x11output_attributes\x18\x10 \x03(\tR\x10outputAttributes\x12'\n" +
+	"\x0fomit_attributes\x18\x11 \x01(\bR\x0eomitAttributes\x12\x1f\n" +
 	"\vexpected_id\x18\x0f \x01(\tR\n" +
 	"expectedIdB\b\n" +
 	"\x06_top_kB\x0f\n" +
 	"\r_max_distanceB\x10\n" +
-	"\x0e_target_recall\"\xac\x01\n" +
+	"\x0e_target_recallB\r\n" +
+	"\v_group_size\"\x94\x02\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x127\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\v2\x17.google.protobuf.StructR\n" +
 	"attributes\x12>\n" +
-	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\"f\n" +
+	"\x0eexact_integers\x18\x04 \x01(\v2\x17.google.protobuf.StructR\rexactIntegers\x12\x16\n" +
+	"\x06vector\x18\x05 \x03(\x02R\x06vector\x12%\n" +
+	"\x0efloat16_vector\x18\x06 \x01(\fR\rfloat16Vector\x12'\n" +
+	"\x0fbfloat16_vector\x18\a \x01(\fR\x0ebfloat16Vector\"f\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\x04hits\x18\x01 \x03(\v2\x0e.veclog.v1.HitR\x04hits\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\tR\bposition\x12\x14\n" +
-	"\x05exact\x18\x03 \x01(\bR\x05exact\"\xa1\x01\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\"\xcb\x01\n" +
+	"\x12BatchSearchRequest\x12\x1e\n" +
+	"\n" +
+	"collection\x18\x01 \x01(\tR\n" +
+	"collection\x124\n" +
+	"\bsearches\x18\x02 \x03(\v2\x18.veclog.v1.SearchRequestR\bsearches\x12\x1c\n" +
+	"\tpositions\x18\x03 \x03(\tR\tpositions\x12 \n" +
+	"\vconsistency\x18\x04 \x01(\tR\vconsistency\x12\x1f\n" +
+	"\vexpected_id\x18\x0f \x01(\tR\n" +
+	"expectedId\"f\n" +
+	"\x13BatchSearchResponse\x123\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.veclog.v1.SearchResponseR\aresults\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\tR\bposition\"\xa1\x01\n" +
 	"\n" +
 	"GetRequest\x12\x1e\n" +
 	"\n" +
@@ -6683,7 +6920,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\tretryable\x18\x02 \x01(\bR\tretryable\x12!\n" +
 	"\frefused_rows\x18\x03 \x03(\rR\vrefusedRows\x12!\n" +
 	"\funknown_rows\x18\x04 \x03(\rR\vunknownRows\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\tR\bposition2\x95\x16\n" +
+	"\bposition\x18\x05 \x01(\tR\bposition2\xe3\x16\n" +
 	"\x06Veclog\x12M\n" +
 	"\x10CreateCollection\x12\".veclog.v1.CreateCollectionRequest\x1a\x15.veclog.v1.Collection\x12X\n" +
 	"\x0fListCollections\x12!.veclog.v1.ListCollectionsRequest\x1a\".veclog.v1.ListCollectionsResponse\x12Q\n" +
@@ -6697,7 +6934,8 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x06Delete\x12\x18.veclog.v1.DeleteRequest\x1a\x18.veclog.v1.WriteResponse\x12P\n" +
 	"\vWriteStream\x12\x1d.veclog.v1.WriteStreamRequest\x1a\x1e.veclog.v1.WriteStreamResponse(\x010\x01\x12R\n" +
 	"\rCloseProducer\x12\x1f.veclog.v1.CloseProducerRequest\x1a .veclog.v1.CloseProducerResponse\x12=\n" +
-	"\x06Search\x12\x18.veclog.v1.SearchRequest\x1a\x19.veclog.v1.SearchResponse\x124\n" +
+	"\x06Search\x12\x18.veclog.v1.SearchRequest\x1a\x19.veclog.v1.SearchResponse\x12L\n" +
+	"\vBatchSearch\x12\x1d.veclog.v1.BatchSearchRequest\x1a\x1e.veclog.v1.BatchSearchResponse\x124\n" +
 	"\x03Get\x12\x15.veclog.v1.GetRequest\x1a\x16.veclog.v1.GetResponse\x127\n" +
 	"\x04Scan\x12\x16.veclog.v1.ScanRequest\x1a\x17.veclog.v1.ScanResponse\x12:\n" +
 	"\x05Count\x12\x17.veclog.v1.CountRequest\x1a\x18.veclog.v1.CountResponse\x12N\n" +
@@ -6736,7 +6974,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
@@ -6799,62 +7037,64 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*SearchRequest)(nil),               // 58: veclog.v1.SearchRequest
 	(*Hit)(nil),                         // 59: veclog.v1.Hit
 	(*SearchResponse)(nil),              // 60: veclog.v1.SearchResponse
-	(*GetRequest)(nil),                  // 61: veclog.v1.GetRequest
-	(*GetResponse)(nil),                 // 62: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                 // 63: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                // 64: veclog.v1.ScanResponse
-	(*CountRequest)(nil),                // 65: veclog.v1.CountRequest
-	(*CountResponse)(nil),               // 66: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),          // 67: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),         // 68: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                // 69: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),               // 70: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),           // 71: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                       // 72: veclog.v1.Shard
-	(*ListShardsResponse)(nil),          // 73: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),              // 74: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),             // 75: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                  // 76: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),            // 77: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),             // 78: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),           // 79: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                     // 80: veclog.v1.Problem
-	(*NodeStatus)(nil),                  // 81: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),             // 82: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                // 83: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                // 84: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),               // 85: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),            // 86: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),           // 87: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                    // 88: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                 // 89: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                // 90: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                 // 91: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                 // 92: veclog.v1.ErrorDetail
-	(*timestamppb.Timestamp)(nil),       // 93: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 94: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 95: google.protobuf.Struct
+	(*BatchSearchRequest)(nil),          // 61: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),         // 62: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                  // 63: veclog.v1.GetRequest
+	(*GetResponse)(nil),                 // 64: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                 // 65: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                // 66: veclog.v1.ScanResponse
+	(*CountRequest)(nil),                // 67: veclog.v1.CountRequest
+	(*CountResponse)(nil),               // 68: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),          // 69: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),         // 70: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                // 71: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),               // 72: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),           // 73: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                       // 74: veclog.v1.Shard
+	(*ListShardsResponse)(nil),          // 75: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),              // 76: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),             // 77: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                  // 78: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),            // 79: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),             // 80: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),           // 81: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                     // 82: veclog.v1.Problem
+	(*NodeStatus)(nil),                  // 83: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),             // 84: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                // 85: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                // 86: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),               // 87: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),            // 88: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),           // 89: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                    // 90: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                 // 91: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                // 92: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                 // 93: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                 // 94: veclog.v1.ErrorDetail
+	(*timestamppb.Timestamp)(nil),       // 95: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 96: google.protobuf.Duration
+	(*structpb.Struct)(nil),             // 97: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	93, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	93, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	94, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	94, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	94, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	95, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	95, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	96, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	96, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	96, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	0,  // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	2,  // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	2,  // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	26, // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	94, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	94, // 10: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	96, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	96, // 10: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
 	26, // 11: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
 	36, // 12: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	95, // 13: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	95, // 14: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	97, // 13: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	97, // 14: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
 	44, // 15: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
 	45, // 16: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	95, // 17: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	95, // 18: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	97, // 17: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	97, // 18: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
 	49, // 19: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
 	45, // 20: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
 	45, // 21: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
@@ -6862,112 +7102,116 @@ var file_api_veclogv1_veclog_proto_depIdxs = []int32{
 	55, // 23: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
 	57, // 24: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
 	53, // 25: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	92, // 26: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	95, // 27: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	95, // 28: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	94, // 26: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	97, // 27: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	97, // 28: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
 	59, // 29: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	44, // 30: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	44, // 31: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	44, // 32: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	72, // 33: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	91, // 34: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	76, // 35: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	78, // 36: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	81, // 37: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	86, // 38: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	80, // 39: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	82, // 40: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	85, // 41: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	85, // 42: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	83, // 43: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	84, // 44: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	26, // 45: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	91, // 46: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	87, // 47: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	33, // 48: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	88, // 49: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	89, // 50: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	91, // 51: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	90, // 52: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	27, // 53: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	28, // 54: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	30, // 55: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	31, // 56: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	37, // 57: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	38, // 58: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	40, // 59: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	48, // 60: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	50, // 61: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	51, // 62: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	54, // 63: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	46, // 64: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	58, // 65: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	61, // 66: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	63, // 67: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	65, // 68: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	67, // 69: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	69, // 70: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	34, // 71: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	35, // 72: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	42, // 73: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	71, // 74: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	74, // 75: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	77, // 76: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	24, // 77: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,  // 78: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,  // 79: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,  // 80: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,  // 81: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,  // 82: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10, // 83: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12, // 84: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14, // 85: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	16, // 86: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	18, // 87: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	20, // 88: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	22, // 89: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	26, // 90: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	29, // 91: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	26, // 92: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	32, // 93: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	36, // 94: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	39, // 95: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	41, // 96: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	53, // 97: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	53, // 98: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	53, // 99: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	56, // 100: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	47, // 101: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	60, // 102: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	62, // 103: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	64, // 104: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	66, // 105: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	68, // 106: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	70, // 107: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	33, // 108: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	33, // 109: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	43, // 110: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	73, // 111: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	75, // 112: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	79, // 113: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	25, // 114: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,  // 115: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,  // 116: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,  // 117: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,  // 118: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11, // 119: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11, // 120: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13, // 121: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15, // 122: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	17, // 123: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	19, // 124: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	21, // 125: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	23, // 126: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	90, // [90:127] is the sub-list for method output_type
-	53, // [53:90] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	58, // 30: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	60, // 31: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	44, // 32: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	44, // 33: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	44, // 34: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	74, // 35: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	93, // 36: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	78, // 37: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	80, // 38: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	83, // 39: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	88, // 40: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	82, // 41: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	84, // 42: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	87, // 43: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	87, // 44: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	85, // 45: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	86, // 46: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	26, // 47: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	93, // 48: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	89, // 49: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	33, // 50: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	90, // 51: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	91, // 52: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	93, // 53: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	92, // 54: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	27, // 55: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	28, // 56: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	30, // 57: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	31, // 58: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	37, // 59: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	38, // 60: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	40, // 61: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	48, // 62: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	50, // 63: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	51, // 64: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	54, // 65: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	46, // 66: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	58, // 67: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	61, // 68: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	63, // 69: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	65, // 70: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	67, // 71: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	69, // 72: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	71, // 73: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	34, // 74: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	35, // 75: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	42, // 76: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	73, // 77: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	76, // 78: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	79, // 79: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	24, // 80: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,  // 81: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,  // 82: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,  // 83: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,  // 84: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,  // 85: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10, // 86: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12, // 87: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14, // 88: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	16, // 89: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	18, // 90: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	20, // 91: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	22, // 92: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	26, // 93: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	29, // 94: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	26, // 95: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	32, // 96: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	36, // 97: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	39, // 98: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	41, // 99: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	53, // 100: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	53, // 101: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	53, // 102: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	56, // 103: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	47, // 104: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	60, // 105: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	62, // 106: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	64, // 107: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	66, // 108: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	68, // 109: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	70, // 110: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	72, // 111: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	33, // 112: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	33, // 113: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	43, // 114: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	75, // 115: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	77, // 116: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	81, // 117: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	25, // 118: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,  // 119: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,  // 120: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,  // 121: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,  // 122: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11, // 123: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11, // 124: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13, // 125: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15, // 126: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	17, // 127: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	19, // 128: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	21, // 129: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	23, // 130: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	93, // [93:131] is the sub-list for method output_type
+	55, // [55:93] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -6978,16 +7222,16 @@ func file_api_veclogv1_veclog_proto_init() {
 	file_api_veclogv1_veclog_proto_msgTypes[27].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_veclogv1_veclog_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[63].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[78].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[90].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[65].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[80].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[92].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   93,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

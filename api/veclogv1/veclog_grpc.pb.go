@@ -32,6 +32,7 @@ const (
 	Veclog_WriteStream_FullMethodName         = "/veclog.v1.Veclog/WriteStream"
 	Veclog_CloseProducer_FullMethodName       = "/veclog.v1.Veclog/CloseProducer"
 	Veclog_Search_FullMethodName              = "/veclog.v1.Veclog/Search"
+	Veclog_BatchSearch_FullMethodName         = "/veclog.v1.Veclog/BatchSearch"
 	Veclog_Get_FullMethodName                 = "/veclog.v1.Veclog/Get"
 	Veclog_Scan_FullMethodName                = "/veclog.v1.Veclog/Scan"
 	Veclog_Count_FullMethodName               = "/veclog.v1.Veclog/Count"
@@ -92,6 +93,8 @@ type VeclogClient interface {
 	CloseProducer(ctx context.Context, in *CloseProducerRequest, opts ...grpc.CallOption) (*CloseProducerResponse, error)
 	// Returns the nearest neighbors of a vector or of a stored row. They are exact unless the collection has an index.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
+	// Runs many searches of one collection concurrently. It fails if any of them does.
+	BatchSearch(ctx context.Context, in *BatchSearchRequest, opts ...grpc.CallOption) (*BatchSearchResponse, error)
 	// Returns the rows that exist among the given keys.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Returns one page of the rows that match a filter. All pages together hold each key that lives throughout them once.
@@ -271,6 +274,16 @@ func (c *veclogClient) Search(ctx context.Context, in *SearchRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SearchResponse)
 	err := c.cc.Invoke(ctx, Veclog_Search_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *veclogClient) BatchSearch(ctx context.Context, in *BatchSearchRequest, opts ...grpc.CallOption) (*BatchSearchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchSearchResponse)
+	err := c.cc.Invoke(ctx, Veclog_BatchSearch_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -563,6 +576,8 @@ type VeclogServer interface {
 	CloseProducer(context.Context, *CloseProducerRequest) (*CloseProducerResponse, error)
 	// Returns the nearest neighbors of a vector or of a stored row. They are exact unless the collection has an index.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	// Runs many searches of one collection concurrently. It fails if any of them does.
+	BatchSearch(context.Context, *BatchSearchRequest) (*BatchSearchResponse, error)
 	// Returns the rows that exist among the given keys.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Returns one page of the rows that match a filter. All pages together hold each key that lives throughout them once.
@@ -653,6 +668,9 @@ func (UnimplementedVeclogServer) CloseProducer(context.Context, *CloseProducerRe
 }
 func (UnimplementedVeclogServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
+}
+func (UnimplementedVeclogServer) BatchSearch(context.Context, *BatchSearchRequest) (*BatchSearchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchSearch not implemented")
 }
 func (UnimplementedVeclogServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -966,6 +984,24 @@ func _Veclog_Search_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VeclogServer).Search(ctx, req.(*SearchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Veclog_BatchSearch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchSearchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VeclogServer).BatchSearch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Veclog_BatchSearch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VeclogServer).BatchSearch(ctx, req.(*BatchSearchRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1438,6 +1474,10 @@ var Veclog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Search",
 			Handler:    _Veclog_Search_Handler,
+		},
+		{
+			MethodName: "BatchSearch",
+			Handler:    _Veclog_BatchSearch_Handler,
 		},
 		{
 			MethodName: "Get",

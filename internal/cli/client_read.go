@@ -46,51 +46,6 @@ func (f *consistencyFlag) Set(value string) error {
 	return nil
 }
 
-func newSearchCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "search COLLECTION", Short: "Find the nearest neighbors of a vector or of a stored row", Args: requireArguments,
-		Example: "  veclog search photos --vector 0.1,0.7,0.2 --top-k 5\n  veclog search photos --key photo-1 --max-distance 0.05",
-	}
-	var query client.Query
-	flags := command.Flags()
-	vectorText := flags.String("vector", "", vectorFlagUsage)
-	flags.StringVar(&query.Key, "key", "", "search with the vector of the row with this `key`")
-	flags.IntVar(&query.TopK, "top-k", 10, "maximum number of hits")
-	flags.StringVar(&query.Filter, "filter", "", "CEL `expression` over attributes that a hit must satisfy")
-	maxDistance := flags.Float32("max-distance", 0, "inclusive upper bound on the distance of a hit (default: none)")
-	flags.BoolVar(&query.Exact, "exact", false, "bypass the collection's index")
-	flags.Var((*recallFlag)(&query.TargetRecall), "target-recall", "target recall of this search, above 0 and at most 1 (default: the index's)")
-	read := registerReadFlags(flags)
-	command.MarkFlagsOneRequired("vector", "key")
-	command.MarkFlagsMutuallyExclusive("vector", "key")
-	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) (err error) {
-		if query.TopK < 1 {
-			return fmt.Errorf("--top-k is %d, expected at least 1", query.TopK)
-		}
-		if flags.Changed("vector") {
-			if query.Vector, err = parseVector(*vectorText); err != nil {
-				return err
-			}
-		}
-		if flags.Changed("max-distance") {
-			query.MaxDistance = maxDistance
-		}
-		result, err := c.Search(ctx, arguments[0], query, read.getOptions()...)
-		if err != nil {
-			return err
-		}
-		return printHits(output, result)
-	})
-}
-
-func printHits(output *printer, result client.SearchResult) error {
-	table := [][]any{{"KEY", "DISTANCE", "ATTRIBUTES"}}
-	for _, hit := range result.Hits {
-		table = append(table, []any{hit.Key, fmt.Sprintf("%.6g", hit.Distance), formatJSON(hit.Attributes)})
-	}
-	return output.printResult(result, table...)
-}
-
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "get COLLECTION KEY...", Short: "Print the rows that exist among the given keys", Args: requireArguments}
 	read := registerReadFlags(command.Flags())

@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 		newIndexCommand(),
 		newInsertCommand(),
 		newSearchCommand(),
+		newBatchSearchCommand(),
 		newGetCommand(),
 		newScanCommand(),
 		newUpdateCommand(),

@@ -10,20 +10,33 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 )
 
+func (f *fakeCluster) setFeatureVersion(version feature.Version) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.updateCatalog(func(next *metastore.Snapshot) { next.FeatureVersion = version })
+	f.cached = f.latest
+}
+
+func TestResultOptionsNeedFeatureVersion2(t *testing.T) {
+	gateway := startGateway(t, 1<<30)
+	gateway.setFeatureVersion(feature.Version1)
+	gateway.postJSON("/items/search", `{"vector": [0, 0]}`, http.StatusOK)
+	for _, option := range []string{`"offset": 1`, `"group_by": "a"`, `"include_vector": true`, `"output_attributes": ["a"]`, `"output_attributes": []`} {
+		failure := gateway.postJSON("/items/search", `{"vector": [0, 0], `+option+`}`, http.StatusServiceUnavailable)
+		require.Contains(t, failure["message"], "needs cluster feature version 2")
+	}
+	failure := gateway.postJSON("/items/batch-search", `{"searches": [{"vector": [0, 0]}]}`, http.StatusServiceUnavailable)
+	require.Contains(t, failure["message"], "a batch search needs cluster feature version 2")
+}
+
 func TestExtendedAttributesNeedFeatureVersion2(t *testing.T) {
 	gateway := startGateway(t, 1<<30)
-	setFeatureVersion := func(version feature.Version) {
-		gateway.mutex.Lock()
-		defer gateway.mutex.Unlock()
-		gateway.updateCatalog(func(next *metastore.Snapshot) { next.FeatureVersion = version })
-		gateway.cached = gateway.latest
-	}
 	insertValue := func(value string, expectedStatus int) map[string]any {
 		return gateway.postJSON("/items/insert",
 			`{"rows": [{"key": "a", "vector": [0, 0]}, {"key": "b", "vector": [0, 0], "attributes": {"value": `+value+`}}]}`, expectedStatus)
 	}
 	for _, value := range []string{`{"a": 1}`, `[1]`, `9007199254740993`} {
-		setFeatureVersion(feature.Version1)
+		gateway.setFeatureVersion(feature.Version1)
 		insertValue(`["a", null]`, http.StatusOK)
 		writeCount := len(gateway.getHeaders())
 		failure := insertValue(value, http.StatusServiceUnavailable)
@@ -31,7 +44,7 @@ func TestExtendedAttributesNeedFeatureVersion2(t *testing.T) {
 		requireJSON(t, `[0, 1]`, failure["refused_rows"])
 		require.Len(t, gateway.getHeaders(), writeCount)
 
-		setFeatureVersion(feature.Version2)
+		gateway.setFeatureVersion(feature.Version2)
 		insertValue(value, http.StatusOK)
 	}
 }

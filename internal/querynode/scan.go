@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"unsafe"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,9 +19,11 @@ import (
 type searchQuery struct {
 	vector.Query
 	// filter is nil if every row matches.
-	filter        *rowFilter
-	responseLimit int
-	isExact       bool
+	filter *rowFilter
+	// grouping is nil without group_by.
+	grouping *grouping
+	output   outputOptions
+	isExact  bool
 	// targetRecall is 0 for that of the index.
 	targetRecall float64
 }
@@ -38,7 +39,7 @@ func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery
 	query := vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
 	filter, err := compileRowFilter(request.Filter)
 	return searchQuery{
-		Query: query, filter: filter, responseLimit: getResponseLimit(request.Selection), isExact: request.Exact, targetRecall: request.TargetRecall,
+		Query: query, filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(request), isExact: request.Exact, targetRecall: request.TargetRecall,
 	}, err
 }
 
@@ -115,7 +116,7 @@ func (n *queryNode) getScanner(filter *rowFilter) *vector.Scanner {
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
 	input, coverage := acquireScanInput(shards)
 	defer n.startRelease(input)
-	if slices.ContainsFunc(queries, func(query searchQuery) bool { return query.filter != nil }) {
+	if slices.ContainsFunc(queries, func(query searchQuery) bool { return query.filter != nil || query.grouping != nil }) {
 		input.attributes.Reset(&input.sources)
 	}
 	scanQueries := make([]vector.Query, len(queries))
@@ -127,7 +128,16 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
 	scanner := n.getScanner(queries[0].filter)
-	hits, err := scanner.Search(ctx, space, scanQueries, input.sources.Sources)
+	scan := func(queries []vector.Query) ([][]vector.Hit, error) {
+		return scanner.Search(ctx, space, queries, input.sources.Sources)
+	}
+	var hits [][]vector.Hit
+	var err error
+	if queries[0].grouping == nil {
+		hits, err = scan(scanQueries)
+	} else {
+		hits, err = scanGroups(scan, queries, scanQueries, &input.attributes, n.memory.attributeIndexes)
+	}
 	if err != nil {
 		return slices.Repeat([]searchResult{{err: status.FromContextError(err).Err()}}, len(queries))
 	}
@@ -139,33 +149,8 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		if filterErr := queries[index].filter.getError(); filterErr != nil {
 			results[index].err = status.Error(codes.InvalidArgument, filterErr.Error())
 		} else {
-			results[index].response, results[index].err = buildResponse(coverage, input.sources.LocateHits(hits[index]), queries[index].responseLimit)
+			results[index].response, results[index].err = buildResponse(coverage, input.sources.LocateHits(hits[index]), &queries[index])
 		}
 	})
 	return results
-}
-
-// buildResponse copies the keys and attributes of the final hits, because the response outlives the views.
-func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, responseLimit int) (*querypb.SearchResponse, error) {
-	if err := new(replica.RowVerifier).VerifyHits(hits); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	size := 0
-	for _, hit := range hits {
-		size += len(hit.GetKey()) + len(hit.GetAttributes())
-	}
-	if err := checkResponseSize(size, responseLimit); err != nil {
-		return nil, err
-	}
-	response := &querypb.SearchResponse{Coverage: coverage, Hits: make([]*querypb.Hit, len(hits))}
-	messages, fields := make([]querypb.Hit, len(hits)), make([]byte, 0, size)
-	for index, hit := range hits {
-		message := &messages[index]
-		fields = append(fields[len(fields):], hit.GetKey()...)
-		message.Key, message.Distance = unsafe.String(unsafe.SliceData(fields), len(fields)), hit.Distance
-		fields = append(fields[len(fields):], hit.GetAttributes()...)
-		message.Attributes = fields
-		response.Hits[index] = message
-	}
-	return response, nil
 }

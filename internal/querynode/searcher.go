@@ -73,7 +73,7 @@ func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, q
 		*views = append(*views, view)
 	})
 
-	result, err := search.FindHits(ctx, listQuery)
+	result, err := findListHits(ctx, search, listQuery, query.grouping)
 	switch {
 	case ctx.Err() != nil:
 		return nil, status.FromContextError(ctx.Err()).Err()
@@ -87,7 +87,7 @@ func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, q
 	if err := checkDamage(*views); err != nil {
 		return nil, err
 	}
-	response, err := buildResponse(coverage, result.Hits, query.responseLimit)
+	response, err := buildResponse(coverage, result.Hits, &query)
 	if err == nil {
 		response.IsApproximate = !result.IsExact
 	}

@@ -42,10 +42,12 @@ type searchQueue struct {
 	collections map[queueKey]*collectionQueue
 }
 
-// queueKey keeps searches with an interpreted filter apart, because one can take until its deadline.
+// queueKey keeps searches with an interpreted filter apart, because one can take until its deadline, and
+// grouped searches, because they can take several scans.
 type queueKey struct {
 	collectionID uint64
 	isExpensive  bool
+	isGrouped    bool
 }
 
 type collectionQueue struct {
@@ -94,7 +96,7 @@ func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query s
 func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query searchQuery) (batch *searchBatch, queryIndex int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	key := queueKey{shards[0].id.Collection, query.filter.isExpensive()}
+	key := queueKey{shards[0].id.Collection, query.filter.isExpensive(), query.grouping != nil}
 	queue := q.collections[key]
 	if queue == nil {
 		queue = &collectionQueue{}

@@ -12,6 +12,11 @@ const (
 	MaxRowCount = 10_000
 	// MaxTopK is the limit on the hits of one search.
 	MaxTopK = 16_384
+	// MaxBatchSearchCount is the limit on the searches of one batch, and MaxBatchHitCount that on the sum of their offset and top_k.
+	MaxBatchSearchCount = 1024
+	MaxBatchHitCount    = 65_536
+	// MaxOutputAttributeCount is the limit on the output_attributes of one search.
+	MaxOutputAttributeCount = 256
 	// MaxMessageSize is the limit on the bytes of a request and of a response.
 	MaxMessageSize = 64 << 20
 	// MaxSnapshotCount is the limit on the snapshots under one collection name. A schedule may keep half as many.

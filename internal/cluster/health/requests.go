@@ -16,7 +16,7 @@ const (
 	criticalFailureShare = 0.5
 )
 
-var methodClasses = map[string]requestClass{"Insert": writes, "Update": writes, "Delete": writes, "Search": reads, "Get": reads, "Scan": reads, "Count": reads}
+var methodClasses = map[string]requestClass{"Insert": writes, "Update": writes, "Delete": writes, "Search": reads, "BatchSearch": reads, "Get": reads, "Scan": reads, "Count": reads}
 
 // ListMethods returns the API methods whose outcomes a gateway reports.
 func ListMethods() []string { return slices.Sorted(maps.Keys(methodClasses)) }

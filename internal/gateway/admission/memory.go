@@ -4,6 +4,8 @@ package admission
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,6 +76,29 @@ type Reservation struct {
 	pool        *Pool
 	size        int64
 	isOversized bool
+	// whole is set for a result of Split, which has no pool.
+	whole *splitReservation
+}
+
+type splitReservation struct {
+	mutex       sync.Mutex
+	reservation *Reservation
+}
+
+// Split returns empty reservations for the concurrent parts of one request. They allow only GrowTo, which grows r by as
+// much. r must not be used until all parts have ended.
+func (r *Reservation) Split(partCount int) []Reservation {
+	return slices.Repeat([]Reservation{{whole: &splitReservation{reservation: r}}}, partCount)
+}
+
+func (r *Reservation) growPart(size int64) error {
+	r.whole.mutex.Lock()
+	defer r.whole.mutex.Unlock()
+	err := r.whole.reservation.GrowTo(int(r.whole.reservation.size + size - r.size))
+	if err == nil {
+		r.size = size
+	}
+	return err
 }
 
 type reservationKey struct{}
@@ -104,7 +129,12 @@ func (r *Reservation) tryResize(size int64) bool {
 
 // GrowTo reserves at least size bytes in all, or returns the refusal of the request.
 func (r *Reservation) GrowTo(size int) error {
-	if int64(size) <= r.size || r.tryResize(int64(size)) {
+	switch {
+	case int64(size) <= r.size:
+		return nil
+	case r.whole != nil:
+		return r.growPart(int64(size))
+	case r.tryResize(int64(size)):
 		return nil
 	}
 	return apierror.New(codes.ResourceExhausted, "gateway overloaded: a request of %d bytes does not fit beside %d %s bytes in flight; the limit is %d (--max-in-flight-bytes)",

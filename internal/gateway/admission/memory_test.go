@@ -31,3 +31,18 @@ func TestPoolBoundsAndReleasesItsBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestPartsGrowTheirWholeReservation(t *testing.T) {
+	pool := &Pool{limit: 1000}
+	oversized, whole := pool.NewReservation(), pool.NewReservation()
+	require.NoError(t, oversized.GrowTo(2000))
+	require.NoError(t, whole.GrowTo(100))
+	parts := whole.Split(2)
+	require.NoError(t, parts[0].GrowTo(100))
+	require.NoError(t, parts[1].GrowTo(150))
+	require.NoError(t, parts[0].GrowTo(200))
+	require.Error(t, parts[1].GrowTo(300))
+	require.EqualValues(t, 2450, pool.GetUsedBytes())
+	whole.Release()
+	require.EqualValues(t, 2000, pool.GetUsedBytes())
+}

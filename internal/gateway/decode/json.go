@@ -203,13 +203,18 @@ func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect
 		}
 	}
 	list := message.Mutable(field).List()
-	return d.readArray(getElementLimit(field), func() error {
+	err := d.readArray(getElementLimit(field), func() error {
 		value, err := d.readSingular(field, list.NewElement())
 		if err == nil {
 			list.Append(value)
 		}
 		return err
 	})
+	if search, isSearch := message.Interface().(*veclogv1.SearchRequest); isSearch && field.Name() == "output_attributes" && list.Len() == 0 {
+		// Protobuf cannot tell an empty list from an absent one, which selects all attributes.
+		search.OmitAttributes = true
+	}
+	return err
 }
 
 // readSingular reads one value of the type of field. emptyValue is a new value of that type.

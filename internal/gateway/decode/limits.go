@@ -29,6 +29,10 @@ func getElementLimit(field protoreflect.FieldDescriptor) int {
 		return 1
 	case "vector":
 		return limits.MaxDimension
+	case "searches":
+		return limits.MaxBatchSearchCount
+	case "output_attributes":
+		return limits.MaxOutputAttributeCount
 	case "positions":
 		return maxTokenCount
 	default:

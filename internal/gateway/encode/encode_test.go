@@ -19,7 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-func encodeRowResponse(t require.TestingT, response *Rows) string {
+func encodeRowResponse(t require.TestingT, response RowResponse) string {
 	recorder := httptest.NewRecorder()
 	require.NoError(t, WriteJSON(recorder, response))
 	return recorder.Body.String()
@@ -49,17 +49,18 @@ func TestEncodersAgreeWithTheStandardOnes(t *testing.T) {
 			require.NoError(t, err)
 			components, distance := rapid.SliceOf(rapid.Float32()).Draw(t, "vector"), rapid.Float32Min(1e-30).Draw(t, "distance")
 			fetched.Rows = append(fetched.Rows, &veclogv1.Row{Key: key, Vector: components, Attributes: object})
-			found.Hits = append(found.Hits, &veclogv1.Hit{Key: key, Distance: distance, Attributes: object})
+			found.Hits = append(found.Hits, &veclogv1.Hit{Key: key, Distance: distance, Attributes: object, Vector: append(components, 1)})
 			storedRows = append(storedRows, &querypb.Row{Key: key, Vector: components, Attributes: stored})
-			storedHits = append(storedHits, &querypb.Hit{Key: key, Distance: distance, Attributes: stored})
+			storedHits = append(storedHits, &querypb.Hit{Key: key, Distance: distance, Attributes: stored, Vector: vectortype.Float32.AppendEncoded(nil, append(components, 1))})
 		}
 		rows, err := NewRows(fetchedEnvelope, "rows", ConvertRows(t.Context(), storedRows, vectortype.Float32))
 		require.NoError(t, err)
-		hits, err := NewRows(foundEnvelope, "hits", ConvertHits(storedHits))
+		hits, err := NewRows(foundEnvelope, "hits", ConvertHits(t.Context(), storedHits, vectortype.Float32))
 		require.NoError(t, err)
-		for expected, response := range map[proto.Message]*Rows{fetched: rows, found: hits} {
+		batch := &veclogv1.BatchSearchResponse{Results: []*veclogv1.SearchResponse{found, found}, Position: written.Position}
+		for expected, response := range map[proto.Message]RowResponse{fetched: rows, found: hits, batch: NewBatch([]*Rows{hits, hits}, written.Position)} {
 			requireJSONOf(t, expected, encodeRowResponse(t, response))
-			data, err := response.MarshalVT()
+			data, err := marshalProtobuf(response)
 			require.NoError(t, err)
 			require.Len(t, data, response.SizeVT())
 			actual := expected.ProtoReflect().New().Interface()

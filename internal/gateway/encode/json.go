@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"io"
 	"net/http"
 	"strconv"
 
@@ -42,35 +43,57 @@ func encodeWriteResponse(response *veclogv1.WriteResponse) []byte {
 
 // WriteJSON writes the JSON that responseOptions would, except that exact integers are bare numbers inside the
 // attributes. A response above encodingBufferSize is written in pieces, and so has no Content-Length.
-func WriteJSON(writer http.ResponseWriter, response *Rows) error {
+func WriteJSON(writer http.ResponseWriter, response RowResponse) error {
 	writer.Header().Set("Content-Type", "application/json")
-	data := make([]byte, 0, min(JSONSizeFactor*response.size, 2*encodingBufferSize))
-	data = append(append(append(data, `{"`...), response.rowsField.Name()...), `":[`...)
-	var err error
-	rowCount, isWhole := 0, true
-	for row, storedAttributes := range response.rows {
-		if len(data) >= encodingBufferSize {
-			if _, err := writer.Write(data); err != nil {
-				return err
-			}
-			data, isWhole = data[:0], false
+	output := &jsonWriter{writer: writer, data: make([]byte, 0, min(JSONSizeFactor*response.SizeVT(), 2*encodingBufferSize))}
+	if err := response.writeJSON(output); err != nil {
+		return err
+	}
+	if output.data = append(output.data, '\n'); !output.hasWritten {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(output.data)))
+	}
+	_, err := writer.Write(output.data)
+	return err
+}
+
+// jsonWriter holds the part of a response that has not been written.
+type jsonWriter struct {
+	writer     io.Writer
+	data       []byte
+	hasWritten bool
+}
+
+func (w *jsonWriter) flushIfFull() (err error) {
+	if len(w.data) >= encodingBufferSize {
+		_, err = w.writer.Write(w.data)
+		w.data, w.hasWritten = w.data[:0], true
+	}
+	return err
+}
+
+func (r *Rows) writeJSON(output *jsonWriter) error {
+	output.data = append(append(append(output.data, `{"`...), r.rowsField.Name()...), `":[`...)
+	rowCount := 0
+	for row, storedAttributes := range r.rows {
+		if err := output.flushIfFull(); err != nil {
+			return err
 		}
-		data = append(appendSeparator(data, rowCount), '{')
-		if data, err = appendFields(data, row.ProtoReflect(), attributesFieldName); err != nil {
+		data, err := appendFields(append(appendSeparator(output.data, rowCount), '{'), row.ProtoReflect(), attributesFieldName)
+		if err != nil {
 			return err
 		}
 		if data, err = attributes.AppendJSON(append(data, `,"attributes":`...), storedAttributes); err != nil {
 			return err
 		}
-		data, rowCount = append(data, '}'), rowCount+1
+		output.data, rowCount = append(data, '}'), rowCount+1
 	}
-	if data, err = appendFields(append(data, "],"...), response.envelope.ProtoReflect(), response.rowsField.Name()); err != nil {
-		return err
-	}
-	if data = append(data, "}\n"...); isWhole {
-		writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	}
-	_, err = writer.Write(data)
+	return output.finishObject(r.envelope, r.rowsField.Name())
+}
+
+// finishObject ends the list listName, and appends the other fields of envelope.
+func (w *jsonWriter) finishObject(envelope proto.Message, listName protoreflect.Name) error {
+	data, err := appendFields(append(w.data, "],"...), envelope.ProtoReflect(), listName)
+	w.data = append(data, '}')
 	return err
 }
 
@@ -80,6 +103,10 @@ func appendFields(data []byte, message protoreflect.Message, omittedName protore
 	for index := range fields.Len() {
 		field := fields.Get(index)
 		if field.Name() == omittedName || decode.IsGRPCOnly(field.Name()) {
+			continue
+		}
+		// A hit has a vector only on request.
+		if field.IsList() && message.Descriptor().Name() == "Hit" && !message.Has(field) {
 			continue
 		}
 		data = append(append(append(appendSeparator(data, memberCount), '"'), field.Name()...), `":`...)
@@ -96,7 +123,7 @@ func appendValue(data []byte, message protoreflect.Message, field protoreflect.F
 	switch kind := field.Kind(); {
 	case field.IsList():
 		data = append(data, '[')
-		for index, component := range message.Interface().(*veclogv1.Row).Vector {
+		for index, component := range message.Interface().(rowMessage).GetVector() {
 			data = attributes.AppendJSONFloat(appendSeparator(data, index), float64(component), 32)
 		}
 		return append(data, ']'), nil

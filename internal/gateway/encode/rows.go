@@ -40,6 +40,7 @@ type generatedMessage interface {
 type rowMessage interface {
 	generatedMessage
 	GetKey() string
+	GetVector() []float32
 }
 
 // RowSequence yields each row without its attributes, in a message that the next row reuses, and its stored attributes.
@@ -55,10 +56,21 @@ type Rows struct {
 	// attributesField and exactIntegersField belong to a row.
 	attributesField, exactIntegersField protowire.Number
 	// size is that of the protobuf encoding.
-	size int
-	// MemorySize is that of the envelope and the stored rows.
-	MemorySize int
+	size       int
+	memorySize int
 }
+
+// RowResponse is a *Rows or a *Batch.
+type RowResponse interface {
+	SizeVT() int
+	// GetMemorySize returns the size of the envelope and the stored rows.
+	GetMemorySize() int
+	WriteProtobuf(output io.Writer) error
+	writeJSON(output *jsonWriter) error
+}
+
+// GetMemorySize implements RowResponse.
+func (r *Rows) GetMemorySize() int { return r.memorySize }
 
 // ConvertRows returns the rows of query nodes for the call that ctx belongs to.
 func ConvertRows(ctx context.Context, rows []*querypb.Row, storedType vectortype.Type) RowSequence {
@@ -74,10 +86,13 @@ func ConvertRows(ctx context.Context, rows []*querypb.Row, storedType vectortype
 	}
 }
 
-func ConvertHits(hits []*querypb.Hit) RowSequence {
+// ConvertHits is ConvertRows for hits.
+func ConvertHits(ctx context.Context, hits []*querypb.Hit, storedType vectortype.Type) RowSequence {
+	vectors := newVectorWriter(ctx, storedType)
 	return func(yield func(rowMessage, []byte) bool) {
 		message := &veclogv1.Hit{}
 		for _, hit := range hits {
+			message.Vector, message.Float16Vector, message.Bfloat16Vector = vectors.convertVector(hit.Vector)
 			if message.Key, message.Distance = hit.Key, hit.Distance; !yield(message, hit.Attributes) {
 				return
 			}
@@ -102,7 +117,7 @@ func NewRows(envelope generatedMessage, rowsFieldName protoreflect.Name, rows Ro
 	rowsField := envelope.ProtoReflect().Descriptor().Fields().ByName(rowsFieldName)
 	rowFields := rowsField.Message().Fields()
 	response := &Rows{
-		envelope: envelope, rowsField: rowsField, rows: rows, size: envelope.SizeVT(), MemorySize: envelope.SizeVT(),
+		envelope: envelope, rowsField: rowsField, rows: rows, size: envelope.SizeVT(), memorySize: envelope.SizeVT(),
 		attributesField: rowFields.ByName(attributesFieldName).Number(), exactIntegersField: rowFields.ByName(decode.ExactIntegersFieldName).Number(),
 	}
 	var converted []byte
@@ -112,7 +127,7 @@ func NewRows(envelope generatedMessage, rowsFieldName protoreflect.Name, rows Ro
 		}
 		rowSize := row.SizeVT()
 		response.size += protowire.SizeTag(rowsField.Number()) + protowire.SizeBytes(rowSize+len(converted))
-		response.MemorySize += rowOverheadBytes + rowSize + len(storedAttributes)
+		response.memorySize += rowOverheadBytes + rowSize + len(storedAttributes)
 		if err := CheckResponseSize(response.size); err != nil {
 			return nil, err
 		}
@@ -133,9 +148,11 @@ func (r *Rows) convertAttributes(buffer []byte, row rowMessage, storedAttributes
 func (r *Rows) SizeVT() int { return r.size }
 
 // MarshalVT implements transfer.Marshaler.
-func (r *Rows) MarshalVT() ([]byte, error) {
-	output := bytes.NewBuffer(make([]byte, 0, r.size))
-	err := r.WriteProtobuf(output)
+func (r *Rows) MarshalVT() ([]byte, error) { return marshalProtobuf(r) }
+
+func marshalProtobuf(response RowResponse) ([]byte, error) {
+	output := bytes.NewBuffer(make([]byte, 0, response.SizeVT()))
+	err := response.WriteProtobuf(output)
 	return output.Bytes(), err
 }
 

@@ -26,13 +26,24 @@ func newVectorWriter(ctx context.Context, storedType vectortype.Type) vectorWrit
 }
 
 func (w *vectorWriter) setVector(message *veclogv1.Row, stored *querypb.Row) {
+	if w.storedType == vectortype.Float32 {
+		message.Vector = stored.Vector
+	} else {
+		message.Vector, message.Float16Vector, message.Bfloat16Vector = w.convertVector(stored.PackedVector)
+	}
+}
+
+// convertVector returns the three vector fields of a row or a hit, of which it sets at most one.
+func (w *vectorWriter) convertVector(stored []byte) (values []float32, float16, bfloat16 []byte) {
 	switch {
+	case len(stored) == 0:
+		return nil, nil, nil
 	case !w.keepsStoredType:
-		message.Vector = DecodeVector(stored, w.storedType, &w.values)
+		return w.storedType.Decode(stored, &w.values), nil, nil
 	case w.storedType == vectortype.Float16:
-		message.Float16Vector = stored.PackedVector
+		return nil, stored, nil
 	default:
-		message.Bfloat16Vector = stored.PackedVector
+		return nil, nil, stored
 	}
 }
 

@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -59,6 +58,14 @@ func NewPlan(target *backend.Collection, positions []uint64) *Plan {
 	return &Plan{Collection: target, tokenPositions: positions}
 }
 
+// ValidateConsistency accepts the empty string as bounded.
+func ValidateConsistency(consistency string) error {
+	if consistency != "" && consistency != consistencyBounded && consistency != ConsistencyStrong {
+		return apierror.NewInvalid("consistency: value is %.64q, expected %q or %q", consistency, consistencyBounded, ConsistencyStrong)
+	}
+	return nil
+}
+
 // PlanRead resolves the collection of request, and validates its consistency and positions.
 func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 	name, expectedID := request.GetCollection(), ""
@@ -69,14 +76,13 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	consistency := cmp.Or(request.GetConsistency(), consistencyBounded)
-	if consistency != consistencyBounded && consistency != ConsistencyStrong {
-		return nil, apierror.NewInvalid("consistency: value is %.64q, expected %q or %q", consistency, consistencyBounded, ConsistencyStrong)
+	if err := ValidateConsistency(request.GetConsistency()); err != nil {
+		return nil, err
 	}
 	schema := target.Schema
 	plan := &Plan{
 		Collection: target, tokenPositions: make([]uint64, schema.ShardCount),
-		isStrong: consistency == ConsistencyStrong || time.Now().Before(r.strongReadDeadline),
+		isStrong: request.GetConsistency() == ConsistencyStrong || time.Now().Before(r.strongReadDeadline),
 	}
 	for index, text := range request.GetPositions() {
 		decoded, err := token.Decode(text)
@@ -101,6 +107,15 @@ func (r *Reader) PlanRead(ctx context.Context, request Request) (*Plan, error) {
 		}
 	}
 	return plan, nil
+}
+
+// ResolveHeads returns a plan for many reads that meets the requirement of plan, and needs no further call to the log.
+func (r *Reader) ResolveHeads(ctx context.Context, plan *Plan) (*Plan, error) {
+	if !plan.isStrong {
+		return plan, nil
+	}
+	heads, err := r.validateTokens(ctx, plan, plan.AllShards)
+	return NewPlan(plan.Collection, heads), err
 }
 
 // getSnapshotForToken syncs the catalog if a token of another collection may be newer than it.

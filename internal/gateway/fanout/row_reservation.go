@@ -68,8 +68,8 @@ func (r *RowReservation) HoldRows(response *encode.Rows, err error) (*encode.Row
 	if err != nil {
 		return nil, err
 	}
-	if err := r.memory.GrowTo(admission.RequestOverheadBytes + response.MemorySize); err != nil {
-		r.sharedRowEstimate.Store(int64(response.MemorySize/r.rowCount - r.vectorBytes))
+	if err := r.memory.GrowTo(admission.RequestOverheadBytes + response.GetMemorySize()); err != nil {
+		r.sharedRowEstimate.Store(int64(response.GetMemorySize()/r.rowCount - r.vectorBytes))
 		return nil, err
 	}
 	return response, nil

@@ -41,8 +41,8 @@ func (s *server) newUnaryHandler(method *service.Method) grpc.MethodHandler {
 			data, err := response.MarshalVT()
 			return codec.Encoded(data), err
 		}
-		if rows, hasRows := result.(*encode.Rows); hasRows {
-			size = rows.MemorySize
+		if rows, hasRows := result.(encode.RowResponse); hasRows {
+			size = rows.GetMemorySize()
 		}
 		reservation.HoldResponse(size)
 		return nil, transfer.SendResponse(ctx, s.timeouts, response)

@@ -114,8 +114,8 @@ func (h *callHandler) runMethod(ctx context.Context, httpRequest *http.Request, 
 }
 
 func writeResponse(writer http.ResponseWriter, reservation *admission.Reservation, response service.Response) error {
-	if rows, hasRows := response.(*encode.Rows); hasRows {
-		reservation.HoldResponse(rows.MemorySize)
+	if rows, hasRows := response.(encode.RowResponse); hasRows {
+		reservation.HoldResponse(rows.GetMemorySize())
 		return encode.WriteJSON(writer, rows)
 	}
 	reservation.HoldResponse(encode.JSONSizeFactor * response.SizeVT())

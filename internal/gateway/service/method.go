@@ -29,7 +29,7 @@ const (
 	maxDeadlineMargin = 50 * time.Millisecond
 )
 
-// Response is a generated message, an *encode.Rows or an ExportSource.
+// Response is a generated message, an encode.RowResponse or an ExportSource.
 type Response interface{ SizeVT() int }
 
 type requestClass struct {

@@ -3,20 +3,12 @@ package service
 import (
 	"cmp"
 	"context"
-	"math"
-
-	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/limits"
-	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 )
-
-const defaultTopK = 10
 
 // reader serves the calls that read rows.
 type reader struct{ *fanout.Reader }
@@ -86,73 +78,4 @@ func (r *reader) fetchRows(ctx context.Context, plan *fanout.Plan, reservation *
 		}
 	}
 	return rowsByKey, position, nil
-}
-
-func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*encode.Rows, error) {
-	plan, err := r.PlanRead(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	if err := validateSearchOptions(request); err != nil {
-		return nil, err
-	}
-	queryVector, err := r.resolveQueryVector(ctx, plan, request)
-	if err != nil {
-		return nil, err
-	}
-	topK := cmp.Or(request.GetTopK(), defaultTopK)
-	reservation, err := fanout.ReserveRows(ctx, plan, request, int(topK), 0)
-	if err != nil {
-		return nil, err
-	}
-	best, err := r.findBestHits(ctx, plan, reservation, &querypb.SearchRequest{
-		Vector: queryVector, TopK: topK, Filter: request.Filter, MaxDistance: request.MaxDistance,
-		Exact: request.Exact, TargetRecall: request.GetTargetRecall(),
-	})
-	if err != nil {
-		return nil, err
-	}
-	return reservation.HoldRows(encode.NewRows(&veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}, "hits", encode.ConvertHits(best.hits)))
-}
-
-func validateSearchOptions(request *veclogv1.SearchRequest) error {
-	maxDistance := float64(request.GetMaxDistance())
-	switch {
-	case request.TopK != nil && (*request.TopK < 1 || *request.TopK > limits.MaxTopK):
-		return apierror.NewInvalid("top_k: value is %d, expected 1 to %d", *request.TopK, limits.MaxTopK)
-	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
-		return apierror.NewInvalid("max_distance: value is %v, expected a finite number", maxDistance)
-	case request.Key == "" && len(request.Vector) == 0:
-		return apierror.NewInvalid("vector and key are both empty, expected exactly one of them")
-	case request.Key != "" && len(request.Vector) > 0:
-		return apierror.NewInvalid("vector and key (%.64q) are both set, expected exactly one of them", request.Key)
-	}
-	return cmp.Or(validateFilter(request.Filter), validateTargetRecall(request.TargetRecall))
-}
-
-// resolveQueryVector returns the validated vector of request, or the stored vector of its key.
-func (r *reader) resolveQueryVector(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) ([]float32, error) {
-	if request.Key == "" {
-		if err := plan.Space.Validate(request.Vector); err != nil {
-			return nil, apierror.NewInvalid("vector: %v", err)
-		}
-		return request.Vector, nil
-	}
-	if err := shard.ValidateKey(request.Key); err != nil {
-		return nil, apierror.NewInvalid("key: %v", err)
-	}
-	reservation, err := fanout.ReserveRows(ctx, plan, request, 1, 4*plan.Space.Dimension)
-	if err != nil {
-		return nil, err
-	}
-	// This read advances the served position, so the search sees the row in this version or a later one.
-	rowsByKey, _, err := r.fetchRows(ctx, plan, reservation, []string{request.Key})
-	if err != nil {
-		return nil, err
-	}
-	row, exists := rowsByKey[request.Key]
-	if !exists {
-		return nil, apierror.New(codes.NotFound, "key %q does not exist in collection %q", request.Key, plan.Schema.Name)
-	}
-	return encode.DecodeVector(row, plan.Space.Type, new([]float32)), nil
 }

@@ -34,12 +34,18 @@ func (r *reader) findBestHits(
 		indexPlan := *plan
 		indexPlan.UsesIndex, plan = true, &indexPlan
 	}
+	firstShare := 0.0
+	if query.GroupBy != "" {
+		// Other nodes can hold nearer rows of the groups of all of a node's hits.
+		firstShare = 1
+	}
 	newSend := func(minShare float64) fanout.SendFunc[partialHits] {
 		return func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (partialHits, error) {
 			topK := vector.ComputeSampleCapacity(int(query.TopK), max(minShare, float64(len(selection.Shards))/float64(len(plan.AllShards))))
 			response, err := client.Search(ctx, &querypb.SearchRequest{
 				Selection: selection, Vector: query.Vector, TopK: uint32(topK), Filter: query.Filter, MaxDistance: query.MaxDistance,
-				Exact: query.Exact, TargetRecall: query.TargetRecall,
+				Exact: query.Exact, TargetRecall: query.TargetRecall, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
+				IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
 			})
 			// A response with query.TopK hits completes the merge by itself.
 			return partialHits{response, len(response.GetHits()) >= topK}, err
@@ -47,10 +53,10 @@ func (r *reader) findBestHits(
 	}
 	var responses []partialHits
 	responses, result.position, err = fanout.ReadShards(ctx, r.Reader, plan, fanout.Query[partialHits]{
-		Shards: plan.AllShards, Rows: reservation, Send: newSend(0),
+		Shards: plan.AllShards, Rows: reservation, Send: newSend(firstShare),
 		Refine: func(responses []partialHits) fanout.SendFunc[partialHits] {
 			var isComplete bool
-			if result.hits, isComplete = mergeHits(responses, int(query.TopK)); isComplete {
+			if result.hits, isComplete = mergeHits(responses, int(query.TopK), int(query.GroupSize)); isComplete {
 				return nil
 			}
 			return newSend(1)
@@ -62,12 +68,16 @@ func (r *reader) findBestHits(
 
 // mergeHits returns the topK best hits, unless it needs one after the end of a truncated response. The responses
 // cover disjoint shards, so no key repeats.
-func mergeHits(responses []partialHits, topK int) (hits []*querypb.Hit, isComplete bool) {
+//
+// It keeps the best groupSize hits of a group. A node has dropped only rows that the merge would drop too, and every
+// prefix of its response gives the merge at least as many hits, so a response with topK hits still completes it.
+func mergeHits(responses []partialHits, topK, groupSize int) (hits []*querypb.Hit, isComplete bool) {
 	hitCount := 0
 	for _, response := range responses {
 		hitCount += len(response.Hits)
 	}
 	hits, usedCounts := make([]*querypb.Hit, 0, min(topK, hitCount)), make([]int, len(responses))
+	hitCountsByGroup := map[string]int{}
 	for len(hits) < topK {
 		var best *querypb.Hit
 		var bestIndex int
@@ -83,8 +93,13 @@ func mergeHits(responses []partialHits, topK int) (hits []*querypb.Hit, isComple
 		if best == nil {
 			break
 		}
+		if usedCounts[bestIndex]++; len(best.Group) > 0 {
+			if hitCountsByGroup[string(best.Group)] == groupSize {
+				continue
+			}
+			hitCountsByGroup[string(best.Group)]++
+		}
 		hits = append(hits, best)
-		usedCounts[bestIndex]++
 	}
 	return hits, true
 }

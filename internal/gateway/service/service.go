@@ -51,6 +51,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		"Flush":         newMethod(security.Write, longControl, flusher.flushCollection),
 
 		"Search":      newMethod(security.Read, searches, reader.searchRows),
+		"BatchSearch": newMethod(security.Read, searches, reader.searchBatch),
 		"Count":       newMethod(security.Read, searches, reader.countRows),
 		"Get":         newMethod(security.Read, gets, reader.getRows),
 		"Scan":        newMethod(security.Read, exports, reader.scanRows),

@@ -31,10 +31,7 @@ func (t Term) getSuccessor() Term { return t + "\x00" }
 
 // EncodeString returns the term of a string value.
 func EncodeString(text string) Term {
-	if _, isTime := attributes.ParseTime([]byte(text)); isTime {
-		return Term(tagTimeText) + Term(text)
-	}
-	return Term(tagText) + Term(text)
+	return Term(AppendScalarTerm(make([]byte, 0, 1+len(text)), attributes.NewString([]byte(text))))
 }
 
 // EncodeNumber returns the term of a number other than NaN.
@@ -52,6 +49,21 @@ func EncodeInstant(instant time.Time) Term {
 
 // EncodeElement returns the term of the lists that have an element, and the objects that have a name, with term.
 func EncodeElement(term Term) Term { return Term(tagElement) + term }
+
+// AppendScalarTerm appends the term of a string, number or boolean, and nothing for a list or an object.
+func AppendScalarTerm(buffer []byte, value attributes.Value) []byte {
+	switch {
+	case value.IsContainer():
+		return buffer
+	case value.Kind != attributes.KindString:
+		return appendNonStringTerm(buffer, value)
+	}
+	tag := tagText
+	if _, isTime := value.ParseTime(); isTime {
+		tag = tagTimeText
+	}
+	return append(append(buffer, tag), value.Bytes()...)
+}
 
 func appendBoolTerm(buffer []byte, value bool) []byte {
 	if value {

@@ -12,6 +12,7 @@ from ._errors import (
     VeclogError,
 )
 from ._scan import ScanResult
+from ._search import Search, SearchOptions
 from ._types import (
     Alias,
     Attributes,
@@ -53,6 +54,8 @@ __all__ = [
     "NotFoundError",
     "OverloadedError",
     "ScanResult",
+    "Search",
+    "SearchOptions",
     "SearchResult",
     "Shard",
     "Snapshot",

@@ -7,10 +7,9 @@ import uuid
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Self, TypeVar, cast
+from typing import Self, TypeVar, Unpack, cast
 
 import grpc
-import numpy as np
 from google.protobuf.message import Message
 from numpy.typing import ArrayLike
 
@@ -20,6 +19,7 @@ from ._attributes import decode_attributes
 from ._errors import InvalidArgumentError, NotFoundError
 from ._scan import ScanResult, concatenate_pages, decode_page
 from ._scheduler import AsyncioScheduler, Scheduler
+from ._search import Search, SearchOptions, decode_search_result, fill_batch_request, fill_search_request
 from ._session import Session
 from ._transport import Response, Transport
 from ._types import (
@@ -40,7 +40,9 @@ from ._types import (
 from ._vectors import encode_packed_vectors, extract_vectors
 from ._writer import Writer
 
-ReadResponse = TypeVar("ReadResponse", api.SearchResponse, api.GetResponse, api.ScanResponse, api.CountResponse)
+ReadResponse = TypeVar(
+    "ReadResponse", api.SearchResponse, api.BatchSearchResponse, api.GetResponse, api.ScanResponse, api.CountResponse
+)
 
 _MAX_REQUEST_ROW_COUNT = 10_000
 # Keeps a request below 64 MiB even if every row has the largest attributes.
@@ -359,42 +361,38 @@ class AsyncClient:
         collection: str,
         vector: ArrayLike | None = None,
         *,
-        key: str | None = None,
-        top_k: int = 10,
-        filter: str | None = None,
-        max_distance: float | None = None,
-        exact: bool = False,
-        target_recall: float | None = None,
         positions: Iterable[str] = (),
         consistency: Consistency = "bounded",
         expected_id: str = "",
+        **options: Unpack[SearchOptions],
     ) -> SearchResult:
-        """Return the top_k nearest neighbors of vector, or of the stored row with key.
-
-        filter is a CEL expression over `attributes` and `key`, applied before top-k. max_distance is inclusive.
-        If the collection has an index, exact bypasses it and target_recall overrides its own.
-        """
-        request = api.SearchRequest(
-            collection=collection,
-            key=key,
-            top_k=top_k,
-            filter=filter,
-            max_distance=max_distance,
-            exact=exact,
-            target_recall=target_recall,
-            consistency=consistency,
-            expected_id=expected_id,
-        )
-        if vector is not None:
-            request.MergeFromString(conversion.encode_query_vector(vector))
+        """Return the top_k nearest neighbors of vector, or of the stored row with key. See SearchOptions."""
+        request = api.SearchRequest(collection=collection, consistency=consistency, expected_id=expected_id)
+        fill_search_request(request, vector, **options)
         response = await self._run_read("Search", request, api.SearchResponse, positions)
-        return SearchResult(
-            keys=[hit.key for hit in response.hits],
-            distances=np.array([hit.distance for hit in response.hits], np.float32),
-            attributes=[decode_attributes(hit) for hit in response.hits],
-            position=response.position,
-            exact=response.exact,
-        )
+        return decode_search_result(response, request.include_vector)
+
+    async def batch_search(
+        self,
+        collection: str,
+        searches: Iterable[Search | ArrayLike],
+        *,
+        positions: Iterable[str] = (),
+        consistency: Consistency = "bounded",
+        expected_id: str = "",
+        **options: Unpack[SearchOptions],
+    ) -> list[SearchResult]:
+        """Run 1 to 1,024 searches in one call, and return their results in order. It fails if any of them does.
+
+        A search is a vector, such as a row of a matrix, or a dict of the arguments of search, which override options.
+        """
+        request = api.BatchSearchRequest(collection=collection, consistency=consistency, expected_id=expected_id)
+        fill_batch_request(request, searches, options)
+        response = await self._run_read("BatchSearch", request, api.BatchSearchResponse, positions)
+        return [
+            decode_search_result(result, search.include_vector)
+            for result, search in zip(response.results, request.searches, strict=True)
+        ]
 
     async def get(
         self,
@@ -521,7 +519,7 @@ class AsyncClient:
     async def _run_read(
         self,
         method: str,
-        request: api.SearchRequest | api.GetRequest | api.ScanRequest | api.CountRequest,
+        request: api.SearchRequest | api.BatchSearchRequest | api.GetRequest | api.ScanRequest | api.CountRequest,
         response_class: type[ReadResponse],
         positions: Iterable[str],
     ) -> ReadResponse:

@@ -80,6 +80,7 @@ class Client:
     delete = _make_blocking(AsyncClient.delete)
     flush = _make_blocking(AsyncClient.flush)
     search = _make_blocking(AsyncClient.search)
+    batch_search = _make_blocking(AsyncClient.batch_search)
     get = _make_blocking(AsyncClient.get)
     scan = _make_blocking(AsyncClient.scan)
     count = _make_blocking(AsyncClient.count)

@@ -95,6 +95,8 @@ class SearchResult:
     position: str
     # False if the index was used, so that the hits may omit a neighbor.
     exact: bool = True
+    # With include_vector, one row for each of `keys`.
+    vectors: NDArray[np.float32] | None = None
 
     def __len__(self) -> int:
         return len(self.keys)

@@ -16,7 +16,6 @@ WIRE_FLOAT = np.dtype("<f4")
 
 _LENGTH_DELIMITED_WIRE_TYPE = 2
 _INFINITY_BITS = {"float16": 0x7C00, "bfloat16": 0x7F80}
-_NON_VECTOR_FIELDS: list[typing.Any] = [field.name for field in api.Row.DESCRIPTOR.fields if field.name != "vector"]
 
 
 def encode_packed_vectors(vectors: NDArray[np.generic], vector_type: VectorType) -> list[bytes | memoryview]:
@@ -49,7 +48,7 @@ def _round_to_16_bits(vectors: NDArray[np.generic], vector_type: VectorType) -> 
     return bits if max_magnitudes.min() > 0 and max_magnitudes.max() < _INFINITY_BITS[vector_type] else None
 
 
-def extract_vectors(rows: Sequence[api.Row]) -> NDArray[np.float32]:
+def extract_vectors(rows: Sequence[api.Row] | Sequence[api.Hit]) -> NDArray[np.float32]:
     """Return the vectors as a matrix. It may clear the other fields of rows."""
     if rows and rows[0].float16_vector:
         halves = np.frombuffer(b"".join(row.float16_vector for row in rows), "<f2")
@@ -58,11 +57,14 @@ def extract_vectors(rows: Sequence[api.Row]) -> NDArray[np.float32]:
         bits = np.frombuffer(b"".join(row.bfloat16_vector for row in rows), "<u2")
         return (bits.astype(np.uint32) << 16).view(np.float32).reshape(len(rows), -1)
     dimension = len(rows[0].vector) if rows else 0
+    other_names: list[typing.Any] = (
+        [field.name for field in rows[0].DESCRIPTOR.fields if field.name != "vector"] if rows else []
+    )
     packed = bytearray()
     for row in rows:
         # The encoding of a row with no other field ends with its raw components. Reading the
         # repeated field instead would create a Python float for each of them.
-        for name in _NON_VECTOR_FIELDS:
+        for name in other_names:
             row.ClearField(name)
         row.DiscardUnknownFields()
         packed += row.SerializeToString()[-dimension * WIRE_FLOAT.itemsize :]

@@ -551,7 +551,7 @@ class StreamedResult(_message.Message):
     def __init__(self, id: _Optional[int] = ..., response: _Optional[_Union[WriteResponse, _Mapping]] = ..., code: _Optional[int] = ..., error: _Optional[_Union[ErrorDetail, _Mapping]] = ..., retry_delay_ms: _Optional[int] = ...) -> None: ...
 
 class SearchRequest(_message.Message):
-    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "expected_id")
+    __slots__ = ("collection", "vector", "key", "top_k", "filter", "max_distance", "positions", "consistency", "exact", "target_recall", "offset", "group_by", "group_size", "include_vector", "output_attributes", "omit_attributes", "expected_id")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -562,6 +562,12 @@ class SearchRequest(_message.Message):
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     EXACT_FIELD_NUMBER: _ClassVar[int]
     TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    GROUP_BY_FIELD_NUMBER: _ClassVar[int]
+    GROUP_SIZE_FIELD_NUMBER: _ClassVar[int]
+    INCLUDE_VECTOR_FIELD_NUMBER: _ClassVar[int]
+    OUTPUT_ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
+    OMIT_ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
     collection: str
     vector: _containers.RepeatedScalarFieldContainer[float]
@@ -573,20 +579,32 @@ class SearchRequest(_message.Message):
     consistency: str
     exact: bool
     target_recall: float
+    offset: int
+    group_by: str
+    group_size: int
+    include_vector: bool
+    output_attributes: _containers.RepeatedScalarFieldContainer[str]
+    omit_attributes: bool
     expected_id: str
-    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., expected_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, collection: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., key: _Optional[str] = ..., top_k: _Optional[int] = ..., filter: _Optional[str] = ..., max_distance: _Optional[float] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., exact: bool = ..., target_recall: _Optional[float] = ..., offset: _Optional[int] = ..., group_by: _Optional[str] = ..., group_size: _Optional[int] = ..., include_vector: bool = ..., output_attributes: _Optional[_Iterable[str]] = ..., omit_attributes: bool = ..., expected_id: _Optional[str] = ...) -> None: ...
 
 class Hit(_message.Message):
-    __slots__ = ("key", "distance", "attributes", "exact_integers")
+    __slots__ = ("key", "distance", "attributes", "exact_integers", "vector", "float16_vector", "bfloat16_vector")
     KEY_FIELD_NUMBER: _ClassVar[int]
     DISTANCE_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     EXACT_INTEGERS_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_FIELD_NUMBER: _ClassVar[int]
+    FLOAT16_VECTOR_FIELD_NUMBER: _ClassVar[int]
+    BFLOAT16_VECTOR_FIELD_NUMBER: _ClassVar[int]
     key: str
     distance: float
     attributes: _struct_pb2.Struct
     exact_integers: _struct_pb2.Struct
-    def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+    vector: _containers.RepeatedScalarFieldContainer[float]
+    float16_vector: bytes
+    bfloat16_vector: bytes
+    def __init__(self, key: _Optional[str] = ..., distance: _Optional[float] = ..., attributes: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., exact_integers: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., vector: _Optional[_Iterable[float]] = ..., float16_vector: _Optional[bytes] = ..., bfloat16_vector: _Optional[bytes] = ...) -> None: ...
 
 class SearchResponse(_message.Message):
     __slots__ = ("hits", "position", "exact")
@@ -597,6 +615,28 @@ class SearchResponse(_message.Message):
     position: str
     exact: bool
     def __init__(self, hits: _Optional[_Iterable[_Union[Hit, _Mapping]]] = ..., position: _Optional[str] = ..., exact: bool = ...) -> None: ...
+
+class BatchSearchRequest(_message.Message):
+    __slots__ = ("collection", "searches", "positions", "consistency", "expected_id")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    SEARCHES_FIELD_NUMBER: _ClassVar[int]
+    POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_ID_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    searches: _containers.RepeatedCompositeFieldContainer[SearchRequest]
+    positions: _containers.RepeatedScalarFieldContainer[str]
+    consistency: str
+    expected_id: str
+    def __init__(self, collection: _Optional[str] = ..., searches: _Optional[_Iterable[_Union[SearchRequest, _Mapping]]] = ..., positions: _Optional[_Iterable[str]] = ..., consistency: _Optional[str] = ..., expected_id: _Optional[str] = ...) -> None: ...
+
+class BatchSearchResponse(_message.Message):
+    __slots__ = ("results", "position")
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[SearchResponse]
+    position: str
+    def __init__(self, results: _Optional[_Iterable[_Union[SearchResponse, _Mapping]]] = ..., position: _Optional[str] = ...) -> None: ...
 
 class GetRequest(_message.Message):
     __slots__ = ("collection", "keys", "positions", "consistency", "expected_id")

@@ -183,9 +183,16 @@ type SearchRequest struct {
 	// Bypasses the collection's index.
 	Exact bool `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Zero selects the index's target recall.
-	TargetRecall  float64 `protobuf:"fixed64,7,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TargetRecall float64 `protobuf:"fixed64,7,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
+	// The remaining fields need feature version 2, because an older node would ignore them. See veclog.v1.SearchRequest.
+	GroupBy       string `protobuf:"bytes,8,opt,name=group_by,json=groupBy,proto3" json:"group_by,omitempty"`
+	GroupSize     uint32 `protobuf:"varint,9,opt,name=group_size,json=groupSize,proto3" json:"group_size,omitempty"`
+	IncludeVector bool   `protobuf:"varint,10,opt,name=include_vector,json=includeVector,proto3" json:"include_vector,omitempty"`
+	// Ascending.
+	OutputAttributes []string `protobuf:"bytes,11,rep,name=output_attributes,json=outputAttributes,proto3" json:"output_attributes,omitempty"`
+	OmitAttributes   bool     `protobuf:"varint,12,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -267,11 +274,50 @@ func (x *SearchRequest) GetTargetRecall() float64 {
 	return 0
 }
 
+func (x *SearchRequest) GetGroupBy() string {
+	if x != nil {
+		return x.GroupBy
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetGroupSize() uint32 {
+	if x != nil {
+		return x.GroupSize
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetIncludeVector() bool {
+	if x != nil {
+		return x.IncludeVector
+	}
+	return false
+}
+
+func (x *SearchRequest) GetOutputAttributes() []string {
+	if x != nil {
+		return x.OutputAttributes
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetOmitAttributes() bool {
+	if x != nil {
+		return x.OmitAttributes
+	}
+	return false
+}
+
 type Hit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Distance      float32                `protobuf:"fixed32,2,opt,name=distance,proto3" json:"distance,omitempty"`
-	Attributes    []byte                 `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Distance   float32                `protobuf:"fixed32,2,opt,name=distance,proto3" json:"distance,omitempty"`
+	Attributes []byte                 `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// The stored bytes, with include_vector.
+	Vector []byte `protobuf:"bytes,4,opt,name=vector,proto3" json:"vector,omitempty"`
+	// With group_by: the attributeindex.Term of the row's value, or empty if the row belongs to no group.
+	Group         []byte `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +369,20 @@ func (x *Hit) GetDistance() float32 {
 func (x *Hit) GetAttributes() []byte {
 	if x != nil {
 		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Hit) GetVector() []byte {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *Hit) GetGroup() []byte {
+	if x != nil {
+		return x.Group
 	}
 	return nil
 }
@@ -1714,7 +1774,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\x12%\n" +
-	"\x0eomission_cause\x18\x03 \x01(\tR\romissionCause\"\xff\x01\n" +
+	"\x0eomission_cause\x18\x03 \x01(\tR\romissionCause\"\xb6\x03\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -1722,14 +1782,23 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x06filter\x18\x04 \x01(\tR\x06filter\x12&\n" +
 	"\fmax_distance\x18\x05 \x01(\x02H\x00R\vmaxDistance\x88\x01\x01\x12\x14\n" +
 	"\x05exact\x18\x06 \x01(\bR\x05exact\x12#\n" +
-	"\rtarget_recall\x18\a \x01(\x01R\ftargetRecallB\x0f\n" +
-	"\r_max_distance\"S\n" +
+	"\rtarget_recall\x18\a \x01(\x01R\ftargetRecall\x12\x19\n" +
+	"\bgroup_by\x18\b \x01(\tR\agroupBy\x12\x1d\n" +
+	"\n" +
+	"group_size\x18\t \x01(\rR\tgroupSize\x12%\n" +
+	"\x0einclude_vector\x18\n" +
+	" \x01(\bR\rincludeVector\x12+\n" +
+	"\x11output_attributes\x18\v \x03(\tR\x10outputAttributes\x12'\n" +
+	"\x0fomit_attributes\x18\f \x01(\bR\x0eomitAttributesB\x0f\n" +
+	"\r_max_distance\"\x81\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x01(\fR\n" +
-	"attributes\"\x92\x01\n" +
+	"attributes\x12\x16\n" +
+	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
+	"\x05group\x18\x05 \x01(\fR\x05group\"\x92\x01\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +

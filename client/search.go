@@ -1,0 +1,108 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+)
+
+// Query describes a search. Exactly one of Vector and Key is required.
+type Query struct {
+	Vector []float32
+	// Key searches with the vector of a stored row, which is itself a hit.
+	Key string
+	// TopK is the maximum number of hits. Zero selects the default of 10.
+	TopK int
+	// Filter is a CEL expression over attributes and key, applied before top-k.
+	Filter string
+	// MaxDistance, if set, is an inclusive upper bound on the distance of a hit.
+	MaxDistance *float32
+	// Exact bypasses the collection's index.
+	Exact bool
+	// TargetRecall, above 0 and at most 1, replaces the index's for this search. Zero selects the index's.
+	TargetRecall float64
+	// Offset is the number of hits to skip. Offset + TopK is at most 16,384.
+	Offset int
+	// GroupBy is an attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest GroupSize
+	// are hits; zero selects 1. A row without a string, number or boolean there belongs to no group, and is not limited.
+	GroupBy   string
+	GroupSize int
+	// IncludeVector sets Hit.Vector.
+	IncludeVector bool
+	// OutputAttributes names the attributes to return. Nil selects all, and any other empty slice none.
+	OutputAttributes []string
+}
+
+// Hit is one result of a search.
+type Hit struct {
+	Key        string         `json:"key"`
+	Distance   float32        `json:"distance"`
+	Attributes map[string]any `json:"attributes,omitempty"`
+	Vector     []float32      `json:"vector,omitempty"`
+}
+
+// SearchResult holds hits ordered by distance, then by key, and the position token of the state that was read.
+type SearchResult struct {
+	Hits     []Hit  `json:"hits"`
+	Position string `json:"position"`
+	// Exact is false if the index was used, so that Hits may omit a neighbor.
+	Exact bool `json:"exact"`
+}
+
+// Search returns the nearest neighbors of the query. They are exact unless the collection has an index.
+func (c *Client) Search(ctx context.Context, collection string, query Query, options ...ReadOption) (SearchResult, error) {
+	if err := query.checkCounts(); err != nil {
+		return SearchResult{}, err
+	}
+	if query.IncludeVector {
+		ctx = accept16BitVectors(ctx)
+	}
+	response, err := runRead(ctx, c, collection, options, veclogv1.VeclogClient.Search, func(positions []string, consistency string) *veclogv1.SearchRequest {
+		request := query.encode()
+		request.Collection, request.Positions, request.Consistency = collection, positions, consistency
+		return request
+	})
+	if err != nil {
+		return SearchResult{}, err
+	}
+	return decodeSearchResult(response), nil
+}
+
+// BatchSearch runs 1 to 1,024 searches in one call, and returns their results in order. It fails if any of them does.
+func (c *Client) BatchSearch(ctx context.Context, collection string, queries []Query, options ...ReadOption) ([]SearchResult, error) {
+	for index, query := range queries {
+		if err := query.checkCounts(); err != nil {
+			return nil, newInvalidArgumentError("searches[%d]: %v", index, err)
+		}
+	}
+	searches := convertSlice(queries, Query.encode)
+	response, err := runRead(accept16BitVectors(ctx), c, collection, options, veclogv1.VeclogClient.BatchSearch, func(positions []string, consistency string) *veclogv1.BatchSearchRequest {
+		return &veclogv1.BatchSearchRequest{Collection: collection, Searches: searches, Positions: positions, Consistency: consistency}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return convertSlice(response.Results, decodeSearchResult), nil
+}
+
+func (q Query) checkCounts() error {
+	return cmp.Or(checkCount("top_k", q.TopK), checkCount("offset", q.Offset), checkCount("group_size", q.GroupSize))
+}
+
+func (q Query) encode() *veclogv1.SearchRequest {
+	return &veclogv1.SearchRequest{
+		Vector: q.Vector, Key: q.Key, TopK: encodeOptionalCount(q.TopK), Filter: q.Filter, MaxDistance: q.MaxDistance,
+		Exact: q.Exact, TargetRecall: encodeTargetRecall(q.TargetRecall),
+		Offset: uint32(q.Offset), GroupBy: q.GroupBy, GroupSize: encodeOptionalCount(q.GroupSize), IncludeVector: q.IncludeVector,
+		OutputAttributes: q.OutputAttributes, OmitAttributes: q.OutputAttributes != nil && len(q.OutputAttributes) == 0,
+	}
+}
+
+func decodeSearchResult(response *veclogv1.SearchResponse) SearchResult {
+	hits := convertSlice(response.Hits, func(hit *veclogv1.Hit) Hit {
+		return Hit{Key: hit.Key, Distance: hit.Distance, Attributes: attributes.ToMap(attributes.FromMessage(hit)), Vector: decodeVector(hit)}
+	})
+	return SearchResult{Hits: hits, Position: response.Position, Exact: response.Exact}
+}

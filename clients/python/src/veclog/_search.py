@@ -1,0 +1,92 @@
+"""The requests and results of searches."""
+
+from collections.abc import Iterable, Mapping
+from typing import Any, TypedDict
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import _conversion as conversion
+from . import veclog_pb2 as api
+from ._attributes import decode_attributes
+from ._errors import InvalidArgumentError
+from ._types import SearchResult
+from ._vectors import extract_vectors
+
+
+class SearchOptions(TypedDict, total=False):
+    """The keyword arguments of a search.
+
+    Attributes:
+        key: Search with the vector of this stored row.
+        top_k: The most hits; default 10.
+        filter: A CEL expression over `attributes` and `key`, applied before top-k.
+        max_distance: An inclusive bound on the distance of a hit.
+        exact: Bypass the collection's index.
+        target_recall: Override that of the index.
+        offset: Skip this many hits. offset + top_k is at most 16,384.
+        group_by: An attribute, such as "shoot" or "camera.make". Of the rows with one value, only the nearest
+            group_size are hits. A row without a string, number or boolean there is not limited.
+        group_size: Default 1.
+        include_vector: Set SearchResult.vectors.
+        output_attributes: The attributes to return. None selects all, and an empty list none.
+    """
+
+    key: str | None
+    top_k: int
+    filter: str | None
+    max_distance: float | None
+    exact: bool
+    target_recall: float | None
+    offset: int
+    group_by: str | None
+    group_size: int | None
+    include_vector: bool
+    output_attributes: Iterable[str] | None
+
+
+class Search(SearchOptions, total=False):
+    """One search of a batch."""
+
+    vector: ArrayLike | None
+
+
+def fill_search_request(request: api.SearchRequest, vector: ArrayLike | None = None, **options: Any) -> None:
+    """Set the fields of request that SearchOptions describes."""
+    if unknown_names := options.keys() - SearchOptions.__optional_keys__:
+        raise TypeError(f"unexpected search option {min(unknown_names)!r}")
+    if (names := options.get("output_attributes")) is not None:
+        options["output_attributes"] = conversion.convert_strings("output_attributes", names)
+        request.omit_attributes = not options["output_attributes"]
+    request.MergeFrom(api.SearchRequest(**options))
+    if vector is not None:
+        request.MergeFromString(conversion.encode_query_vector(vector))
+
+
+def fill_batch_request(
+    request: api.BatchSearchRequest, searches: Iterable[Search | ArrayLike], shared_options: SearchOptions
+) -> None:
+    """Add each search, with shared_options as its defaults."""
+    defaults: dict[str, Any] = dict(shared_options)
+    if (names := defaults.get("output_attributes")) is not None:
+        # An iterator would be empty from the second search on.
+        defaults["output_attributes"] = conversion.convert_strings("output_attributes", names)
+    for index, search in enumerate(searches):
+        arguments = dict(search) if isinstance(search, Mapping) else {"vector": search}
+        try:
+            fill_search_request(request.searches.add(), **(defaults | arguments))
+        except InvalidArgumentError as error:
+            raise InvalidArgumentError(f"searches[{index}]: {error}") from error
+
+
+def decode_search_result(response: api.SearchResponse, include_vector: bool) -> SearchResult:
+    """Decode a response, whose hits it may clear."""
+    hits = list(response.hits)
+    return SearchResult(
+        keys=[hit.key for hit in hits],
+        distances=np.array([hit.distance for hit in hits], np.float32),
+        attributes=[decode_attributes(hit) for hit in hits],
+        position=response.position,
+        exact=response.exact,
+        vectors=extract_vectors(hits) if include_vector else None,
+    )

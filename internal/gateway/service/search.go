@@ -1,0 +1,157 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+)
+
+const defaultTopK = 10
+
+func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest) (*encode.Rows, error) {
+	plan, err := r.PlanRead(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := validateSearch(plan, request); err != nil {
+		return nil, err
+	}
+	if request.Offset > 0 || request.GroupBy != "" || request.IncludeVector || len(request.OutputAttributes) > 0 || request.OmitAttributes {
+		if err := requireFeatureVersion2(r.Catalog.Snapshot(), "a search with offset, group_by, include_vector, output_attributes or omit_attributes"); err != nil {
+			return nil, err
+		}
+	}
+	response, _, err := r.runSearch(ctx, plan, request)
+	return response, err
+}
+
+// countReadHits returns the number of hits that query nodes must find for request.
+func countReadHits(request *veclogv1.SearchRequest) int {
+	return int(request.Offset) + int(cmp.Or(request.GetTopK(), defaultTopK))
+}
+
+// runSearch answers a request that has passed validateSearch.
+func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) (_ *encode.Rows, position string, err error) {
+	queryVector, err := r.resolveQueryVector(ctx, plan, request)
+	if err != nil {
+		return nil, "", err
+	}
+	hitCount, vectorSize := countReadHits(request), 0
+	if request.IncludeVector {
+		vectorSize = plan.Space.GetVectorSize()
+	}
+	reservation, err := fanout.ReserveRows(ctx, plan, request, hitCount, vectorSize)
+	if err != nil {
+		return nil, "", err
+	}
+	query := &querypb.SearchRequest{
+		Vector: queryVector, TopK: uint32(hitCount), Filter: request.Filter, MaxDistance: request.MaxDistance,
+		Exact: request.Exact, TargetRecall: request.GetTargetRecall(),
+		IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes, OmitAttributes: request.OmitAttributes,
+	}
+	slices.Sort(query.OutputAttributes)
+	if request.GroupBy != "" {
+		query.GroupBy, query.GroupSize = request.GroupBy, cmp.Or(request.GetGroupSize(), 1)
+	}
+	best, err := r.findBestHits(ctx, plan, reservation, query)
+	if err != nil {
+		return nil, "", err
+	}
+	hits := encode.ConvertHits(ctx, best.hits[min(int(request.Offset), len(best.hits)):], plan.Space.Type)
+	response, err := reservation.HoldRows(encode.NewRows(&veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}, "hits", hits))
+	return response, best.position, err
+}
+
+func validateSearch(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
+	maxDistance := float64(request.GetMaxDistance())
+	switch {
+	case request.TopK != nil && (*request.TopK < 1 || *request.TopK > limits.MaxTopK):
+		return apierror.NewInvalid("top_k: value is %d, expected 1 to %d", *request.TopK, limits.MaxTopK)
+	case countReadHits(request) > limits.MaxTopK:
+		return apierror.NewInvalid("offset: value is %d, so offset + top_k is %d, expected at most %d", request.Offset, countReadHits(request), limits.MaxTopK)
+	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
+		return apierror.NewInvalid("max_distance: value is %v, expected a finite number", maxDistance)
+	}
+	return cmp.Or(validateQueryVector(plan, request), validateFilter(request.Filter), validateTargetRecall(request.TargetRecall),
+		validateGrouping(request), validateOutputAttributes(request))
+}
+
+func validateQueryVector(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
+	switch {
+	case request.Key == "" && len(request.Vector) == 0:
+		return apierror.NewInvalid("vector and key are both empty, expected exactly one of them")
+	case request.Key != "" && len(request.Vector) > 0:
+		return apierror.NewInvalid("vector and key (%.64q) are both set, expected exactly one of them", request.Key)
+	case request.Key == "":
+		if err := plan.Space.Validate(request.Vector); err != nil {
+			return apierror.NewInvalid("vector: %v", err)
+		}
+	default:
+		if err := shard.ValidateKey(request.Key); err != nil {
+			return apierror.NewInvalid("key: %v", err)
+		}
+	}
+	return nil
+}
+
+func validateGrouping(request *veclogv1.SearchRequest) error {
+	switch size := request.GroupSize; {
+	case size != nil && (*size < 1 || *size > limits.MaxTopK):
+		return apierror.NewInvalid("group_size: value is %d, expected 1 to %d", *size, limits.MaxTopK)
+	case size != nil && request.GroupBy == "":
+		return apierror.NewInvalid("group_size: value is %d, expected none because group_by is empty", *size)
+	case request.GroupBy != "" && !isAttributeName(request.GroupBy):
+		return apierror.NewInvalid("group_by: value is %.64q, expected the name of an attribute", request.GroupBy)
+	}
+	return nil
+}
+
+func validateOutputAttributes(request *veclogv1.SearchRequest) error {
+	if request.OmitAttributes && len(request.OutputAttributes) > 0 {
+		return apierror.NewInvalid("output_attributes: list has %d names, expected none because omit_attributes is set", len(request.OutputAttributes))
+	}
+	for index, name := range request.OutputAttributes {
+		if !isAttributeName(name) {
+			return apierror.NewInvalid("output_attributes[%d]: value is %.64q, expected the name of an attribute", index, name)
+		}
+	}
+	return nil
+}
+
+func isAttributeName(name string) bool {
+	return name != "" && len(name) <= attributes.MaxSize && utf8.ValidString(name)
+}
+
+// resolveQueryVector returns the vector of request, or the stored vector of its key.
+func (r *reader) resolveQueryVector(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) ([]float32, error) {
+	if request.Key == "" {
+		return request.Vector, nil
+	}
+	reservation, err := fanout.ReserveRows(ctx, plan, request, 1, 4*plan.Space.Dimension)
+	if err != nil {
+		return nil, err
+	}
+	// This read advances the served position, so the search sees the row in this version or a later one.
+	rowsByKey, _, err := r.fetchRows(ctx, plan, reservation, []string{request.Key})
+	if err != nil {
+		return nil, err
+	}
+	row, exists := rowsByKey[request.Key]
+	if !exists {
+		return nil, apierror.New(codes.NotFound, "key %q does not exist in collection %q", request.Key, plan.Schema.Name)
+	}
+	return encode.DecodeVector(row, plan.Space.Type, new([]float32)), nil
+}

@@ -1,0 +1,205 @@
+package querynode
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+)
+
+const (
+	// The first round of a grouped search fetches firstFetchFactor times top_k rows, and each further one
+	// fetchGrowth times as many, up to maxFetchCount.
+	firstFetchFactor = 4
+	fetchGrowth      = 4
+	maxFetchCount    = 2 * limits.MaxTopK
+)
+
+// grouping is the group_by and group_size of a search.
+type grouping struct {
+	name string
+	// nestedPath is read in a row that has no attribute called name. It is nil if name has no dot.
+	nestedPath []string
+	size       int
+}
+
+func parseGrouping(request *querypb.SearchRequest) *grouping {
+	if request.GroupBy == "" {
+		return nil
+	}
+	// An attribute index keeps the name, which must not retain the request.
+	parsed := &grouping{name: strings.Clone(request.GroupBy), size: max(int(request.GroupSize), 1)}
+	if strings.Contains(parsed.name, ".") {
+		parsed.nestedPath = strings.Split(parsed.name, ".")
+	}
+	return parsed
+}
+
+// appendGroup appends the term of a row's group, or nothing if it belongs to none.
+func (g *grouping) appendGroup(buffer, encodedAttributes []byte) []byte {
+	value, exists := attributes.Lookup(encodedAttributes, g.name)
+	if !exists && g.nestedPath != nil {
+		value, exists = attributes.Lookup(encodedAttributes, g.nestedPath...)
+	}
+	if !exists {
+		return buffer
+	}
+	return attributeindex.AppendScalarTerm(buffer, value)
+}
+
+// groupCollector finds the hits of a grouped search in rounds, which must all read the same views. A round is an
+// ordinary search of the rows outside the full groups. It completes the result or fills another group, whatever the
+// size of the groups. journal/grouped-search.md has the alternatives.
+type groupCollector[Hit any] struct {
+	*grouping
+	topK, fetchCount int
+	// finalHits are the hits of fullGroups. Each round finds all others again.
+	finalHits  []Hit
+	fullGroups map[attributeindex.Term]bool
+}
+
+func newGroupCollector[Hit any](g *grouping, topK int) *groupCollector[Hit] {
+	return &groupCollector[Hit]{grouping: g, topK: topK, fetchCount: min(firstFetchFactor*topK, maxFetchCount), fullGroups: map[attributeindex.Term]bool{}}
+}
+
+// isExcluded may be called concurrently during a round.
+func (c *groupCollector[Hit]) isExcluded(encodedAttributes []byte) bool {
+	var buffer [64]byte
+	return c.fullGroups[attributeindex.Term(c.appendGroup(buffer[:0], encodedAttributes))]
+}
+
+// buildSelector returns a selector of the rows that are not excluded.
+func (c *groupCollector[Hit]) buildSelector() *attributeindex.Selector {
+	otherTerms := attributeindex.AllRows.Xor(attributeindex.NewTermSet(slices.Collect(maps.Keys(c.fullGroups))...))
+	selector := attributeindex.SelectTerms(c.name, otherTerms)
+	if c.nestedPath == nil {
+		return selector
+	}
+	return attributeindex.Intersect(selector, attributeindex.Union(
+		attributeindex.SelectTerms(c.name, attributeindex.AllValues), attributeindex.SelectTerms(attributeindex.GetColumnName(c.nestedPath), otherTerms)))
+}
+
+// addRound takes the ordered result of a search for fetchCount rows. If isComplete, hits is the grouped result.
+func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit) []byte, compare func(left, right Hit) int) (hits []Hit, isComplete bool) {
+	hits = slices.Clone(c.finalHits)
+	hitsByGroup := map[attributeindex.Term][]Hit{}
+	var group []byte
+	for _, candidate := range candidates {
+		// No later candidate can be among the first topK.
+		if len(hits)-len(c.finalHits) == c.topK {
+			break
+		}
+		if group = c.appendGroup(group[:0], getAttributes(candidate)); len(group) == 0 {
+			hits = append(hits, candidate)
+		} else if members := hitsByGroup[attributeindex.Term(group)]; len(members) < c.size {
+			hits, hitsByGroup[attributeindex.Term(group)] = append(hits, candidate), append(members, candidate)
+		}
+	}
+	if len(hits) >= c.topK || len(candidates) < c.fetchCount {
+		slices.SortFunc(hits, compare)
+		return hits[:min(len(hits), c.topK)], true
+	}
+	for group, members := range hitsByGroup {
+		if len(members) == c.size {
+			c.finalHits, c.fullGroups[group] = append(c.finalHits, members...), true
+		}
+	}
+	c.fetchCount = min(fetchGrowth*c.fetchCount, maxFetchCount)
+	return nil, false
+}
+
+// scanGroups is scan for scanQueries with the groupings of queries. The searches share the scan of each round.
+func scanGroups(
+	scan func([]vector.Query) ([][]vector.Hit, error), queries []searchQuery, scanQueries []vector.Query,
+	reader *replica.AttributeReader, cache *attributeindex.Cache,
+) ([][]vector.Hit, error) {
+	getAttributes := func(hit vector.Hit) []byte { return reader.GetAttributes(hit.Source, hit.Row) }
+	compare := func(left, right vector.Hit) int {
+		if left.Distance != right.Distance {
+			return cmp.Compare(left.Distance, right.Distance)
+		}
+		return bytes.Compare(reader.GetKey(left.Source, left.Row), reader.GetKey(right.Source, right.Row))
+	}
+	results, collectors := make([][]vector.Hit, len(queries)), make([]*groupCollector[vector.Hit], len(queries))
+	var pendingIndexes []int
+	for index, query := range queries {
+		collectors[index], pendingIndexes = newGroupCollector[vector.Hit](query.grouping, query.TopK), append(pendingIndexes, index)
+	}
+	for len(pendingIndexes) > 0 {
+		var round []vector.Query
+		for fetchCount := 0; len(round) < len(pendingIndexes) && fetchCount < maxBatchHitCount; {
+			index := pendingIndexes[len(round)]
+			round = append(round, buildRoundQuery(scanQueries[index], collectors[index], reader, cache))
+			fetchCount += collectors[index].fetchCount
+		}
+		candidates, err := scan(round)
+		if err != nil {
+			return nil, err
+		}
+		for roundIndex, index := range pendingIndexes[:len(round)] {
+			var isComplete bool
+			if results[index], isComplete = collectors[index].addRound(candidates[roundIndex], getAttributes, compare); !isComplete {
+				pendingIndexes = append(pendingIndexes, index)
+			}
+		}
+		pendingIndexes = pendingIndexes[len(round):]
+	}
+	return results, nil
+}
+
+func buildRoundQuery(query vector.Query, collector *groupCollector[vector.Hit], reader *replica.AttributeReader, cache *attributeindex.Cache) vector.Query {
+	round := query
+	if round.TopK = collector.fetchCount; len(collector.fullGroups) == 0 {
+		return round
+	}
+	round.Accept = func(source, row int) bool {
+		return !collector.isExcluded(reader.GetAttributes(source, row)) && (query.Accept == nil || query.Accept(source, row))
+	}
+	selector := collector.buildSelector()
+	round.Select = func(source, firstRow int, masks []uint32) {
+		if reader.FilterMasks(cache, selector, source, firstRow, masks); query.Select != nil {
+			query.Select(source, firstRow, masks)
+		}
+	}
+	return round
+}
+
+// findListHits is search.FindHits with a grouping, which may be nil.
+func findListHits(ctx context.Context, search *liveindex.Search, query postings.Query, g *grouping) (postings.Result, error) {
+	if g == nil {
+		return search.FindHits(ctx, query)
+	}
+	compare := func(left, right replica.Hit) int {
+		return cmp.Or(cmp.Compare(left.Distance, right.Distance), bytes.Compare(left.GetKey(), right.GetKey()))
+	}
+	collector, round, isExact := newGroupCollector[replica.Hit](g, query.TopK), query, true
+	for {
+		round.TopK = collector.fetchCount
+		result, err := search.FindHits(ctx, round)
+		if err == nil {
+			// Damage could move a row into a full group.
+			err = new(replica.RowVerifier).VerifyHits(result.Hits)
+		}
+		if err != nil {
+			return postings.Result{}, err
+		}
+		isExact = isExact && result.IsExact
+		if hits, isComplete := collector.addRound(result.Hits, replica.Hit.GetAttributes, compare); isComplete {
+			return postings.Result{Hits: hits, IsExact: isExact}, nil
+		}
+		round.Accept = func(row replica.StoredRow) bool {
+			return !collector.isExcluded(row.GetAttributes()) && (query.Accept == nil || query.Accept(row))
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package querynode
+
+import (
+	"unsafe"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+)
+
+// outputOptions selects the content of the hits of a response.
+type outputOptions struct {
+	// attributeNames ascend. None selects all attributes.
+	attributeNames                  []string
+	omitsAttributes, includesVector bool
+	responseLimit                   int
+}
+
+func parseOutputOptions(request *querypb.SearchRequest) outputOptions {
+	return outputOptions{request.OutputAttributes, request.OmitAttributes, request.IncludeVector, getResponseLimit(request.Selection)}
+}
+
+// fillHit makes message alias hit or *scratch, and returns the size of its variable fields.
+func (q *searchQuery) fillHit(message *querypb.Hit, hit replica.Hit, scratch *[]byte) (size int) {
+	message.Distance = hit.Distance
+	if stored := hit.GetAttributes(); len(q.output.attributeNames) > 0 {
+		*scratch = attributes.AppendSelected((*scratch)[len(*scratch):], stored, q.output.attributeNames)
+		message.Attributes = *scratch
+	} else if !q.output.omitsAttributes {
+		message.Attributes = stored
+	}
+	if q.grouping != nil {
+		*scratch = q.grouping.appendGroup((*scratch)[len(*scratch):], hit.GetAttributes())
+		message.Group = *scratch
+	}
+	if q.output.includesVector {
+		message.Vector = hit.GetStoredVector()
+	}
+	return len(hit.GetKey()) + len(message.Attributes) + len(message.Group) + len(message.Vector)
+}
+
+// buildResponse copies the content of the final hits, because the response outlives the views.
+func buildResponse(coverage *querypb.Coverage, hits []replica.Hit, query *searchQuery) (*querypb.SearchResponse, error) {
+	if err := new(replica.RowVerifier).VerifyHits(hits); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	messages, size := make([]querypb.Hit, len(hits)), 0
+	var scratch []byte
+	for index, hit := range hits {
+		size += query.fillHit(&messages[index], hit, &scratch)
+		if err := checkResponseSize(size, query.output.responseLimit); err != nil {
+			return nil, err
+		}
+	}
+	fields := make([]byte, 0, size)
+	copyField := func(field []byte) []byte {
+		fields = append(fields[len(fields):], field...)
+		return fields
+	}
+	response := &querypb.SearchResponse{Coverage: coverage, Hits: make([]*querypb.Hit, len(hits))}
+	for index, hit := range hits {
+		message, key := &messages[index], copyField(hit.GetKey())
+		message.Key = unsafe.String(unsafe.SliceData(key), len(key))
+		message.Attributes, message.Group, message.Vector = copyField(message.Attributes), copyField(message.Group), copyField(message.Vector)
+		response.Hits[index] = message
+	}
+	return response, nil
+}
