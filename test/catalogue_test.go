@@ -14,7 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
@@ -131,6 +134,12 @@ func TestCatalogueOverHTTP(t *testing.T) {
 	api.post("", `{"name": "q", "dimension": 2, "metric": "l2", "shard_count": 3}`, http.StatusOK)
 	require.Contains(t, api.post("/q/scan", fmt.Sprintf(`{"cursor": %q}`, cursor), http.StatusBadRequest).fields["message"], "belongs to another collection")
 
+	_, err := cluster.Client.SetAlias(t.Context(), "current", "p")
+	require.NoError(t, err)
+	_, err = cluster.Client.SetAlias(t.Context(), "current", "q")
+	require.NoError(t, err)
+	require.Len(t, api.post("/current/scan", fmt.Sprintf(`{"cursor": %q}`, cursor), http.StatusOK).fields["rows"], 1, "a scan stays on its collection")
+
 	requireSkipped("/p/delete", `{"keys": ["a", "b", "a", "c"], "condition": "attributes.revision == 3"}`, "b", "a", "c")
 	require.Equal(t, "1", api.post("/p/delete", `{"filter": "true"}`, http.StatusOK).fields["deleted_count"])
 	require.Equal(t, "0", api.post("/p/delete", `{"filter": "true"}`, http.StatusOK).fields["deleted_count"])
@@ -178,6 +187,18 @@ func TestRetryReturnsTheFirstOutcomeAfterFailovers(t *testing.T) {
 		require.Len(t, result.SkippedKeys, skippedCount)
 		first[requestID] = result
 	}
+	// The retry table stores the writes of a producer apart from those with a request_id.
+	requireProducerSkips := func(gatewayIndex int) {
+		connection, err := grpc.NewClient(cluster.GetGRPCAddresses()[gatewayIndex], grpc.WithTransportCredentials(insecure.NewCredentials()))
+		require.NoError(t, err)
+		defer connection.Close()
+		response, err := veclogv1.NewVeclogClient(connection).Delete(harness.NewContext(t), &veclogv1.DeleteRequest{
+			Collection: collection.Name, Keys: keys, Condition: conditions["none"], Producer: &veclogv1.Producer{Id: make([]byte, 16), Sequence: 1, LowestPendingSequence: 1},
+		})
+		require.NoError(t, err)
+		require.Equal(t, keys, response.SkippedKeys)
+	}
+	requireProducerSkips(0)
 	// A new evaluation would now have the opposite outcome, or exceed the size limit.
 	expected := map[string]any{"contributor": 99.0}
 	insertRows(t, cluster.Client, collection.Name, makePhoto(keys[0], map[string]any{"contributor": 99, "large": strings.Repeat("x", 15000)}))
@@ -196,7 +217,7 @@ func TestRetryReturnsTheFirstOutcomeAfterFailovers(t *testing.T) {
 			require.Equal(t, first[requestID].SkippedKeys, result.SkippedKeys, requestID)
 			require.Equal(t, fmt.Sprint(first[requestID].ShardPositions), fmt.Sprint(result.ShardPositions), requestID)
 		}
-		if target != "log" {
+		if requireProducerSkips(1); target != "log" {
 			cluster.StartNodes(target)
 		}
 	}
@@ -317,13 +338,15 @@ func TestUpdateIsNotStarvedByInserts(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Config{})
 	name := cluster.CreateCollection(client.Collection{Dimension: 2, ShardCount: 1}).Name
 	insertRows(t, cluster.Client, name, makePhoto("hot", nil))
-	// Each read now takes longer than the time between two inserts.
-	cluster.AddFaults("query", faults.Rule{Point: "subscription.deliver", Action: faults.Delay, Delay: time.Millisecond})
+	// Each read now takes far longer than the time between two inserts, so only a reservation lets an update succeed.
+	for _, node := range cluster.SelectNodes("query") {
+		cluster.AddFaults("gateway", faults.Rule{Point: "network.receive", Subject: node.Address, Action: faults.Delay, Delay: 50 * time.Millisecond})
+	}
 	defer repeatInBackground(t, 16, func(ctx context.Context, _ int) error {
 		_, err := cluster.Client.Insert(ctx, name, []client.Row{makePhoto("hot", nil)})
 		return err
 	})()
-	for value := range 20 {
+	for value := range 3 {
 		result, err := cluster.Client.Update(harness.NewContext(t), name, []client.RowUpdate{{Key: "hot", Set: map[string]any{"x": value}}})
 		require.NoError(t, err)
 		require.Empty(t, result.SkippedKeys)

@@ -29,6 +29,23 @@ func TestResultOptionsNeedFeatureVersion2(t *testing.T) {
 	require.Contains(t, failure["message"], "a batch search needs cluster feature version 2")
 }
 
+func TestCatalogueOperationsNeedFeatureVersion2(t *testing.T) {
+	gateway := startGateway(t, 1<<30)
+	gateway.setFeatureVersion(feature.Version1)
+	for _, call := range [][2]string{
+		{"update", `{"rows": [{"key": "a"}]}`},
+		{"insert", `{"rows": [{"key": "a", "vector": [0, 0]}], "condition": "true"}`},
+		{"insert", `{"rows": [{"key": "a", "vector": [0, 0]}], "must_exist": true}`},
+		{"delete", `{"keys": ["a"], "condition": "true"}`},
+		{"delete", `{"filter": "true"}`},
+		{"count", `{"filter": "true"}`},
+		{"scan", `{}`},
+	} {
+		require.Contains(t, gateway.postJSON("/items/"+call[0], call[1], http.StatusServiceUnavailable)["message"], "needs cluster feature version 2")
+	}
+	require.Empty(t, gateway.getHeaders())
+}
+
 func TestExtendedAttributesNeedFeatureVersion2(t *testing.T) {
 	gateway := startGateway(t, 1<<30)
 	insertValue := func(value string, expectedStatus int) map[string]any {

@@ -1,0 +1,32 @@
+package service
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+)
+
+func FuzzDecodeCursor(f *testing.F) {
+	f.Add(scanCursor{7, &querypb.ScanCursor{Shard: 1, Order: 1 << 35, Key: "photo"}, true}.encode())
+	f.Add("")
+	f.Fuzz(func(t *testing.T, text string) {
+		if cursor, err := decodeCursor(text); err == nil {
+			decoded, err := decodeCursor(cursor.encode())
+			require.NoError(t, err)
+			require.Equal(t, cursor.encode(), decoded.encode())
+		}
+	})
+}
+
+func TestTruncatedCursorIsInvalid(t *testing.T) {
+	text := scanCursor{7, &querypb.ScanCursor{Shard: 1, Order: 1 << 35, Key: "photo"}, true}.encode()
+	cursor, err := decodeCursor(text)
+	require.NoError(t, err)
+	require.Equal(t, []any{uint64(7), uint32(1), uint64(1 << 35), "photo", true}, []any{cursor.collectionID, cursor.next.Shard, cursor.next.Order, cursor.next.Key, cursor.hasRequirement})
+	for size := range len(text) {
+		_, err := decodeCursor(text[:size])
+		require.Error(t, err, "%d characters", size)
+	}
+}
