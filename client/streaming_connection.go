@@ -17,7 +17,7 @@ const (
 	streamReopenDelay    = 250 * time.Millisecond
 )
 
-// streamingConnection sends small inserts and deletes by key through a WriteStream. A call never waits for
+// streamingConnection sends small inserts, updates and deletes by key through a WriteStream. A call never waits for
 // the stream: while none is open, including with a gateway that has no such method, it is a unary call.
 type streamingConnection struct {
 	grpc.ClientConnInterface
@@ -27,16 +27,22 @@ type streamingConnection struct {
 	isRunning atomic.Bool
 }
 
-type encodableRequest interface {
-	SizeVT() int
-	MarshalVT() ([]byte, error)
+func isStreamable(request any) bool {
+	switch request := request.(type) {
+	case *veclogv1.InsertRequest:
+		return request.SizeVT() <= maxStreamedWriteSize
+	case *veclogv1.UpdateRequest:
+		return request.SizeVT() <= maxStreamedWriteSize
+	case *veclogv1.DeleteRequest:
+		return len(request.Keys) > 0 && request.SizeVT() <= maxStreamedWriteSize
+	default:
+		return false
+	}
 }
 
 // Invoke implements grpc.ClientConnInterface. Of the call options, a streamed write supports only grpc.Peer.
 func (c *streamingConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	isInsert := method == veclogv1.Veclog_Insert_FullMethodName
-	deletion, isDelete := request.(*veclogv1.DeleteRequest)
-	if !isInsert && (!isDelete || len(deletion.Keys) == 0) || request.(encodableRequest).SizeVT() > maxStreamedWriteSize {
+	if !isStreamable(request) {
 		return c.ClientConnInterface.Invoke(ctx, method, request, response, options...)
 	}
 	stream := c.stream.Load()
@@ -46,7 +52,7 @@ func (c *streamingConnection) Invoke(ctx context.Context, method string, request
 	if stream == nil || ctx.Err() != nil {
 		return c.ClientConnInterface.Invoke(ctx, method, request, response, options...)
 	}
-	write, err := newStreamedWrite(request.(encodableRequest), isInsert)
+	write, err := newStreamedWrite(request)
 	if err != nil {
 		return err
 	}

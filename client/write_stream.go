@@ -35,11 +35,14 @@ type writeStream struct {
 // streamedWrite is one attempt of a write.
 type streamedWrite = multiplex.Call[veclogv1.StreamedWrite, *veclogv1.StreamedResult]
 
-func newStreamedWrite(request encodableRequest, isInsert bool) (write *streamedWrite, err error) {
+func newStreamedWrite(request any) (write *streamedWrite, err error) {
 	write = &streamedWrite{}
-	if isInsert {
+	switch request := request.(type) {
+	case *veclogv1.InsertRequest:
 		write.Request.InsertRequest, err = request.MarshalVT()
-	} else {
+	case *veclogv1.UpdateRequest:
+		write.Request.UpdateRequest, err = request.MarshalVT()
+	case *veclogv1.DeleteRequest:
 		write.Request.DeleteRequest, err = request.MarshalVT()
 	}
 	return write, err

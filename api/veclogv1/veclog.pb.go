@@ -3256,9 +3256,10 @@ type StreamedWrite struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Counted from receipt; default 10,000.
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// Exactly one is set: an encoded InsertRequest or DeleteRequest. As bytes, a malformed one fails alone.
+	// Exactly one is set: an encoded request. As bytes, a malformed one fails alone.
 	InsertRequest []byte `protobuf:"bytes,3,opt,name=insert_request,json=insertRequest,proto3" json:"insert_request,omitempty"`
 	DeleteRequest []byte `protobuf:"bytes,4,opt,name=delete_request,json=deleteRequest,proto3" json:"delete_request,omitempty"`
+	UpdateRequest []byte `protobuf:"bytes,5,opt,name=update_request,json=updateRequest,proto3" json:"update_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3317,6 +3318,13 @@ func (x *StreamedWrite) GetInsertRequest() []byte {
 func (x *StreamedWrite) GetDeleteRequest() []byte {
 	if x != nil {
 		return x.DeleteRequest
+	}
+	return nil
+}
+
+func (x *StreamedWrite) GetUpdateRequest() []byte {
+	if x != nil {
+		return x.UpdateRequest
 	}
 	return nil
 }
@@ -6621,13 +6629,14 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\fskipped_keys\x18\x03 \x03(\tR\vskippedKeys\x12#\n" +
 	"\rdeleted_count\x18\x04 \x01(\x04R\fdeletedCount\"F\n" +
 	"\x12WriteStreamRequest\x120\n" +
-	"\x06writes\x18\x01 \x03(\v2\x18.veclog.v1.StreamedWriteR\x06writes\"\x8c\x01\n" +
+	"\x06writes\x18\x01 \x03(\v2\x18.veclog.v1.StreamedWriteR\x06writes\"\xb3\x01\n" +
 	"\rStreamedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12%\n" +
 	"\x0einsert_request\x18\x03 \x01(\fR\rinsertRequest\x12%\n" +
-	"\x0edelete_request\x18\x04 \x01(\fR\rdeleteRequest\"k\n" +
+	"\x0edelete_request\x18\x04 \x01(\fR\rdeleteRequest\x12%\n" +
+	"\x0eupdate_request\x18\x05 \x01(\fR\rupdateRequest\"k\n" +
 	"\x13WriteStreamResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.veclog.v1.StreamedResultR\aresults\x12\x1f\n" +
 	"\vis_draining\x18\x02 \x01(\bR\n" +

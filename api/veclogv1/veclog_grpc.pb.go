@@ -85,7 +85,7 @@ type VeclogClient interface {
 	Update(ctx context.Context, in *UpdateRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Deletes rows by key or by filter. Deleting a missing key succeeds.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
+	// Carries many independent Insert, Update and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[WriteStreamRequest, WriteStreamResponse], error)
 	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.
@@ -568,7 +568,7 @@ type VeclogServer interface {
 	Update(context.Context, *UpdateRequest) (*WriteResponse, error)
 	// Deletes rows by key or by filter. Deleting a missing key succeeds.
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
-	// Carries many independent Insert and Delete calls at a lower cost per call. Each write gets one result,
+	// Carries many independent Insert, Update and Delete calls at a lower cost per call. Each write gets one result,
 	// in any order. If the stream breaks, the writes without a result may still commit.
 	WriteStream(grpc.BidiStreamingServer[WriteStreamRequest, WriteStreamResponse]) error
 	// Frees the retry table entries of a producer that will write no more, and rejects its late attempts.

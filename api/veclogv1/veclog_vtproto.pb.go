@@ -1176,6 +1176,11 @@ func (m *StreamedWrite) CloneVT() *StreamedWrite {
 		copy(tmpBytes, rhs)
 		r.DeleteRequest = tmpBytes
 	}
+	if rhs := m.UpdateRequest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UpdateRequest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3693,6 +3698,9 @@ func (this *StreamedWrite) EqualVT(that *StreamedWrite) bool {
 		return false
 	}
 	if string(this.DeleteRequest) != string(that.DeleteRequest) {
+		return false
+	}
+	if string(this.UpdateRequest) != string(that.UpdateRequest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8221,6 +8229,13 @@ func (m *StreamedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UpdateRequest) > 0 {
+		i -= len(m.UpdateRequest)
+		copy(dAtA[i:], m.UpdateRequest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpdateRequest)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.DeleteRequest) > 0 {
 		i -= len(m.DeleteRequest)
 		copy(dAtA[i:], m.DeleteRequest)
@@ -12138,6 +12153,10 @@ func (m *StreamedWrite) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.DeleteRequest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UpdateRequest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -20460,6 +20479,40 @@ func (m *StreamedWrite) UnmarshalVT(dAtA []byte) error {
 			m.DeleteRequest = append(m.DeleteRequest[:0], dAtA[iNdEx:postIndex]...)
 			if m.DeleteRequest == nil {
 				m.DeleteRequest = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateRequest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpdateRequest = append(m.UpdateRequest[:0], dAtA[iNdEx:postIndex]...)
+			if m.UpdateRequest == nil {
+				m.UpdateRequest = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -35396,6 +35449,37 @@ func (m *StreamedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DeleteRequest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateRequest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpdateRequest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

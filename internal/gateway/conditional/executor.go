@@ -21,13 +21,19 @@ import (
 
 // Executor runs the conditional writes of one gateway.
 type Executor struct {
-	reader *fanout.Reader
-	locks  keyLocks
+	reader  *fanout.Reader
+	locks   keyLocks
+	batcher readBatcher
 }
 
 // NewExecutor returns an executor that reads and appends through reader.
 func NewExecutor(reader *fanout.Reader) *Executor {
-	return &Executor{reader: reader, locks: keyLocks{locks: map[lockID]*keyLock{}}}
+	e := &Executor{reader: reader, locks: keyLocks{locks: map[lockID]*keyLock{}}}
+	e.batcher.queues = map[queueID][]*readBatch{}
+	e.batcher.readRows = func(ctx context.Context, id queueID, keys []string) (storedRows, error) {
+		return e.readRows(ctx, id, keys, nil, nil)
+	}
+	return e
 }
 
 // Outcome is the result of a request whose writes were sent.
@@ -74,7 +80,9 @@ func (e *Executor) Run(ctx context.Context, target *backend.Collection, request 
 	if err := x.computeFirstWrites(ctx, parts, heldBytes); err != nil {
 		return Outcome{}, err
 	}
-	x.appendWrites(ctx, listPending(parts), false)
+	if err := x.appendFirstWrites(ctx, listPending(parts)); err != nil {
+		return Outcome{}, err
+	}
 	var retries sync.WaitGroup
 	for _, stale := range listPending(parts) {
 		retries.Go(func() {
@@ -136,6 +144,29 @@ func (x *execution) computeFirstWrites(ctx context.Context, parts []*part, heldB
 type byteCount int
 
 func (c byteCount) SizeVT() int { return int(c) }
+
+// appendFirstWrites passes inserts and updates through the insert gate. Their ticket covers only this append, because
+// a wait for a query node or for a hot key says nothing about the log, and must not cause refusals of other inserts.
+func (x *execution) appendFirstWrites(ctx context.Context, parts []*part) (err error) {
+	var ticket admission.Ticket
+	if !x.request.Rows[0].Deleted {
+		size := admission.RequestOverheadBytes
+		for _, p := range parts {
+			size += p.write.EncodedSize()
+		}
+		ticket, err = x.target.InsertGate.Admit(time.Now(), size, func(yield func(uint32) bool) {
+			for index := 0; index < len(parts) && yield(parts[index].shardIndex); {
+				index++
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	x.appendWrites(ctx, parts, false)
+	x.target.InsertGate.Release(ticket, time.Now(), !slices.ContainsFunc(parts, func(p *part) bool { return p.result.Err != nil }))
+	return nil
+}
 
 // appendWrites makes one attempt for each of parts.
 func (x *execution) appendWrites(ctx context.Context, parts []*part, reserveKeys bool) {

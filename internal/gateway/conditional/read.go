@@ -38,34 +38,63 @@ func (x *execution) computeWrites(ctx context.Context, parts []*part, reservatio
 }
 
 func (x *execution) computeGroup(ctx context.Context, parts []*part, reservation *fanout.RowReservation) error {
-	positions := make([]uint64, x.target.Schema.ShardCount)
 	var keys []string
 	for _, p := range parts {
-		positions[p.shardIndex] = p.minimumPosition
 		for _, rowIndex := range p.rowIndexes {
 			keys = append(keys, string(x.request.Rows[rowIndex].Key))
 		}
 	}
-	responses, _, err := x.reader.GetRows(ctx, fanout.NewPlan(x.target, slices.Clone(positions)), reservation, keys, x.getReadVectorSize() == 0)
+	stored, err := x.readKeys(ctx, parts, keys, reservation)
 	if err != nil {
 		return err
 	}
-	liveRows := make(map[string]record.Row, len(keys))
+	for _, p := range parts {
+		p.write, p.computeErr = x.request.computeWrite(ctx, p.rowIndexes, stored.rows)
+		p.write.Condition.ReadPosition = stored.positions[p.shardIndex]
+	}
+	return ctx.Err()
+}
+
+// readKeys shares the read with other writes if it is small and need not wait for a position.
+func (x *execution) readKeys(ctx context.Context, parts []*part, keys []string, reservation *fanout.RowReservation) (storedRows, error) {
+	id := queueID{x.target, x.getReadVectorSize() == 0}
+	if len(keys) <= maxBatchedRequestSize && !slices.ContainsFunc(parts, func(p *part) bool { return p.minimumPosition > 0 }) {
+		if shared, err := x.batcher.read(ctx, id, keys); err != nil {
+			return storedRows{}, err
+		} else if shared != nil {
+			return *shared, nil
+		}
+	}
+	return x.readRows(ctx, id, keys, parts, reservation)
+}
+
+// storedRows is the result of a read.
+type storedRows struct {
+	// rows holds the keys that exist. Its values have no Key.
+	rows map[string]record.Row
+	// positions holds the applied position of each view, indexed by shard.
+	positions []uint64
+}
+
+// readRows reads keys from views that include the minimum position of each of parts.
+func (e *Executor) readRows(ctx context.Context, id queueID, keys []string, parts []*part, reservation *fanout.RowReservation) (storedRows, error) {
+	positions := make([]uint64, id.target.Schema.ShardCount)
+	for _, p := range parts {
+		positions[p.shardIndex] = p.minimumPosition
+	}
+	responses, _, err := e.reader.GetRows(ctx, fanout.NewPlan(id.target, positions), reservation, keys, id.omitVectors)
+	result := storedRows{make(map[string]record.Row, len(keys)), slices.Clone(positions)}
 	for _, response := range responses {
 		for index, shardIndex := range response.Coverage.Shards {
-			positions[shardIndex] = response.Coverage.AppliedPositions[index]
+			result.positions[shardIndex] = response.Coverage.AppliedPositions[index]
 		}
 		for _, row := range response.Rows {
 			stored := record.Row{Attributes: row.Attributes, Vector: row.PackedVector}
 			if len(row.Vector) > 0 {
 				stored.Vector = vector.AsBytes(row.Vector)
 			}
-			liveRows[row.Key] = stored
+			result.rows[row.Key] = stored
 		}
 	}
-	for _, p := range parts {
-		p.write, p.computeErr = x.request.computeWrite(ctx, p.rowIndexes, liveRows)
-		p.write.Condition.ReadPosition = positions[p.shardIndex]
-	}
-	return ctx.Err()
+	return result, err
 }

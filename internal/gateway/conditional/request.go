@@ -73,12 +73,17 @@ func (r *Request) ExtendHash(rowsHash uint64) uint64 {
 	return digest.Sum64()
 }
 
-// computeWrite applies the rows at rowIndexes, in order, to liveRows, which it modifies. It leaves the header and the read position unset.
-func (r *Request) computeWrite(ctx context.Context, rowIndexes []int, liveRows map[string]record.Row) (record.Write, error) {
+// computeWrite applies the rows at rowIndexes, in order, to storedRows. It leaves the header and the read position unset.
+func (r *Request) computeWrite(ctx context.Context, rowIndexes []int, storedRows map[string]record.Row) (record.Write, error) {
 	write, size := record.Write{Condition: &record.Condition{}, Rows: make([]record.Row, 0, len(rowIndexes))}, 0
+	// writtenIndexes holds the index in write.Rows of each key's latest row.
+	writtenIndexes := map[string]int{}
 	for offset, rowIndex := range rowIndexes {
 		key := r.Rows[rowIndex].Key
-		stored, exists := liveRows[string(key)]
+		stored, exists := storedRows[string(key)]
+		if index, isRepeated := writtenIndexes[string(key)]; isRepeated {
+			stored, exists = write.Rows[index], !write.Rows[index].Deleted
+		}
 		row, isWritten, err := r.computeRow(rowIndex, stored, exists)
 		switch size += len(row.Key) + len(row.Attributes) + len(row.Vector); {
 		case err != nil || ctx.Err() != nil:
@@ -87,13 +92,9 @@ func (r *Request) computeWrite(ctx context.Context, rowIndexes []int, liveRows m
 			return write, fmt.Errorf("rows: the resulting rows of one shard exceed the limit of %d bytes (64 MiB) at index %d; send fewer rows", limits.MaxMessageSize, rowIndex)
 		case !isWritten:
 			skipRow(write.Condition, offset, key)
-			continue
-		case row.Deleted:
-			delete(liveRows, string(key))
 		default:
-			liveRows[string(key)] = row
+			writtenIndexes[string(key)], write.Rows = len(write.Rows), append(write.Rows, row)
 		}
-		write.Rows = append(write.Rows, row)
 	}
 	return write, nil
 }

@@ -105,18 +105,21 @@ func (w *writeStream) receiveWrites() error {
 // start does not block. Unless it returns an error, it arranges for complete to be called.
 func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
 	api := w.owner.server.service
+	// The request aliases a copy, so that one slow write does not retain its whole frame.
+	data := slices.Concat(message.InsertRequest, message.UpdateRequest, message.DeleteRequest)
 	switch {
-	case (len(message.InsertRequest) == 0) == (len(message.DeleteRequest) == 0):
+	case len(data) == 0 || len(data) > max(len(message.InsertRequest), len(message.UpdateRequest), len(message.DeleteRequest)):
 		w.method = api.Methods["WriteStream"]
-		return apierror.NewInvalid("write %d: expected exactly one of insert_request and delete_request", message.Id)
+		return apierror.NewInvalid("write %d: expected exactly one of insert_request, update_request and delete_request", message.Id)
+	case len(message.UpdateRequest) > 0:
+		w.method = api.Methods["Update"]
 	case len(message.InsertRequest) > 0:
 		w.method = api.Methods["Insert"]
 	default:
 		w.method = api.Methods["Delete"]
 	}
 	request := w.method.NewRequest().(service.WriteRequest)
-	// The request aliases a copy, so that one slow write does not retain its whole frame.
-	err = api.UnmarshalRequest(slices.Concat(message.InsertRequest, message.DeleteRequest), request, w.startTime)
+	err = api.UnmarshalRequest(data, request, w.startTime)
 	if w.collectionName = request.GetCollection(); err != nil {
 		return err
 	}

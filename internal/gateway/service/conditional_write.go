@@ -36,7 +36,7 @@ func (w *Writer) updateRows(ctx context.Context, request *decode.Update) (*veclo
 }
 
 // writeConditionally serves a request that dependsOnStoredRows. It waits for query nodes and for other writes, so it
-// moves to its own memory class and gives the insert gate no latency: neither wait may cause a refusal of plain writes.
+// moves to its own memory class, where those waits cannot cause a refusal of plain writes.
 func (w *Writer) writeConditionally(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
 	admission.GetReservation(ctx).Release()
 	ctx, reservation := w.conditionalPool.AttachReservation(ctx)

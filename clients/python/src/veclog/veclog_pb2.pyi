@@ -517,16 +517,18 @@ class WriteStreamRequest(_message.Message):
     def __init__(self, writes: _Optional[_Iterable[_Union[StreamedWrite, _Mapping]]] = ...) -> None: ...
 
 class StreamedWrite(_message.Message):
-    __slots__ = ("id", "timeout_ms", "insert_request", "delete_request")
+    __slots__ = ("id", "timeout_ms", "insert_request", "delete_request", "update_request")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     INSERT_REQUEST_FIELD_NUMBER: _ClassVar[int]
     DELETE_REQUEST_FIELD_NUMBER: _ClassVar[int]
+    UPDATE_REQUEST_FIELD_NUMBER: _ClassVar[int]
     id: int
     timeout_ms: int
     insert_request: bytes
     delete_request: bytes
-    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., insert_request: _Optional[bytes] = ..., delete_request: _Optional[bytes] = ...) -> None: ...
+    update_request: bytes
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., insert_request: _Optional[bytes] = ..., delete_request: _Optional[bytes] = ..., update_request: _Optional[bytes] = ...) -> None: ...
 
 class WriteStreamResponse(_message.Message):
     __slots__ = ("results", "is_draining")
