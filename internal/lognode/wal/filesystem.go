@@ -79,7 +79,7 @@ func (OSFileSystem) OpenFile(path string) (File, error) {
 func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
 // Remove implements FileSystem.
-func (OSFileSystem) Remove(path string) error { return os.Remove(path) }
+func (OSFileSystem) Remove(path string) error { return disk.RemoveFile(path) }
 
 // GetSpace implements FileSystem.
 func (OSFileSystem) GetSpace(path string) (disk.Space, error) { return disk.GetSpace(path) }

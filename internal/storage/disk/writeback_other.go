@@ -2,7 +2,12 @@
 
 package disk
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 // syncFileRange leaves the pages to the kernel, because only Linux can write back a part of a file.
 func syncFileRange(*os.File, int64, int64) error { return nil }
+
+func acquireExclusiveLease(*os.File) error { return errors.ErrUnsupported }

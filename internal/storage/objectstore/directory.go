@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/disk"
 )
 
 const (
@@ -216,7 +218,7 @@ func (s *directoryStore) Delete(_ context.Context, key string) error {
 	if marker := s.markerKey.Load(); marker != nil && *marker == key {
 		s.markerKey.Store(nil)
 	}
-	if err := os.Remove(s.getPath(key)); !errors.Is(err, fs.ErrNotExist) {
+	if err := disk.RemoveFile(s.getPath(key)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
