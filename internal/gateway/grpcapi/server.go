@@ -20,9 +20,6 @@ import (
 )
 
 const (
-	// callWorkerCount goroutines are reused for calls, which saves growing a new stack for each. Further calls get their own.
-	callWorkerCount = 1024
-
 	maxStreamsPerConnection = 1 << 16
 	streamWindowSize        = 1 << 20
 	connectionWindowSize    = 16 << 20
@@ -49,7 +46,6 @@ func NewServer(api *service.Service, healthServer *health.Server, policy securit
 		grpc.MaxRecvMsgSize(admission.SmallBodySize), // This applies to health checks and reflection only.
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.NumStreamWorkers(callWorkerCount),
 		grpc.MaxHeaderListSize(admission.MaxHeaderSize),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
