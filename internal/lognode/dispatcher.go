@@ -17,7 +17,7 @@ const (
 func (s *scheduler) submit(ctx context.Context, w *worker, size int, task func()) error {
 	weight := int64(min(size, maxSubmittedBytes))
 	if !w.submittedBytes.TryAcquire(weight) {
-		s.wakeHelper(false)
+		s.startRounds()
 		if err := w.submittedBytes.Acquire(ctx, weight); err != nil {
 			return err
 		}
@@ -62,6 +62,6 @@ func (d *dispatcher[T]) flush(ctx context.Context) error {
 		}
 		d.items[workerIndex], d.sizes[workerIndex] = make([]T, 0, len(items)), 0
 	}
-	d.scheduler.runOnCaller()
+	d.scheduler.startRounds()
 	return nil
 }

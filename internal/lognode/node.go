@@ -84,7 +84,7 @@ type environment struct{ node *logNode }
 func (environment) Now() time.Time                           { return time.Now() }
 func (environment) AfterFunc(delay time.Duration, f func())  { time.AfterFunc(delay, f) }
 func (e environment) QueueTask(w *group.Worker, task func()) { e.node.scheduler.queueTask(w, task) }
-func (e environment) StartRounds()                           { e.node.scheduler.wakeHelper(false) }
+func (e environment) StartRounds()                           { e.node.scheduler.startRounds() }
 func (e environment) Abort(cause error)                      { e.node.abort(cause) }
 
 func (e environment) Connect(p *group.Peer) group.Link {
@@ -106,7 +106,7 @@ func (n *logNode) serve(ctx context.Context) error {
 	defer tasks.Wait()
 	defer n.abort(nil)
 	tasks.Go(func() { n.scheduler.run(n.ctx) })
-	tasks.Go(func() { n.runPeriodically(group.TickInterval, n.tickHost) })
+	tasks.Go(func() { n.runPeriodically(group.TickInterval, n.host.Tick) })
 	tasks.Go(func() { n.followCatalog(snapshot) })
 	tasks.Go(func() { n.runtime.Meta.WatchManifests(n.ctx, n.host.Catalog.ObserveManifest) })
 	tasks.Go(func() { n.runPeriodically(removalCheckInterval, n.deleteRemovedReplicas) })
@@ -122,11 +122,6 @@ func (n *logNode) serve(ctx context.Context) error {
 	case <-n.ctx.Done():
 		return context.Cause(n.ctx)
 	}
-}
-
-func (n *logNode) tickHost() {
-	n.scheduler.wakeHelper(true)
-	n.host.Tick()
 }
 
 // followCatalog applies every catalog snapshot after the given one.

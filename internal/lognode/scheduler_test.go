@@ -34,7 +34,7 @@ func TestSchedulerRunsEveryTaskInOrder(t *testing.T) {
 					task := func() {
 						sequences[index][sender] = append(sequences[index][sender], sequence)
 						if sequence%50 == 0 {
-							time.Sleep(2 * maxRoundCost)
+							time.Sleep(time.Millisecond)
 						}
 						pending.Done()
 					}
@@ -59,7 +59,7 @@ func TestSchedulerRunsEveryTaskInOrder(t *testing.T) {
 	}
 }
 
-func TestForcedWakeupBypassesBlockedRound(t *testing.T) {
+func TestBlockedRoundDelaysNoOtherWorker(t *testing.T) {
 	n := startTestWorkers(t, 2)
 	blocked, released := make(chan struct{}), make(chan struct{})
 	n.host.Workers[0].Post(func() {
@@ -68,6 +68,5 @@ func TestForcedWakeupBypassesBlockedRound(t *testing.T) {
 	})
 	<-blocked
 	n.host.Workers[1].Post(func() { close(released) })
-	n.scheduler.wakeHelper(true)
 	<-released
 }
