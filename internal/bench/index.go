@@ -48,18 +48,37 @@ func (t *target) waitUntilIndexReady(ctx context.Context) error {
 	}
 }
 
-// useFilters sends a few searches with the workload's filters, concurrently so that every query node gets one. A node
-// indexes an attribute at its first use, which in a running service is long past.
-func (t *target) useFilters(ctx context.Context, config Config) error {
-	const searchCount = 64
+// FirstFilterLatency describes the first use of the filter attribute, which precedes the load.
+type FirstFilterLatency struct {
+	// FirstFilterMs is the longest of a few concurrent searches with the workload's filters.
+	FirstFilterMs float64 `json:"first_filter_ms,omitempty"`
+	// SummaryBuildMs ends with searches that are selective enough to wait for the attribute's summaries.
+	SummaryBuildMs float64 `json:"summary_build_ms,omitempty"`
+}
+
+func (t *target) measureFirstFilters(ctx context.Context, config Config) (latency FirstFilterLatency, err error) {
+	const waitingSelectivity = 0.0001
+	start := time.Now()
+	if err := t.sendFilteredSearches(ctx, config, config.FilterSelectivities); err != nil {
+		return latency, err
+	}
+	latency.FirstFilterMs = 1000 * time.Since(start).Seconds()
+	err = t.sendFilteredSearches(ctx, config, []float64{waitingSelectivity})
+	latency.SummaryBuildMs = 1000 * time.Since(start).Seconds()
+	return latency, err
+}
+
+// sendFilteredSearches sends its searches concurrently, so that every query node gets one.
+func (t *target) sendFilteredSearches(ctx context.Context, config Config, selectivities []float64) error {
+	const searchCount = 24
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	var searches errgroup.Group
 	random := rand.New(rand.NewPCG(config.Seed, 0))
-	for range searchCount {
+	for index := range searchCount {
 		query := client.Query{
 			Vector: t.session.NewHeldOutQuery(random, 1).Vector,
-			Filter: checker.NewFilter(random, config.FilterSelectivities[0], config.HasCorrelatedFilters).FormatExpression(),
+			Filter: checker.NewFilter(random, selectivities[index%len(selectivities)], config.HasCorrelatedFilters).FormatExpression(),
 		}
 		searches.Go(func() error {
 			_, err := t.client.Search(ctx, t.collection, query)

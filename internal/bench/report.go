@@ -27,6 +27,7 @@ type Report struct {
 	FindableLatency
 	SearchLatency
 	ApplyLatency
+	FirstFilterLatency
 	Recall
 	// Update is nil without --updates-per-s.
 	Update         *Latency `json:"update,omitempty"`
@@ -185,6 +186,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	if r.Index != nil {
 		fmt.Fprintf(table, "index\t%s, %d lists, own recall estimate %.3f; used by %d searches; waited %.0f s after a preload of %.0f s\n",
 			r.Index.State, r.Index.ListCount, r.Index.MeasuredRecall, r.ApproximateSearchCount, r.IndexWaitSeconds, r.PreloadSeconds)
+	}
+	if r.FirstFilterMs > 0 {
+		fmt.Fprintf(table, "first filters\tanswered in %.0f ms; summaries built in %.0f ms\n", r.FirstFilterMs, r.SummaryBuildMs)
 	}
 	r.writeRecall(table)
 	if r.Recovery != nil {

@@ -66,8 +66,10 @@ func (t *target) measureTrial(ctx context.Context, config Config) (*Report, erro
 			return nil, err
 		}
 	}
+	var firstFilters FirstFilterLatency
 	if config.HasIndex && config.FilteredSearchFraction > 0 {
-		if err := t.useFilters(ctx, config); err != nil {
+		var err error
+		if firstFilters, err = t.measureFirstFilters(ctx, config); err != nil {
 			return nil, fmt.Errorf("first filtered searches: %w", err)
 		}
 	}
@@ -109,7 +111,7 @@ func (t *target) measureTrial(ctx context.Context, config Config) (*Report, erro
 	report.setViolations(t.session.Checker)
 	report.PreloadSeconds, report.PeakDiskBytes = t.preloadDuration.Seconds(), t.cluster.peakDiskBytes.Load()
 	if config.HasIndex {
-		report.IndexWaitSeconds = indexWait.Seconds()
+		report.IndexWaitSeconds, report.FirstFilterLatency = indexWait.Seconds(), firstFilters
 	}
 	if config.Collection != "" {
 		err = errors.Join(err, report.setHistograms(r.generator))

@@ -41,14 +41,15 @@ func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query 
 	listQuery := postings.Query{Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance}
 	if query.filter != nil {
 		query.filter.attachToListQuery(ctx, &listQuery)
-		s.index.WaitForSummaries(ctx, listQuery.Summaries)
 	}
 	var response *querypb.SearchResponse
-	var err error
-	searchLists := func() { response, err = s.searchLists(ctx, shards, query, listQuery) }
-	if waitErr := s.getScanner(query.filter).RunOnWorker(ctx, func() { s.threads.Run(searchLists) }); waitErr != nil {
-		return nil, status.FromContextError(waitErr).Err()
-	}
+	err := s.index.RunWithSummaries(ctx, listQuery, func(listQuery postings.Query) (err error) {
+		searchLists := func() { response, err = s.searchLists(ctx, shards, query, listQuery) }
+		if waitErr := s.getScanner(query.filter).RunOnWorker(ctx, func() { s.threads.Run(searchLists) }); waitErr != nil {
+			return status.FromContextError(waitErr).Err()
+		}
+		return err
+	})
 	if errors.Is(err, liveindex.ErrNeedsExactSearch) {
 		return s.exact.Search(ctx, shards, query)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -65,7 +66,9 @@ type Collection struct {
 	generations []*generation
 	shards      map[*Shard]bool
 
-	// Only the goroutine uses these fields. They keep a codebook while its lists do not fit.
+	// Only the goroutine uses the fields below.
+	storedSummaryKeys []attributeindex.SummaryKey
+	// These keep a codebook while its lists do not fit.
 	waitingCodebook   *ivf.Codebook
 	waitingCodebookID uint64
 }
@@ -77,6 +80,8 @@ func (n *Node) StartCollection(ctx context.Context, schema *metapb.Collection, s
 		done: make(chan struct{}), changed: wait.NewSignal(), started: make(chan struct{}), shards: map[*Shard]bool{},
 	}
 	c.metadata.Store(metadata)
+	c.summaries.restoreKeys(metadata.GetSummaryKeys(), time.Now())
+	c.storedSummaryKeys, _ = c.summaries.listKeys()
 	ctx, c.cancel = context.WithCancel(ctx)
 	go c.run(ctx)
 	return c
@@ -172,7 +177,10 @@ func (c *Collection) run(ctx context.Context) {
 		var nextCheck <-chan time.Time
 		if metadata != nil {
 			c.requestTrainingIfNeeded(ctx, metadata, err)
+			c.storeSummaryKeys(ctx, metadata)
 			nextCheck = time.After(checkInterval)
+		} else {
+			c.storedSummaryKeys = nil
 		}
 		select {
 		case <-c.changed:

@@ -39,6 +39,8 @@ type Node struct {
 	metrics *metrics
 	// buildSlots bounds the shards that are added to lists in the background.
 	buildSlots *semaphore.Weighted
+	// unsummarizedSlots has an element for each search that runs while its summary columns are being built.
+	unsummarizedSlots chan struct{}
 	// calibrationSlot lets one collection at a time measure its recall.
 	calibrationSlot *semaphore.Weighted
 	// generations is a set of *generation.
@@ -58,7 +60,7 @@ func (n *Node) shouldReadFiles() bool {
 // NewNode registers the metrics of config.
 func NewNode(config Config) *Node {
 	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count)), calibrationSlot: semaphore.NewWeighted(1)}
-	n.metrics = newMetrics(n)
+	n.metrics, n.unsummarizedSlots = newMetrics(n), make(chan struct{}, getUrgentWorkers().Count)
 	return n
 }
 

@@ -21,6 +21,8 @@ const (
 	filteredRowsPerHit  = 16
 )
 
+func getMinFilteredRowCount(topK int) int { return minFilteredRowCount + filteredRowsPerHit*topK }
+
 // Search is one use of the lists. It must begin before its views are acquired.
 type Search struct {
 	generation   *generation
@@ -61,14 +63,17 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 	}
 }
 
-// FindHits returns a result that is valid until End, or ErrNeedsExactSearch. It chooses the ProbeFactor and
-// MaxFilteredRowCount of query.
+// FindHits returns a result that is valid until End, or ErrNeedsExactSearch. It chooses the ProbeFactor of query, and
+// its MaxFilteredRowCount unless RunWithSummaries has.
 func (s *Search) FindHits(ctx context.Context, query postings.Query) (result postings.Result, err error) {
-	c := s.generation.collection
+	c, isLimited := s.generation.collection, query.MaxFilteredRowCount > 0
 	if s.isCovered {
 		query.ProbeFactor = s.probeFactor
-		query.MaxFilteredRowCount = max(int(s.liveRowCount/filterCostRatio), minFilteredRowCount+filteredRowsPerHit*query.TopK)
+		query.MaxFilteredRowCount = cmp.Or(query.MaxFilteredRowCount, max(int(s.liveRowCount/filterCostRatio), getMinFilteredRowCount(query.TopK)))
 		result, err = s.searcher.Search(ctx, s.searcher.views, &query)
+	}
+	if isLimited && errors.Is(err, postings.ErrFilterTooSelective) {
+		return postings.Result{}, errNeedsSummaries
 	}
 	if !s.isCovered || errors.Is(err, postings.ErrFilterTooSelective) {
 		c.metrics.exactFallbacks.Inc()

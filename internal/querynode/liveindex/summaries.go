@@ -1,11 +1,13 @@
 package liveindex
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
@@ -36,6 +38,16 @@ func (s *summarySet) listKeys() (keys []attributeindex.SummaryKey, version uint6
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.keys, s.keysVersion
+}
+
+// restoreKeys admits the keys of the metadata, so that the first lists are built with their columns.
+func (s *summarySet) restoreKeys(stored []*metapb.SummaryKey, now time.Time) {
+	for _, description := range stored {
+		if key, isValid := attributeindex.NewSummaryKey(string(description.ColumnName), description.Encoding); isValid {
+			s.recordUse([]attributeindex.SummaryKey{key}, now)
+		}
+	}
+	s.updateKeys(maxSummaryKeyCount, now)
 }
 
 // recordUse returns the version from which listKeys has considered all of keys.
@@ -79,4 +91,24 @@ func (s *summarySet) updateKeys(maxCount int, now time.Time) {
 	maps.DeleteFunc(s.uses, func(key attributeindex.SummaryKey, _ summaryUse) bool {
 		return isIdle(key) && !slices.Contains(s.keys, key)
 	})
+}
+
+// storeSummaryKeys writes the node's keys to the metadata once after each change, so nodes that differ do not
+// overwrite each other in turn. After a failure, the next call tries again.
+func (c *Collection) storeSummaryKeys(ctx context.Context, metadata *metapb.Index) {
+	keys, _ := c.summaries.listKeys()
+	if slices.Equal(keys, c.storedSummaryKeys) {
+		return
+	}
+	err := c.updateMetadata(ctx, metadata.GetCodebook().GetId(), func(index *metapb.Index) bool {
+		index.SummaryKeys = nil
+		for _, key := range keys {
+			columnName, encoding := key.GetFields()
+			index.SummaryKeys = append(index.SummaryKeys, &metapb.SummaryKey{ColumnName: []byte(columnName), Encoding: encoding})
+		}
+		return true
+	})
+	if err == nil {
+		c.storedSummaryKeys = keys
+	}
 }

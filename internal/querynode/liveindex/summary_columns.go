@@ -2,6 +2,8 @@ package liveindex
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,29 +26,50 @@ type summaryProgress struct {
 	superseded chan struct{}
 }
 
-// WaitForSummaries returns once the lists have the columns that filter needs, or will not get them. Without them a
-// selective filter costs so much that its searches would starve their build (journal/index-filters.md).
-func (c *Collection) WaitForSummaries(ctx context.Context, filter *attributeindex.SummaryFilter) {
+// errNeedsSummaries means that a search has reached the limit that RunWithSummaries gave it.
+var errNeedsSummaries = fmt.Errorf("the filter is too selective without summaries: %w", ErrNeedsExactSearch)
+
+// RunWithSummaries calls search with query, and has the lists build the columns that its filter needs. Meanwhile a
+// few searches at a time try a limited number of rows without them, and the others wait. Unlimited, selective filters
+// would starve the build (journal/index-filters.md).
+func (c *Collection) RunWithSummaries(ctx context.Context, query postings.Query, search func(postings.Query) error) error {
 	g := c.serving.Load()
-	if g == nil || filter == nil {
-		return
+	if g == nil || query.Summaries == nil {
+		return search(query)
 	}
-	version := c.summaries.recordUse(filter.Keys(), time.Now())
+	version := c.summaries.recordUse(query.Summaries.Keys(), time.Now())
 	if g.summaryProgress.Load().version >= version {
-		return
+		return search(query)
 	}
 	g.summariesRequested.Notify()
-	ctx, cancel := context.WithTimeout(ctx, summaryWaitTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, summaryWaitTimeout)
 	defer cancel()
+	if g.waitForSummaries(waitContext, version, c.unsummarizedSlots) {
+		limited := query
+		limited.MaxFilteredRowCount = getMinFilteredRowCount(query.TopK)
+		err := search(limited)
+		if <-c.unsummarizedSlots; !errors.Is(err, errNeedsSummaries) {
+			return err
+		}
+		g.waitForSummaries(waitContext, version, nil)
+	}
+	return search(query)
+}
+
+// waitForSummaries returns once the lists have considered version or will not, or once it has sent to slots.
+func (g *generation) waitForSummaries(ctx context.Context, version uint64, slots chan<- struct{}) (hasSlot bool) {
 	for progress := g.summaryProgress.Load(); progress.version < version; progress = g.summaryProgress.Load() {
 		select {
+		case slots <- struct{}{}:
+			return true
 		case <-progress.superseded:
 		case <-g.ctx.Done():
-			return
+			return false
 		case <-ctx.Done():
-			return
+			return false
 		}
 	}
+	return false
 }
 
 // updateSummaries gives the lists the columns that the collection's filters need. Only the serving generation

@@ -32,6 +32,16 @@ type SummaryKey struct {
 	encoding   summaryEncoding
 }
 
+// NewSummaryKey is the inverse of GetFields. It returns false for an unknown encoding.
+func NewSummaryKey(columnName string, encoding uint32) (_ SummaryKey, isValid bool) {
+	return SummaryKey{columnName, summaryEncoding(encoding)}, encoding <= uint32(encodingTextOrder)
+}
+
+// GetFields returns the form in which the metadata stores k.
+func (k SummaryKey) GetFields() (columnName string, encoding uint32) {
+	return k.columnName, uint32(k.encoding)
+}
+
 // ReadsKey reports whether Encode needs its key parameter.
 func (k SummaryKey) ReadsKey() bool { return k.columnName == KeyColumnName }
 

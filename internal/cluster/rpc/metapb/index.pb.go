@@ -37,7 +37,9 @@ type Index struct {
 	// Set by a query node, and cleared when next_codebook replaces codebook.
 	TrainingRequest *TrainingRequest `protobuf:"bytes,6,opt,name=training_request,json=trainingRequest,proto3" json:"training_request,omitempty"`
 	// Set by a query node.
-	Calibration   *Calibration `protobuf:"bytes,7,opt,name=calibration,proto3" json:"calibration,omitempty"`
+	Calibration *Calibration `protobuf:"bytes,7,opt,name=calibration,proto3" json:"calibration,omitempty"`
+	// The summary columns of the query node that last changed its own. A node that starts builds them with its lists.
+	SummaryKeys   []*SummaryKey `protobuf:"bytes,15,rep,name=summary_keys,json=summaryKeys,proto3" json:"summary_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,67 @@ func (x *Index) GetCalibration() *Calibration {
 	return nil
 }
 
+func (x *Index) GetSummaryKeys() []*SummaryKey {
+	if x != nil {
+		return x.SummaryKeys
+	}
+	return nil
+}
+
+// SummaryKey is an attributeindex.SummaryKey.
+type SummaryKey struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ColumnName []byte                 `protobuf:"bytes,1,opt,name=column_name,json=columnName,proto3" json:"column_name,omitempty"`
+	// 0 for a hash, 1 for the order with times as instants, 2 for the order with times as text.
+	Encoding      uint32 `protobuf:"varint,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummaryKey) Reset() {
+	*x = SummaryKey{}
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummaryKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummaryKey) ProtoMessage() {}
+
+func (x *SummaryKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummaryKey.ProtoReflect.Descriptor instead.
+func (*SummaryKey) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SummaryKey) GetColumnName() []byte {
+	if x != nil {
+		return x.ColumnName
+	}
+	return nil
+}
+
+func (x *SummaryKey) GetEncoding() uint32 {
+	if x != nil {
+		return x.Encoding
+	}
+	return 0
+}
+
 // Codebook refers to an immutable object in the bucket.
 type Codebook struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +201,7 @@ type Codebook struct {
 
 func (x *Codebook) Reset() {
 	*x = Codebook{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +213,7 @@ func (x *Codebook) String() string {
 func (*Codebook) ProtoMessage() {}
 
 func (x *Codebook) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[1]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +226,7 @@ func (x *Codebook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Codebook.ProtoReflect.Descriptor instead.
 func (*Codebook) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Codebook) GetId() uint64 {
@@ -212,7 +275,7 @@ type TrainingRequest struct {
 
 func (x *TrainingRequest) Reset() {
 	*x = TrainingRequest{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +287,7 @@ func (x *TrainingRequest) String() string {
 func (*TrainingRequest) ProtoMessage() {}
 
 func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[2]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +300,7 @@ func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
 func (*TrainingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TrainingRequest) GetLiveRowCount() uint64 {
@@ -270,7 +333,7 @@ type Calibration struct {
 
 func (x *Calibration) Reset() {
 	*x = Calibration{}
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +345,7 @@ func (x *Calibration) String() string {
 func (*Calibration) ProtoMessage() {}
 
 func (x *Calibration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +358,7 @@ func (x *Calibration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calibration.ProtoReflect.Descriptor instead.
 func (*Calibration) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Calibration) GetCodebookId() uint64 {
@@ -337,7 +400,7 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xdd\x02\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x99\x03\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -345,7 +408,13 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\rnext_codebook\x18\x04 \x01(\v2\x15.veclog.meta.CodebookR\fnextCodebook\x12+\n" +
 	"\x11backfill_progress\x18\x05 \x01(\x01R\x10backfillProgress\x12G\n" +
 	"\x10training_request\x18\x06 \x01(\v2\x1c.veclog.meta.TrainingRequestR\x0ftrainingRequest\x12:\n" +
-	"\vcalibration\x18\a \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\"\x86\x01\n" +
+	"\vcalibration\x18\a \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\x12:\n" +
+	"\fsummary_keys\x18\x0f \x03(\v2\x17.veclog.meta.SummaryKeyR\vsummaryKeys\"I\n" +
+	"\n" +
+	"SummaryKey\x12\x1f\n" +
+	"\vcolumn_name\x18\x01 \x01(\fR\n" +
+	"columnName\x12\x1a\n" +
+	"\bencoding\x18\x02 \x01(\rR\bencoding\"\x86\x01\n" +
 	"\bCodebook\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -376,23 +445,25 @@ func file_internal_cluster_rpc_metapb_index_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_metapb_index_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_rpc_metapb_index_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_rpc_metapb_index_proto_goTypes = []any{
 	(*Index)(nil),           // 0: veclog.meta.Index
-	(*Codebook)(nil),        // 1: veclog.meta.Codebook
-	(*TrainingRequest)(nil), // 2: veclog.meta.TrainingRequest
-	(*Calibration)(nil),     // 3: veclog.meta.Calibration
+	(*SummaryKey)(nil),      // 1: veclog.meta.SummaryKey
+	(*Codebook)(nil),        // 2: veclog.meta.Codebook
+	(*TrainingRequest)(nil), // 3: veclog.meta.TrainingRequest
+	(*Calibration)(nil),     // 4: veclog.meta.Calibration
 }
 var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
-	1, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
-	1, // 1: veclog.meta.Index.next_codebook:type_name -> veclog.meta.Codebook
-	2, // 2: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
-	3, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: veclog.meta.Index.codebook:type_name -> veclog.meta.Codebook
+	2, // 1: veclog.meta.Index.next_codebook:type_name -> veclog.meta.Codebook
+	3, // 2: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
+	4, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
+	1, // 4: veclog.meta.Index.summary_keys:type_name -> veclog.meta.SummaryKey
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_index_proto_init() }
@@ -406,7 +477,7 @@ func file_internal_cluster_rpc_metapb_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_index_proto_rawDesc), len(file_internal_cluster_rpc_metapb_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
