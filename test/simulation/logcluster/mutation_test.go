@@ -48,7 +48,9 @@ func TestMutationsMatchTheSource(t *testing.T) {
 	harness.CheckMutationsMatch(t, slices.Concat(mutations, rareMutations))
 }
 
-func TestMutationsAreDetected(t *testing.T) { harness.CheckMutationsAreDetected(t, mutations) }
+func TestMutationsAreDetected(t *testing.T) {
+	harness.CheckMutationsAreDetected(t, mutations, "-schedules=20000")
+}
 
 func TestRareMutations(t *testing.T) {
 	harness.CheckMutationsAreDetected(t, rareMutations, "-schedules=200000", "-timeout=0")
