@@ -19,21 +19,24 @@ var (
 	}
 
 	directExpressions = map[string]string{
-		"equality":    `attributes.licence == "editorial"`,
-		"range":       `attributes.width >= 4000`,
-		"set":         `attributes.licence in ["creative", "editorial"]`,
-		"list":        `"us" in attributes.territories`,
-		"prefix":      `attributes["licence"].startsWith("edit")`,
-		"compound":    `attributes.licence == "editorial" && 4000 <= attributes.width && attributes.safe`,
-		"absence":     `!has(attributes.owner) && !("owner" in attributes)`,
-		"error":       `attributes.missing > 1 || attributes.width != -1.5`,
-		"nested":      `attributes.camera.make == "Leica" && "make" in attributes.camera && attributes.camera.model == null`,
-		"number_list": `9 in attributes.categories`,
-		"integer":     `attributes.owner_id > 1152921504606846976`,
-		"time":        `attributes.taken < "2024-03-01T09:00:01Z"`,
-		"timestamp":   `timestamp(attributes.taken) in [timestamp("2024-03-01T09:00:00.5"), timestamp("2020-01-01")]`,
-		"key":         `key.startsWith("photo") && key in ["photo-1", "photo-2"]`,
-		"before_cel":  `size(attributes.territories) > 5 || attributes.safe`,
+		"equality":      `attributes.licence == "editorial"`,
+		"range":         `attributes.width >= 4000`,
+		"set":           `attributes.licence in ["creative", "editorial"]`,
+		"list":          `"us" in attributes.territories`,
+		"prefix":        `attributes["licence"].startsWith("edit")`,
+		"compound":      `attributes.licence == "editorial" && 4000 <= attributes.width && attributes.safe`,
+		"absence":       `!has(attributes.owner) && !("owner" in attributes)`,
+		"error":         `attributes.missing > 1 || attributes.width != -1.5`,
+		"nested":        `attributes.camera.make == "Leica" && "make" in attributes.camera && attributes.camera.model == null`,
+		"number_list":   `9 in attributes.categories`,
+		"integer":       `attributes.owner_id > 1152921504606846976`,
+		"time":          `attributes.taken < "2024-03-01T09:00:01Z"`,
+		"timestamp":     `timestamp(attributes.taken) in [timestamp("2024-03-01T09:00:00.5"), timestamp("2020-01-01")]`,
+		"key":           `key.startsWith("photo") && key in ["photo-1", "photo-2"]`,
+		"exists":        `attributes.territories.exists(t, t in ["jp", "us"])`,
+		"all":           `attributes.territories.all(t, !(t in ["jp", "kr"]))`,
+		"constant_loop": `["de", "us"].all(t, t in attributes.territories)`,
+		"before_cel":    `size(attributes.territories) > 5 || attributes.safe`,
 	}
 )
 
@@ -135,12 +138,13 @@ func TestManyIDs(t *testing.T) {
 		integers = append(integers, fmt.Sprint(1<<60+2*index))
 	}
 	for expression, isInterpreted := range map[string]bool{
-		"key in [" + strings.Join(texts, ", ") + "]":                              false,
-		"attributes.id in [" + strings.Join(integers, ", ") + "]":                 false,
-		"attributes.id == " + strings.Join(integers, " || attributes.id == "):     false,
-		"!(key != " + strings.Join(texts, " && key != ") + ")":                    false,
-		"attributes.ids.exists(id, id in [" + strings.Join(integers, ", ") + "])": true,
-		"key in [" + strings.Join(texts, ", ") + "] && size(attributes.ids) > 1":  true,
+		"key in [" + strings.Join(texts, ", ") + "]":                                  false,
+		"attributes.id in [" + strings.Join(integers, ", ") + "]":                     false,
+		"attributes.id == " + strings.Join(integers, " || attributes.id == "):         false,
+		"!(key != " + strings.Join(texts, " && key != ") + ")":                        false,
+		"attributes.ids.exists(id, id in [" + strings.Join(integers, ", ") + "])":     false,
+		"attributes.ids.exists_one(id, id in [" + strings.Join(integers, ", ") + "])": true,
+		"key in [" + strings.Join(texts, ", ") + "] && size(attributes.ids) > 1":      true,
 	} {
 		compiled, err := Compile(expression)
 		require.NoError(t, err)
@@ -185,7 +189,7 @@ func FuzzCompile(f *testing.F) {
 
 func BenchmarkMatch(b *testing.B) {
 	data := encodeMap(b, photo)
-	for _, name := range []string{"equality", "range", "set", "list", "compound", "nested", "time"} {
+	for _, name := range []string{"equality", "range", "set", "list", "compound", "nested", "time", "exists"} {
 		compiled, err := Compile(directExpressions[name])
 		require.NoError(b, err)
 		interpreted, err := compileInterpreted(directExpressions[name])

@@ -46,7 +46,9 @@ type plan struct {
 // planner builds plans from an expression that has not been type-checked. It must leave to cel-go every
 // subexpression that could be a type error.
 type planner struct {
-	testCount        int
+	testCount int
+	// memberTestCount counts the tests inside loops.
+	memberTestCount  int
 	readsKey         bool
 	needsInterpreter bool
 }
@@ -62,6 +64,11 @@ func (p *planner) buildPlan(expression ast.Expr, expected outcome) plan {
 	}
 	if test := buildTest(expression); test.evaluate != nil {
 		return p.buildTestPlan(test, expected)
+	}
+	if q, isQuantifier := getQuantifier(expression); isQuantifier {
+		if result := p.buildQuantifierPlan(q, expected); result.evaluate != nil {
+			return result
+		}
 	}
 	p.testCount++
 	p.needsInterpreter = true

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -51,13 +52,15 @@ func summarizeRows(filter *attributeindex.SummaryFilter, rows encodedRows) (colu
 func checkSelectors(t *testing.T, check func(t *rapid.T, expression string, compiled *Filter)) {
 	rapid.Check(t, func(t *rapid.T) {
 		for range 20 {
-			expression := fullGrammar.drawExpression(t, rapid.IntRange(0, 2).Draw(t, "depth"))
+			expression := rapid.SampledFrom([]grammar{fullGrammar, fullGrammar, loopGrammar}).Draw(t, "grammar").drawExpression(t, rapid.IntRange(0, 2).Draw(t, "depth"))
 			if compiled, err := Compile(expression); err == nil && compiled.GetSelector() != nil {
 				check(t, expression, compiled)
 			}
 		}
 	})
 }
+
+var inexactlySelected = regexp.MustCompile(`endsWith|contains|\.exists|\.all`)
 
 func TestSelectorAgreesWithMatch(t *testing.T) {
 	const rowCount = 2500
@@ -69,7 +72,7 @@ func TestSelectorAgreesWithMatch(t *testing.T) {
 		masks := slices.Repeat([]uint32{math.MaxUint32}, (endRow-firstRow+31)/32)
 		index.FilterMasks(cache, compiled.GetSelector(), rows, rowCount, firstRow, masks)
 
-		isExact := !compiled.NeedsInterpreter() && !strings.Contains(expression, "endsWith") && !strings.Contains(expression, "contains")
+		isExact := !compiled.NeedsInterpreter() && !inexactlySelected.MatchString(expression)
 		for row := firstRow; row < endRow; row++ {
 			isSelected := masks[(row-firstRow)/32]>>(row%32)&1 == 1
 			isMatch, err := compiled.Match(rows.keys[row], rows.attributes[row])
@@ -115,6 +118,7 @@ var summaryExpressions = map[string]string{
 	"timestamp":  `attributes.taken == timestamp("2024-03-01T08:00:03")`,
 	"prefix":     `key.startsWith("3/")`,
 	"element":    `3 in attributes.categories`,
+	"exists":     `attributes.categories.exists(c, c in [3, 21])`,
 	"presence":   `has(attributes.camera.make3)`,
 }
 

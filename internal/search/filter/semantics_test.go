@@ -27,7 +27,7 @@ var standardGrammar = grammar{
 		"$A $O $L", "$L $O $A", "$A in [$L, $L]", "$A in []", "$L in $A", "$S in $A", "$S in attributes", "$A", "has(attributes.a)",
 		"has(attributes.a) == true", "$A.$F($S)", "$A $O $A", "size($A) $O 1", "$A.a == $L", "$A == $L || $A == $L || $A in [$L]",
 		"$A != $L && $A != $L && $A != $L", "$A $X $A $O $L", "$A $X 2.0 $O $L", "$A.exists(key, key $O $L)", `$A.matches("^a.")`,
-		`timestamp($A) $O timestamp("2024-03-01T10:00:00Z")`,
+		`timestamp($A) $O timestamp("2024-03-01T10:00:00Z")`, "$A.$Q(t, t in [$L, $S])", "[$S, $L].$Q(t, t in $A)",
 	},
 	values: []any{
 		nil, "", "a", "a\x00", "ab", "é", "2024-03-01T11:00:00+01:00", 0.0, math.Copysign(0, -1), 1.0, -1.0, 0.5, float64(1 << 53), true, false,
@@ -53,6 +53,20 @@ var fullGrammar = grammar{
 	}),
 }
 
+// loopGrammar has the loops that run without cel-go, and similar ones that must not.
+var loopGrammar = grammar{
+	operands: []string{"attributes.a", "attributes.b", "attributes.a.a"},
+	literals: fullGrammar.literals,
+	tests: []string{
+		"$A.$Q(t, t in [$L, $S, $T])", "$A.$Q(t, !(t in [$S, $L]))", "$A.$Q(t, t in [])", "$A.$Q(t, t $O $L)", "$A.$Q(t, $T $O t)", "$A.$Q(t, t)",
+		"$A.$Q(t, t == $S || t == $L)", "$A.$Q(t, t != $S && t != $L)", "$A.$Q(t, t.$F($S) && !(t $O $L))", "$A.$Q(t, t $O $L || t $O $L)",
+		"$A.$Q(t, timestamp(t) $O $T)", "$A.$Q(t, t.a $O $L)", "$A.$Q(t, has(t.a))", "$A.$Q(t, $S in t)", "$A.$Q(t, t == $S || $A == $L)", "$A.$Q(t, key == $S)",
+		"$A.$Q(key, key == $S)", "$A.$Q(attributes, attributes.a == $L)", "$A.$Q(attributes, $S in attributes)", "$A.$Q(t, t.$Q(t, t == $S))",
+		"$A.exists_one(t, t == $S)", "[$S, $L, $T].$Q(t, t in $A)", "[].$Q(t, t in $A)", "[$S].$Q(t, key in $A)", "[$S].$Q(attributes, attributes in $A)",
+	},
+	values: slices.Concat(fullGrammar.values, []any{[]any{true}, []any{false, "a"}, []any{map[string]any{"a": 1}, map[string]any{"b": 1}}, []any{"a", "b", "2024-03-01"}}),
+}
+
 var (
 	testKeys    = []string{"a", "ab", "2024-03-01", "2024-03-01T12:00+02"}
 	placeholder = regexp.MustCompile(`\$[A-Z]`)
@@ -67,7 +81,7 @@ func (g grammar) drawExpression(t *rapid.T, depth int) string {
 		return fmt.Sprintf("%s(%s %s %s)", drawText("", "!"), g.drawExpression(t, depth-1), drawText("&&", "||"), g.drawExpression(t, depth-1))
 	}
 	choices := map[string][]string{
-		"$A": g.operands, "$L": g.literals, "$T": g.literals[len(g.literals)-8:], "$O": {"==", "!=", "<", "<=", ">", ">="}, "$X": {"+", "-", "*", "/"},
+		"$A": g.operands, "$L": g.literals, "$T": g.literals[len(g.literals)-8:], "$O": {"==", "!=", "<", "<=", ">", ">="}, "$X": {"+", "-", "*", "/"}, "$Q": {"exists", "all"},
 		"$F": {"startsWith", "endsWith", "contains"}, "$S": {`""`, `"a"`, `"b"`, `"2024-03-01T1"`},
 	}
 	return drawText("(", "!(") + placeholder.ReplaceAllStringFunc(drawText(g.tests...), func(name string) string { return drawText(choices[name]...) }) + ")"
@@ -112,11 +126,15 @@ func TestMatchAgreesWithStandardCEL(t *testing.T) {
 	})
 }
 
-func TestDirectTestsAgreeWithInterpreter(t *testing.T) {
+func TestDirectTestsAgreeWithInterpreter(t *testing.T) { compareWithInterpreter(t, fullGrammar) }
+
+func TestDirectLoopsAgreeWithInterpreter(t *testing.T) { compareWithInterpreter(t, loopGrammar) }
+
+func compareWithInterpreter(t *testing.T, g grammar) {
 	rapid.Check(t, func(t *rapid.T) {
-		rows := fullGrammar.drawRows(t)
+		rows := g.drawRows(t)
 		for range 20 {
-			expression := fullGrammar.drawExpression(t, rapid.IntRange(0, 2).Draw(t, "depth"))
+			expression := g.drawExpression(t, rapid.IntRange(0, 2).Draw(t, "depth"))
 			compiled, err := Compile(expression)
 			reference, referenceErr := compileInterpreted(expression)
 			require.Equal(t, referenceErr != nil, err != nil, "%s: %v, %v", expression, err, referenceErr)
