@@ -49,6 +49,24 @@ Restore still verifies the whole source before it writes, which reads it twice. 
 
 The earlier `--resume` had to prove that no client had written to a half-restored collection (journal/restore-completeness.md). An invisible collection removes that case.
 
+## Measurements
+
+The machine was shared, with a load average of 50 to 93 on 32 cores, so only the CPU times are dependable. Each time is that of the whole command into a new default cluster, until the collection answers reads;
+the rows have 768 dimensions in 64 shards, and the variants alternated.
+
+| Restore | 1.5 GB, store in memory (s) | CPU of all processes (s) | 0.9 GB, store on disk (s) | CPU (s) |
+|---|---|---|---|---|
+| Inserting rows | 6.2, 7.6, 4.1 | 63, 63, 51 | 6.4, 7.4, 5.8 | 30, 36, 39 |
+| Copy through a gateway | 4.0, 3.0, 1.7 | 21, 23, 22 | 2.7, 1.7, 2.1 | 10, 11, 12 |
+| Copy with `--target-store` | 2.7, 0.8, 1.2 | 12, 9, 10 | 1.9, 1.8, 2.4 | 7, 8, 8 |
+| `cp -r`, on disk with fsync | 1.6, 1.1, 1.4 | | 1.2, 1.0, 1.1 | |
+
+The path through a gateway is 1.5 to 4.3 times as fast as inserting, which misses the goal of 5 at this size. Elections and the loading of both replicas took 0.5 s of it in two timed runs. The rest is the kernel's copies over two
+connections, and clearing receive buffers. Using the direct path automatically was rejected: a command run by another user would create directories that the nodes cannot write. Flush nodes restored a
+snapshot of the 1.5 GB in 0.55 s.
+
+Four snapshots during 40,000 rows/s at 768 dimensions over 256 shards took at most 310 ms, beside a backup at 609 MB/s. One of 4,096 empty shards took 2.0 s.
+
 ## Backups
 
 A backup store has no `cluster.json`, so no version of restore takes it for a live store, and a run's last object lists its snapshots. Existing segments are read back in full on every run. Checking

@@ -121,7 +121,7 @@ func TestSnapshotOutlastsCompactionAndRestoresUnderFaults(t *testing.T) {
 	})
 }
 
-func TestRestoreOfADamagedSnapshotFailsAndLeavesNothing(t *testing.T) {
+func TestRestoreOfACorruptSnapshotFailsAndLeavesNothing(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
 	collection := cluster.CreateCollection(client.Collection{ShardCount: 2, SealInterval: manualSealInterval})

@@ -56,7 +56,7 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 		return nil, fmt.Errorf("create collection: %w", err)
 	}
 	if t.cluster.local == nil && config.Collection == "" {
-		defer func() { err = errors.Join(err, t.client.PurgeCollection(context.WithoutCancel(ctx), t.collection, "")) }()
+		defer func() { err = errors.Join(err, t.eraseCollection(context.WithoutCancel(ctx))) }()
 	}
 	model := config.getModelConfig()
 	if config.Collection != "" {
@@ -124,6 +124,14 @@ func (t *target) preloadRows(ctx context.Context, config Config) error {
 		return err
 	}
 	return t.flushCollection(ctx)
+}
+
+func (t *target) eraseCollection(ctx context.Context) error {
+	if err := t.client.PurgeCollection(ctx, t.collection, ""); !errors.Is(err, client.ErrInvalidArgument) {
+		return err
+	}
+	// A gateway of the first release rejects the field purge, and its drop erases.
+	return t.client.DropCollection(ctx, t.collection)
 }
 
 func (t *target) flushCollection(ctx context.Context) error {

@@ -189,7 +189,7 @@ func (c *collectionCopier) ensureSegment(ctx context.Context, copier *shardcopy.
 		isStored = true
 		return shardcopy.VerifySegment(ctx, target, entry)
 	})
-	if bucket.IsDamage(err) {
+	if bucket.IsMissingOrCorrupt(err) {
 		// Earlier backups may name it too, so it is deleted only if it can be replaced.
 		isStored, err = false, shardcopy.Retry(ctx, func() error { return shardcopy.VerifySegment(ctx, source, entry) })
 		if err == nil {

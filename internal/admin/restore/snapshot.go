@@ -58,7 +58,7 @@ func (s *sourceInspector) selectSnapshots(ctx context.Context, keys []bucket.Sna
 			continue
 		}
 		snapshot, err := bucket.ReadSnapshot(ctx, s.config.Source, key)
-		if bucket.IsDamage(err) {
+		if bucket.IsMissingOrCorrupt(err) {
 			s.addGap("collection %q has no readable snapshot: %v", key.CollectionName, err)
 			continue
 		} else if err != nil {

@@ -97,7 +97,7 @@ func (s *sourceInspector) readCatalog(ctx context.Context) error {
 	}
 	s.requiresRecords = true
 	catalog, err := bucket.ReadCatalog(ctx, s.config.Source, slices.Max(revisions))
-	if bucket.IsDamage(err) {
+	if bucket.IsMissingOrCorrupt(err) {
 		s.addGap("the list of collections is unreadable: %v", err)
 		return nil
 	}
@@ -168,7 +168,7 @@ func (s *sourceInspector) listCandidates(ctx context.Context) (candidates []cand
 	slices.Sort(storedIDs)
 	for _, id := range slices.Compact(storedIDs) {
 		schema, err := bucket.ReadSchema(ctx, s.config.Source, id)
-		if bucket.IsDamage(err) {
+		if bucket.IsMissingOrCorrupt(err) {
 			schema = bucket.Schema{ID: id, Name: listedNames[id]}
 		} else if err != nil {
 			return nil, err
@@ -231,7 +231,7 @@ func (s *sourceInspector) mergeRecords(ctx context.Context, collection *sourceCo
 	}
 	records, failures := make([]bucket.CheckpointRecord, len(keys)), make([]error, len(keys))
 	if err := runConcurrently(ctx, len(keys), s.config.Concurrency, func(ctx context.Context, index int) error {
-		if records[index], failures[index] = bucket.ReadCheckpointRecord(ctx, s.config.Source, keys[index]); bucket.IsDamage(failures[index]) {
+		if records[index], failures[index] = bucket.ReadCheckpointRecord(ctx, s.config.Source, keys[index]); bucket.IsMissingOrCorrupt(failures[index]) {
 			return nil
 		}
 		return failures[index]

@@ -127,9 +127,9 @@ func TestEveryLostOrCorruptObjectIsAGapOrHarmless(t *testing.T) {
 	for key, data := range cluster.getObjects() {
 		flipped := bytes.Clone(data)
 		flipped[len(data)/2] ^= 1
-		for _, damaged := range [][]byte{nil, {}, data[:len(data)/2], flipped} {
+		for _, corrupt := range [][]byte{nil, {}, data[:len(data)/2], flipped} {
 			objects := cluster.getObjects()
-			if objects[key] = damaged; damaged == nil {
+			if objects[key] = corrupt; corrupt == nil {
 				delete(objects, key)
 			}
 			plan, err := objects.inspect(t, Config{})

@@ -74,7 +74,7 @@ func (c *sourceCollection) verifyShard(ctx context.Context, store objectstore.St
 	} else {
 		segments, err = objects.RecoverSegments(ctx)
 	}
-	if bucket.IsDamage(err) {
+	if bucket.IsMissingOrCorrupt(err) {
 		gaps = append(gaps, err.Error())
 	} else if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func (c *sourceCollection) verifyShard(ctx context.Context, store objectstore.St
 		switch err := shardcopy.VerifySegment(ctx, objects, entry); {
 		case err == nil:
 			c.segments[index] = append(c.segments[index], entry)
-		case bucket.IsDamage(err):
+		case bucket.IsMissingOrCorrupt(err):
 			gaps = append(gaps, fmt.Sprintf("%s is missing or corrupt: %v", entry.GetObjectKey(objects.ID), err))
 		default:
 			return nil, err

@@ -68,6 +68,14 @@ func (s *Snapshot) checkLive(collectionID uint64) error {
 	return nil
 }
 
+// CheckSnapshotLimit returns ErrConflict if a collection name can have no further snapshot.
+func (s *Snapshot) CheckSnapshotLimit(collectionName string) error {
+	if count := len(s.ListSnapshotsByName(collectionName)); count >= limits.MaxSnapshotCount {
+		return fmt.Errorf("%w: collection %q has %d snapshots, and the limit is %d; delete some", ErrConflict, collectionName, count, limits.MaxSnapshotCount)
+	}
+	return nil
+}
+
 // BeginSnapshot stores an incomplete snapshot with the name, kind, creation time and request ID of requested, and returns it. It
 // replaces an incomplete one with that name or request ID. If a complete one has the request ID, it returns that one.
 func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (record *metapb.CollectionSnapshot, err error) {
@@ -83,8 +91,7 @@ func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, reques
 		record.Id, record.Settings, record.ExpireUnixMs = id, next.basis.getSettings(collectionID), time.Now().Add(incompleteSnapshotLifetime).UnixMilli()
 		schema := record.GetSchema()
 		schema.InitialPositions = nil
-		existing := next.basis.ListSnapshotsByName(schema.Name)
-		for _, other := range existing {
+		for _, other := range next.basis.ListSnapshotsByName(schema.Name) {
 			switch isRepeated := other.RequestId == record.RequestId; {
 			case isRepeated && other.IsComplete:
 				record, next.writes = other, nil
@@ -96,11 +103,8 @@ func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, reques
 				next.deleteKey(formatSnapshotKey(schema.Name, other.Id))
 			}
 		}
-		if len(existing) >= limits.MaxSnapshotCount {
-			return fmt.Errorf("%w: collection %q has %d snapshots, which is the limit; delete some", ErrConflict, schema.Name, len(existing))
-		}
 		next.putSnapshot(record)
-		return nil
+		return next.basis.CheckSnapshotLimit(schema.Name)
 	})
 	return record, err
 }

@@ -87,7 +87,7 @@ func (w *Writer) WriteCatalog(ctx context.Context, snapshot *metastore.Snapshot)
 func (w *Writer) createCatalog(ctx context.Context, snapshot *metastore.Snapshot, earlierRevisions []int64) error {
 	var previous bucket.Catalog
 	if len(earlierRevisions) > 0 {
-		// The previous catalog only saves requests, so a damaged one must not prevent its replacement.
+		// The previous catalog only saves requests, so a corrupt one must not prevent its replacement.
 		if stored, err := bucket.ReadCatalog(ctx, w.store, slices.Max(earlierRevisions)); err == nil {
 			previous = stored
 		}

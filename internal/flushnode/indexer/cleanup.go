@@ -52,7 +52,8 @@ func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.In
 	}
 	// Files are written only for a published codebook, so an index that is read after the listing knows theirs.
 	snapshot, err := c.Catalog.Sync(ctx)
-	if err != nil {
+	// A dropped collection keeps its codebook for an undrop.
+	if err != nil || snapshot.Dropped[c.schema.Id] {
 		return err
 	}
 	index := snapshot.Indexes[c.schema.Id]

@@ -20,8 +20,8 @@ const (
 	// minFirstMergeThreshold is the lowest count above which a shard that has only seals merges some.
 	minFirstMergeThreshold = 10
 	// idleDelay is the time without a write after which a shard merges its small segments.
-	idleDelay        = 30 * time.Second
-	damageRetryDelay = time.Minute
+	idleDelay            = 30 * time.Second
+	corruptionRetryDelay = time.Minute
 	// DefaultCompactionMemory is the default of CompactionConfig.MemoryLimit.
 	DefaultCompactionMemory = 64 << 20
 	// DefaultTargetSegmentCount leaves room below 32 segments for the seals that arrive while merges wait or run.
@@ -72,9 +72,9 @@ type compactionState struct {
 
 	failureCount int
 	retryTime    time.Time
-	// Until damageRetryTime, jobs read no segment that ends at or before damagedEnd.
-	damagedEnd      uint64
-	damageRetryTime time.Time
+	// Until corruptionRetryTime, jobs read no segment that ends at or before corruptEnd.
+	corruptEnd          uint64
+	corruptionRetryTime time.Time
 }
 
 func (m *Machine) planCompaction(now time.Time) {
@@ -88,14 +88,14 @@ func (m *Machine) planCompaction(now time.Time) {
 	isUrgent := compaction.CountExcessSegments(m.manifest.Segments, config.TargetSegmentCount) >= urgentExcess
 	if running := m.slots[compactionSlot]; running != nil {
 		if isUrgent {
-			tailStart := max(running.operation.(compactionJob).getReadEnd(), c.damagedEnd)
+			tailStart := max(running.operation.(compactionJob).getReadEnd(), c.corruptEnd)
 			m.tryMerge(CompactTail, findSegmentAfter(m.manifest.Segments, tailStart), smallJobSize)
 		}
 		return
 	}
 	m.planPurge(now)
-	if !m.isDue(now, c.damageRetryTime) {
-		m.planMergeAfterDamage()
+	if !m.isDue(now, c.corruptionRetryTime) {
+		m.planMergeAfterCorruption()
 		return
 	}
 	maxSize := compaction.GetMaxMergeSize(m.manifest.Segments, config.TargetSegmentCount)
@@ -138,10 +138,10 @@ func findSegmentAfter(segments []manifest.Segment, position uint64) int {
 	return index
 }
 
-// planMergeAfterDamage keeps the number of segments after a damaged one bounded.
-func (m *Machine) planMergeAfterDamage() {
+// planMergeAfterCorruption keeps the number of segments after a corrupt one bounded.
+func (m *Machine) planMergeAfterCorruption() {
 	segments, targetCount := m.manifest.Segments, m.config.Compaction.TargetSegmentCount
-	first := findSegmentAfter(segments, m.compaction.damagedEnd)
+	first := findSegmentAfter(segments, m.compaction.corruptEnd)
 	if compaction.CountExcessSegments(segments[first:], max(targetCount-first, targetCount/3)) > 0 {
 		m.tryMerge(Compact, first, compaction.MaxOutputSize)
 	}
@@ -228,7 +228,7 @@ func (c *compactionState) abandonJob(now time.Time, job operation, err error) {
 	c.removeMerge(job)
 	c.failureCount++
 	c.retryTime = now.Add(RetryBackoff.GetDelay(c.failureCount - 1))
-	if damage, ok := errors.AsType[*compaction.DamagedSegmentError](err); ok {
-		c.damagedEnd, c.damageRetryTime = damage.Segment.End, now.Add(damageRetryDelay)
+	if corruption, ok := errors.AsType[*compaction.DamagedSegmentError](err); ok {
+		c.corruptEnd, c.corruptionRetryTime = corruption.Segment.End, now.Add(corruptionRetryDelay)
 	}
 }

@@ -200,7 +200,7 @@ func (n *nodeModel) executeAction(s *shardModel, action *Action) (readBytes, wri
 		}
 		o.result.Size = emptySegmentSize + o.result.RowCount*n.rowSize
 		return readBytes + compaction.SumSizes(o.job.GetInputs()), o.result.Size
-	case *collection:
+	case *garbageCollection:
 		n.collectionCounts[n.second]++
 	case *spaceEstimation:
 		var liveSizes []float64

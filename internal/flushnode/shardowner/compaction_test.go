@@ -237,18 +237,18 @@ func TestLaterSegmentsAreMergedDuringASlowJob(t *testing.T) {
 	f.requireNoGarbage()
 }
 
-func TestDamagedSegmentIsKeptAndLaterOnesAreMerged(t *testing.T) {
+func TestCorruptSegmentIsKeptAndLaterOnesAreMerged(t *testing.T) {
 	f := newCompactingFixture(t, 6)
 	m := f.fenceShard()
 	f.sealKeys(m, "a")
 	f.sealKeys(m, "b")
-	damaged := f.committed.Segments[1]
-	f.corruptObject(damaged.GetObjectKey(f.config.Shard))
+	corrupt := f.committed.Segments[1]
+	f.corruptObject(corrupt.GetObjectKey(f.config.Shard))
 	for index := range 200 {
 		f.sealKeys(m, fmt.Sprint(index))
 		require.LessOrEqual(t, len(f.committed.Segments), 6)
 	}
-	require.True(t, f.committed.Contains(damaged.SegmentID))
+	require.True(t, f.committed.Contains(corrupt.SegmentID))
 	require.Positive(t, f.environment.Counters.CorruptObjects.Load())
 }
 

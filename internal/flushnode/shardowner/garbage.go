@@ -90,7 +90,7 @@ func (m *Machine) planGarbageCollection(now time.Time) {
 	}
 	if g.copied {
 		if m.isDue(now, g.dueTime) {
-			m.startAction(Collect, &collection{basis: g.basis})
+			m.startAction(Collect, &garbageCollection{basis: g.basis})
 		}
 		return
 	}
@@ -142,15 +142,15 @@ func (o *manifestCopy) applyResult(m *Machine, now time.Time) {
 	}
 }
 
-// collection deletes the garbage of one basis that no snapshot pins. It reads the pins after the basis was taken, and a snapshot reads
+// garbageCollection deletes the garbage of one basis that no snapshot pins. It reads the pins after the basis was taken, and a snapshot reads
 // its manifests after it was begun. One that it misses therefore has a manifest at or after the basis, which names no garbage.
-type collection struct {
+type garbageCollection struct {
 	basis garbageBasis
 	// isDeferred is set if an incomplete snapshot has prevented the deletions.
 	isDeferred bool
 }
 
-func (o *collection) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
+func (o *garbageCollection) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
 	if o.basis.isFirstManifest() {
 		return nil
 	}
@@ -180,7 +180,7 @@ func (o *collection) execute(ctx context.Context, environment *Environment, obje
 	return nil
 }
 
-func (o *collection) selectUnpinnedGarbage(ctx context.Context, pins PinReader, shardID shard.ID, stored []manifest.SegmentID) ([]manifest.SegmentID, error) {
+func (o *garbageCollection) selectUnpinnedGarbage(ctx context.Context, pins PinReader, shardID shard.ID, stored []manifest.SegmentID) ([]manifest.SegmentID, error) {
 	garbage := slices.DeleteFunc(stored, func(id manifest.SegmentID) bool { return !o.basis.isGarbage(id) })
 	if len(garbage) == 0 {
 		return nil, nil
@@ -192,7 +192,7 @@ func (o *collection) selectUnpinnedGarbage(ctx context.Context, pins PinReader, 
 	return slices.DeleteFunc(garbage, func(id manifest.SegmentID) bool { return pinned[id] }), nil
 }
 
-func (o *collection) applyResult(m *Machine, now time.Time) {
+func (o *garbageCollection) applyResult(m *Machine, now time.Time) {
 	if o.isDeferred {
 		m.garbage.dueTime = now.Add(pinRetryDelay)
 		return

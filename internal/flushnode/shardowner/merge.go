@@ -41,7 +41,7 @@ func (o *merge) execute(ctx context.Context, environment *Environment, objects b
 	store := environment.getSegmentStore(objects, o.keys)
 	selection, err := o.job.SelectRows(ctx, store)
 	if err != nil {
-		return environment.Counters.countDamage(err)
+		return environment.Counters.countCorruption(err)
 	}
 	inputs := o.job.GetInputs()
 	if o.skipped = len(inputs) == 1 && selection.RowCount() == inputs[0].RowCount; o.skipped {
@@ -51,7 +51,7 @@ func (o *merge) execute(ctx context.Context, environment *Environment, objects b
 		return selection.VisitRows(ctx, store, writer.Append)
 	})
 	environment.Counters.CompactedBytes.Add(o.result.Size)
-	return environment.Counters.countDamage(err)
+	return environment.Counters.countCorruption(err)
 }
 
 func (o *merge) applyResult(m *Machine, _ time.Time) {
@@ -81,7 +81,7 @@ func (o *spaceEstimation) getReadEnd() uint64 { return o.manifest.Checkpoint }
 
 func (o *spaceEstimation) execute(ctx context.Context, environment *Environment, objects bucket.Shard) (err error) {
 	o.result, err = compaction.EstimateSpace(ctx, environment.getSegmentStore(objects, o.keys), o.manifest, o.memoryLimit)
-	return environment.Counters.countDamage(err)
+	return environment.Counters.countCorruption(err)
 }
 
 func (o *spaceEstimation) applyResult(m *Machine, _ time.Time) {
@@ -90,9 +90,9 @@ func (o *spaceEstimation) applyResult(m *Machine, _ time.Time) {
 	c.statistics.LiveSize, c.statistics.LiveSizeExpiry = o.result.LiveSize, o.result.Expiry
 }
 
-// countDamage returns err, and counts it if it reports a damaged segment.
-func (c *Counters) countDamage(err error) error {
-	if _, damaged := errors.AsType[*compaction.DamagedSegmentError](err); damaged {
+// countCorruption returns err, and counts it if it reports a corrupt segment.
+func (c *Counters) countCorruption(err error) error {
+	if _, corrupt := errors.AsType[*compaction.DamagedSegmentError](err); corrupt {
 		c.CorruptObjects.Add(1)
 	}
 	return err

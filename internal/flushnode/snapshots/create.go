@@ -44,6 +44,10 @@ func isSnapshotDue(records []*metapb.CollectionSnapshot, schedule *metapb.Snapsh
 }
 
 func (m *Manager) createScheduledSnapshot(ctx context.Context, schema *metapb.Collection, schedule *metapb.SnapshotSchedule) error {
+	// A failed task is repeated at once, so it must not seal the collection each time.
+	if err := m.Metadata.Snapshot().CheckSnapshotLimit(schema.Name); err != nil {
+		return err
+	}
 	name := "scheduled-" + bucket.FormatSnapshotTime(time.Now())
 	requested := &metapb.CollectionSnapshot{Name: name, RequestId: name, Kind: metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED}
 	_, err := m.createCurrentSnapshot(ctx, schema, requested, time.Duration(schedule.RetentionMs)*time.Millisecond)

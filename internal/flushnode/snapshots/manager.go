@@ -3,6 +3,7 @@
 package snapshots
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,6 @@ const (
 	// initialAttemptTimeout doubles with each attempt, so that a paused node is left soon and a slow store still suffices.
 	initialAttemptTimeout = 2 * time.Second
 	maxAttemptTimeout     = 2 * time.Minute
-	retryDelay            = 50 * time.Millisecond
 )
 
 // Config holds the dependencies of a Manager.
@@ -138,17 +138,19 @@ func (m *Manager) planTasks(catalog *metastore.Snapshot, now time.Time) map[task
 }
 
 // retryOperation repeats operation until it succeeds, the metadata refuses it or ctx ends. It returns the last error.
-func (m *Manager) retryOperation(ctx context.Context, name, subject string, operation task) error {
-	for timeout := initialAttemptTimeout; ; {
+func (m *Manager) retryOperation(ctx context.Context, name, subject string, operation task) (err error) {
+	timeout := initialAttemptTimeout
+	contextErr := wait.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}.Retry(ctx, func(int) wait.Outcome {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		err := operation(attemptContext)
+		defer cancel()
+		if err = operation(attemptContext); err == nil || errors.Is(err, metastore.ErrConflict) || errors.Is(err, metastore.ErrNotFound) {
+			return wait.Done
+		}
 		if attemptContext.Err() != nil {
 			timeout = min(2*timeout, maxAttemptTimeout)
 		}
-		cancel()
-		if err == nil || errors.Is(err, metastore.ErrConflict) || errors.Is(err, metastore.ErrNotFound) || wait.Sleep(ctx, retryDelay) != nil {
-			return err
-		}
 		m.ReportFailure(ctx, name, subject, err)
-	}
+		return wait.Failed
+	})
+	return cmp.Or(err, contextErr)
 }

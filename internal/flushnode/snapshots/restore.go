@@ -29,7 +29,7 @@ func (m *Manager) restoreSnapshot(ctx context.Context, restore *metapb.Restore, 
 		err = m.publishRestore(ctx, restore)
 	}
 	switch {
-	case bucket.IsDamage(err) || errors.Is(err, metastore.ErrConflict):
+	case bucket.IsMissingOrCorrupt(err) || errors.Is(err, metastore.ErrConflict):
 		return m.Metadata.FailRestore(ctx, id, err)
 	case err == nil || errors.Is(err, errUncommittedShards) || errors.Is(err, metastore.ErrNotFound):
 		<-ctx.Done()

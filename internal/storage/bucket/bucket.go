@@ -27,12 +27,12 @@ const (
 // cluster, or one of its documents has an unknown format version.
 var ErrUnusable = errors.New("object store is unusable")
 
-// ErrDamaged is wrapped by the errors for a corrupt document, and for a gap between segments.
-var ErrDamaged = errors.New("damaged object store")
+// ErrCorrupt is wrapped by the errors for a corrupt document, and for a gap between segments.
+var ErrCorrupt = errors.New("corrupt object store")
 
-// IsDamage tells a missing or corrupt object from a failure to reach the store.
-func IsDamage(err error) bool {
-	return slices.ContainsFunc([]error{objectstore.ErrNotFound, ErrDamaged, segment.ErrCorrupt, manifest.ErrMalformed},
+// IsMissingOrCorrupt tells a missing or corrupt object from a failure to reach the store.
+func IsMissingOrCorrupt(err error) bool {
+	return slices.ContainsFunc([]error{objectstore.ErrNotFound, ErrCorrupt, segment.ErrCorrupt, manifest.ErrMalformed},
 		func(target error) bool { return errors.Is(err, target) })
 }
 
@@ -67,18 +67,18 @@ func createDocument(ctx context.Context, store objectstore.Store, key string, va
 	return nil
 }
 
-// readDocument does not report damage as ErrUnusable, because it may have happened in transit.
+// readDocument does not report corruption as ErrUnusable, because it may have happened in transit.
 func readDocument(ctx context.Context, store objectstore.Store, key string, value document) error {
 	data, err := objectstore.ReadAll(ctx, store, key)
 	if err != nil {
 		return err
 	}
 	if err := json.Unmarshal(data, value); err != nil {
-		return fmt.Errorf("%w: %s is corrupt: %w", ErrDamaged, key, err)
+		return fmt.Errorf("%w: %s is corrupt: %w", ErrCorrupt, key, err)
 	}
 	header := value.getHeader()
 	if actual := computeChecksum(replaceChecksum(data, header.Checksum, "")); header.Checksum != "" && actual != header.Checksum {
-		return fmt.Errorf("%w: %s is corrupt: its checksum is %s, expected %s", ErrDamaged, key, actual, header.Checksum)
+		return fmt.Errorf("%w: %s is corrupt: its checksum is %s, expected %s", ErrCorrupt, key, actual, header.Checksum)
 	}
 	if version := header.FormatVersion; version < formatVersion || version > recordsFormatVersion {
 		return fmt.Errorf("%w: %s has format_version %d, expected %d or %d", ErrUnusable, key, version, formatVersion, recordsFormatVersion)

@@ -21,11 +21,11 @@ func TestNoFlippedBitChangesADocument(t *testing.T) {
 	intact, err := objectstore.ReadAll(ctx, store, GetSchemaKey(collection.Id))
 	require.NoError(t, err)
 	for bit := range 8 * len(intact) {
-		damaged, damagedStore := bytes.Clone(intact), objectstore.NewMemory()
-		damaged[bit/8] ^= 1 << (bit % 8)
-		require.NoError(t, objectstore.CreateFromBytes(ctx, damagedStore, GetSchemaKey(collection.Id), damaged))
-		actual, err := ReadSchema(ctx, damagedStore, collection.Id)
-		require.NotErrorIs(t, err, ErrUnusable, "bit %d: a flush node must retry a damaged read", bit)
+		corrupt, corruptStore := bytes.Clone(intact), objectstore.NewMemory()
+		corrupt[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, objectstore.CreateFromBytes(ctx, corruptStore, GetSchemaKey(collection.Id), corrupt))
+		actual, err := ReadSchema(ctx, corruptStore, collection.Id)
+		require.NotErrorIs(t, err, ErrUnusable, "bit %d: a flush node must retry a corrupt read", bit)
 		if actual.Checksum = expected.Checksum; err == nil {
 			require.Equal(t, expected, actual, "bit %d", bit)
 		}
@@ -43,6 +43,6 @@ func TestSchemaWithoutChecksumIsValidated(t *testing.T) {
 		store := objectstore.NewMemory()
 		require.NoError(t, objectstore.CreateFromBytes(t.Context(), store, GetSchemaKey(7), []byte(`{"format_version": 1, `+fields+"}")))
 		_, err := ReadSchema(t.Context(), store, 7)
-		require.ErrorIs(t, err, ErrDamaged, fields)
+		require.ErrorIs(t, err, ErrCorrupt, fields)
 	}
 }

@@ -51,7 +51,7 @@ func ListCatalogs(ctx context.Context, store objectstore.Store) (revisions []int
 func ReadCatalog(ctx context.Context, store objectstore.Store, revision int64) (catalog Catalog, err error) {
 	err = readDocument(ctx, store, GetCatalogKey(revision), &catalog)
 	if err == nil && catalog.Revision != revision {
-		err = fmt.Errorf("%w: %s has revision %d", ErrDamaged, GetCatalogKey(revision), catalog.Revision)
+		err = fmt.Errorf("%w: %s has revision %d", ErrCorrupt, GetCatalogKey(revision), catalog.Revision)
 	}
 	return catalog, err
 }

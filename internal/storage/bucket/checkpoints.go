@@ -66,7 +66,7 @@ func WriteCheckpointRecord(ctx context.Context, store objectstore.Store, record 
 func ReadCheckpointRecord(ctx context.Context, store objectstore.Store, key string) (record CheckpointRecord, err error) {
 	err = readDocument(ctx, store, key, &record)
 	if err == nil && record.GetKey() != key {
-		err = fmt.Errorf("%w: %s has the content of %s", ErrDamaged, key, record.GetKey())
+		err = fmt.Errorf("%w: %s has the content of %s", ErrCorrupt, key, record.GetKey())
 	}
 	return record, err
 }

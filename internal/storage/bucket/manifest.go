@@ -13,7 +13,7 @@ import (
 )
 
 // WriteManifestCopy stores a copy of a committed manifest, or verifies the copy that exists.
-// The error for a damaged copy wraps manifest.ErrMalformed.
+// The error for a corrupt copy wraps manifest.ErrMalformed.
 func (s Shard) WriteManifestCopy(ctx context.Context, committed manifest.Manifest) error {
 	key := manifest.GetCopyKey(s.ID, committed.Version)
 	if err := objectstore.CreateFromBytes(ctx, s.Store, key, committed.Encode()); !errors.Is(err, objectstore.ErrExists) {
@@ -41,7 +41,7 @@ func (s Shard) readManifestCopy(ctx context.Context, version uint64) (manifest.M
 
 // RecoverSegments returns, from the bucket alone, segments that tile the log through every position
 // that was ever committed: those of the highest manifest copy, then the chain of seals that reaches
-// furthest. If an object shows that later rows are missing, it returns those segments and ErrDamaged.
+// furthest. If an object shows that later rows are missing, it returns those segments and ErrCorrupt.
 func (s Shard) RecoverSegments(ctx context.Context) ([]manifest.Segment, error) {
 	listing, err := s.ListObjects(ctx)
 	if err != nil {
@@ -64,7 +64,7 @@ func (s Shard) RecoverSegments(ctx context.Context) ([]manifest.Segment, error) 
 	segments := append(base.Segments, chain...)
 	for _, id := range candidates {
 		if id.End > end {
-			return segments, fmt.Errorf("%w: intact segments end at position %d, but %s is corrupt or follows a missing object", ErrDamaged, end, id.GetObjectKey(s.ID))
+			return segments, fmt.Errorf("%w: intact segments end at position %d, but %s is corrupt or follows a missing object", ErrCorrupt, end, id.GetObjectKey(s.ID))
 		}
 	}
 	return segments, nil

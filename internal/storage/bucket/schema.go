@@ -45,7 +45,7 @@ func (s Schema) GetCollection() (*metapb.Collection, error) {
 		ShardCount: s.ShardCount, SealIntervalNs: s.SealIntervalNanos, LogGroupCount: s.LogGroupCount,
 	}
 	if err := collection.UnmarshalVT(s.Definition); err != nil {
-		return nil, fmt.Errorf("%w: definition in %s: %w", ErrDamaged, GetSchemaKey(s.ID), err)
+		return nil, fmt.Errorf("%w: definition in %s: %w", ErrCorrupt, GetSchemaKey(s.ID), err)
 	}
 	return collection, nil
 }
@@ -78,7 +78,7 @@ func ReadSchema(ctx context.Context, store objectstore.Store, collectionID uint6
 	err = readDocument(ctx, store, GetSchemaKey(collectionID), &schema)
 	if err == nil && (schema.ID != collectionID || schema.ShardCount < 1 || schema.ShardCount > limits.MaxShardCount) {
 		err = fmt.Errorf("%w: %s has id %d and shard_count %d, expected %d and 1 to %d",
-			ErrDamaged, GetSchemaKey(collectionID), schema.ID, schema.ShardCount, collectionID, limits.MaxShardCount)
+			ErrCorrupt, GetSchemaKey(collectionID), schema.ID, schema.ShardCount, collectionID, limits.MaxShardCount)
 	}
 	return schema, err
 }

@@ -90,15 +90,15 @@ func ReadSnapshot(ctx context.Context, store objectstore.Store, key SnapshotKey)
 	}
 	snapshot := Snapshot{Settings: &metapb.CollectionSettings{}}
 	if err := snapshot.Settings.UnmarshalVT(stored.Settings); err != nil {
-		return Snapshot{}, fmt.Errorf("%w: settings in %s: %w", ErrDamaged, key, err)
+		return Snapshot{}, fmt.Errorf("%w: settings in %s: %w", ErrCorrupt, key, err)
 	}
 	if shardCount := snapshot.Settings.GetSchema().GetShardCount(); stored.Key != key.String() || shardCount == 0 || len(stored.Manifests) != int(shardCount) {
-		return Snapshot{}, fmt.Errorf("%w: %s has key %q and %d manifests for shard_count %d", ErrDamaged, key, stored.Key, len(stored.Manifests), shardCount)
+		return Snapshot{}, fmt.Errorf("%w: %s has key %q and %d manifests for shard_count %d", ErrCorrupt, key, stored.Key, len(stored.Manifests), shardCount)
 	}
 	for index, encoded := range stored.Manifests {
 		pinned, err := manifest.Decode(encoded)
 		if err != nil {
-			return Snapshot{}, fmt.Errorf("%w: shard %d in %s: %w", ErrDamaged, index, key, err)
+			return Snapshot{}, fmt.Errorf("%w: shard %d in %s: %w", ErrCorrupt, index, key, err)
 		}
 		snapshot.Manifests = append(snapshot.Manifests, pinned)
 	}

@@ -3,6 +3,7 @@
 package shardcopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,29 +21,30 @@ import (
 )
 
 const (
-	initialRetryDelay = 20 * time.Millisecond
-	maxRetryDelay     = 3 * time.Second
 	// maxAttemptCount attempts take over a minute, which outlasts the restart of a node.
 	maxAttemptCount = 30
-	// maxDamageCount allows for corruption in transit.
-	maxDamageCount = 3
+	// maxCorruptionCount allows for corruption in transit.
+	maxCorruptionCount = 3
 )
 
 // ErrRefused is wrapped by the errors of a store that a retry cannot resolve.
 var ErrRefused = errors.New("refused")
 
 // Retry repeats operation, with a backoff, until it succeeds or the failure appears to be lasting.
-func Retry(ctx context.Context, operation func() error) error {
-	for attemptCount, damageCount := 1, 0; ; attemptCount++ {
-		err := operation()
-		if bucket.IsDamage(err) || indexfile.IsLost(err) {
-			damageCount++
+func Retry(ctx context.Context, operation func() error) (err error) {
+	corruptionCount := 0
+	contextErr := wait.Backoff{Initial: 20 * time.Millisecond, Max: 3 * time.Second}.Retry(ctx, func(earlierFailureCount int) wait.Outcome {
+		if err = operation(); bucket.IsMissingOrCorrupt(err) || indexfile.IsLost(err) {
+			corruptionCount++
 		}
-		if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrUnusable) || attemptCount == maxAttemptCount || damageCount == maxDamageCount ||
-			wait.Sleep(ctx, min(initialRetryDelay<<(attemptCount-1), maxRetryDelay)) != nil {
-			return err
+		if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrUnusable) ||
+			earlierFailureCount+1 == maxAttemptCount || corruptionCount == maxCorruptionCount {
+			return wait.Done
 		}
-	}
+		return wait.Failed
+	})
+	// An error that has not been confirmed as corruption must not be returned as such.
+	return cmp.Or(contextErr, err)
 }
 
 // Copier is safe for concurrent use after CopyCodebook.
