@@ -17,8 +17,6 @@ const (
 	maxSpillFileSize   = 8 << 20
 	spillWriterCount   = 4
 	memoryPollInterval = 20 * time.Millisecond
-	// gcPercent is low because a large heap is mostly key indexes, which hold no pointers and cost nothing to mark.
-	gcPercent = 50
 	// indexFreeMultiple divides the index memory as the log nodes divide their budgets: a collection may hold this
 	// multiple of what is still free. Alone it gets 8/9, and the other collections can still grow after that.
 	indexFreeMultiple = 8

@@ -42,7 +42,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	memory := newMemoryBudget(int64(runtime.MemoryLimit), int64(config.GrowingMemoryLimit))
 	debug.SetMemoryLimit(memory.heapLimit)
-	runtime.SetGCPercent(gcPercent)
+	go memory.followIndexSize(ctx, runtime.SetGCPercent)
 	objects, err := objectstore.OpenWithOptions(config.ObjectStore, objectstore.Options{Faults: runtime.Faults, Metrics: runtime.Metrics})
 	if err != nil {
 		return err

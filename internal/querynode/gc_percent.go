@@ -1,0 +1,34 @@
+package querynode
+
+import (
+	"context"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+)
+
+const (
+	maxGCPercent = 50
+	// gcPercentStep is also the minimum. Each change stops the world, so changes must be rare.
+	gcPercentStep = 10
+	// baseHeapBytes approximates the heap of a busy node without its key indexes.
+	baseHeapBytes     = 256 << 20
+	gcPercentInterval = time.Second
+)
+
+// computeGCPercent keeps the garbage collector's headroom from growing with the key indexes. They produce almost no
+// garbage and hold no pointers, so headroom in proportion to them would save no collection work.
+func computeGCPercent(indexBytes int64) int {
+	percent := int(maxGCPercent * baseHeapBytes / (baseHeapBytes + indexBytes))
+	return max(percent+gcPercentStep-1, gcPercentStep) / gcPercentStep * gcPercentStep
+}
+
+// followIndexSize calls setGCPercent at once and after each change of the result of computeGCPercent, until ctx ends.
+func (b *memoryBudget) followIndexSize(ctx context.Context, setGCPercent func(int)) {
+	for previous := 0; ctx.Err() == nil; wait.Sleep(ctx, gcPercentInterval) {
+		if percent := computeGCPercent(b.indexBytes.Load()); percent != previous {
+			setGCPercent(percent)
+			previous = percent
+		}
+	}
+}
