@@ -322,11 +322,15 @@ func TestScanAndDeleteByFilterDuringRewrites(t *testing.T) {
 		}
 		return nil
 	})
-	result, err := c.DeleteByFilter(t.Context(), name, "attributes.contributor in [3, 4]")
+	// With one gateway the client cannot fail over, which would start a new deleted_count.
+	deleter := cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[1:]})
+	result, err := deleter.DeleteByFilter(harness.NewContext(t), name, "attributes.contributor in [3, 4]")
 	require.NoError(t, err)
 	require.NoError(t, mover.Wait())
 	stop()
 	require.EqualValues(t, 2*rowCount/10-len(isSpared), result.DeletedCount)
+	_, err = c.Count(t.Context(), name, client.WithPositions(result.Position)) // This adds the position to the session.
+	require.NoError(t, err)
 	require.Equal(t, slices.Sorted(maps.Keys(isSpared)), scanKeys(t, c, name, client.ScanQuery{Filter: "attributes.contributor in [3, 4, 44]", Limit: 1000}, nil))
 	counted, err := c.CountByFilter(t.Context(), name, "!(attributes.contributor in [3, 4, 44])")
 	require.NoError(t, err)

@@ -5,11 +5,14 @@ import pickle
 import numpy as np
 import pyarrow as pa
 import pytest
+from conftest import TIMEOUT_SECONDS, Cluster
 
 import veclog
 
 
-def test_skipped_keys_keep_their_order_across_requests(client: veclog.Client, collection: str) -> None:
+def test_skipped_keys_keep_their_order_across_requests(
+    cluster: Cluster, client: veclog.Client, collection: str
+) -> None:
     keys = [f"k{index}" for index in range(2500)]
     client.insert(collection, keys[::2], np.ones((1250, 2)), [{"revision": 2, "a": 1, "b": 1, "c": 1}] * 1250)
     result = client.update(collection, keys, {"a": None, "b": float("nan"), "id": 2**60 + 1}, remove=["c"])
@@ -26,8 +29,10 @@ def test_skipped_keys_keep_their_order_across_requests(client: veclog.Client, co
     assert client.insert(collection, keys[3:5], np.ones((2, 2)), must_exist=True).skipped_keys == ["k3"]
     assert client.delete(collection, keys[:3], condition="attributes.revision == 3").skipped_keys == ["k0"]
     assert client.count(collection, filter="attributes.revision == 2").row_count == 1248
-    assert client.delete(collection, filter="attributes.revision == 2").deleted_count == 1248
-    assert client.scan(collection).keys == ["k4"]
+    # With one gateway the client cannot fail over, which would start a new deleted_count.
+    with veclog.Client(cluster.addresses[0], timeout=TIMEOUT_SECONDS) as deleter:
+        assert deleter.delete(collection, filter="attributes.revision == 2").deleted_count == 1248
+        assert deleter.scan(collection).keys == ["k4"]
 
 
 def test_ambiguous_writes_are_invalid(client: veclog.Client, collection: str) -> None:
