@@ -37,6 +37,9 @@ type Collection struct {
 	SealInterval time.Duration
 	// LogGroupCount is the number of Raft groups that replicate the shard logs.
 	LogGroupCount int
+	// AttributeTypes, unless empty, declares every attribute, such as "licence" or "camera.make". A type is "string", "number",
+	// "integer", "boolean", "timestamp", "object", or "list<T>" of one of those. Any other attribute or type is then invalid.
+	AttributeTypes map[string]string
 	// ID changes when a collection is created again under the same name.
 	ID string
 }
@@ -62,12 +65,13 @@ func (c *Client) CreateCollection(ctx context.Context, collection Collection) (C
 		return Collection{}, err
 	}
 	request := &veclogv1.CreateCollectionRequest{
-		Name:          collection.Name,
-		Dimension:     uint32(collection.Dimension),
-		Metric:        string(collection.Metric),
-		VectorType:    encodeVectorType(collection.VectorType),
-		ShardCount:    encodeOptionalCount(collection.ShardCount),
-		LogGroupCount: encodeOptionalCount(collection.LogGroupCount),
+		Name:           collection.Name,
+		Dimension:      uint32(collection.Dimension),
+		Metric:         string(collection.Metric),
+		VectorType:     encodeVectorType(collection.VectorType),
+		ShardCount:     encodeOptionalCount(collection.ShardCount),
+		LogGroupCount:  encodeOptionalCount(collection.LogGroupCount),
+		AttributeTypes: collection.AttributeTypes,
 	}
 	if collection.SealInterval != 0 {
 		request.SealInterval = durationpb.New(collection.SealInterval)
@@ -154,14 +158,15 @@ func (c *Client) ListShards(ctx context.Context, collection string) ([]Shard, er
 
 func decodeCollection(collection *veclogv1.Collection) Collection {
 	return Collection{
-		Name:          collection.GetName(),
-		Dimension:     int(collection.GetDimension()),
-		Metric:        Metric(collection.GetMetric()),
-		VectorType:    cmp.Or(VectorType(collection.GetVectorType()), Float32),
-		ShardCount:    int(collection.GetShardCount()),
-		SealInterval:  collection.GetSealInterval().AsDuration(),
-		LogGroupCount: int(collection.GetLogGroupCount()),
-		ID:            collection.GetId(),
+		Name:           collection.GetName(),
+		Dimension:      int(collection.GetDimension()),
+		Metric:         Metric(collection.GetMetric()),
+		VectorType:     cmp.Or(VectorType(collection.GetVectorType()), Float32),
+		ShardCount:     int(collection.GetShardCount()),
+		SealInterval:   collection.GetSealInterval().AsDuration(),
+		LogGroupCount:  int(collection.GetLogGroupCount()),
+		ID:             collection.GetId(),
+		AttributeTypes: collection.GetAttributeTypes(),
 	}
 }
 

@@ -1456,9 +1456,11 @@ type Collection struct {
 	Id            string `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
 	LogGroupCount uint32 `protobuf:"varint,7,opt,name=log_group_count,json=logGroupCount,proto3" json:"log_group_count,omitempty"`
 	// "float32", "float16" or "bfloat16".
-	VectorType    string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VectorType string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
+	// Empty if the collection accepts any attributes.
+	AttributeTypes map[string]string `protobuf:"bytes,13,rep,name=attribute_types,json=attributeTypes,proto3" json:"attribute_types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -1547,6 +1549,13 @@ func (x *Collection) GetVectorType() string {
 	return ""
 }
 
+func (x *Collection) GetAttributeTypes() map[string]string {
+	if x != nil {
+		return x.AttributeTypes
+	}
+	return nil
+}
+
 type CreateCollectionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Matches [A-Za-z][A-Za-z0-9_-]{0,63}.
@@ -1562,9 +1571,12 @@ type CreateCollectionRequest struct {
 	// Number of Raft groups that replicate the shard logs, 1 to shard_count.
 	LogGroupCount *uint32 `protobuf:"varint,6,opt,name=log_group_count,json=logGroupCount,proto3,oneof" json:"log_group_count,omitempty"`
 	// "float32" (default), "float16" or "bfloat16". Rows and queries are rounded to this type, to nearest even.
-	VectorType    string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VectorType string `protobuf:"bytes,12,opt,name=vector_type,json=vectorType,proto3" json:"vector_type,omitempty"`
+	// Declares up to 256 attributes, such as "licence" or "camera.make". A type is "string", "number", "integer", "boolean",
+	// "timestamp", "object", or "list<T>" of one of those. Unless it is empty, any other attribute or type is invalid.
+	AttributeTypes map[string]string `protobuf:"bytes,13,rep,name=attribute_types,json=attributeTypes,proto3" json:"attribute_types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateCollectionRequest) Reset() {
@@ -1644,6 +1656,13 @@ func (x *CreateCollectionRequest) GetVectorType() string {
 		return x.VectorType
 	}
 	return ""
+}
+
+func (x *CreateCollectionRequest) GetAttributeTypes() map[string]string {
+	if x != nil {
+		return x.AttributeTypes
+	}
+	return nil
 }
 
 type ListCollectionsRequest struct {
@@ -6469,7 +6488,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"<\n" +
 	"\x11DrainNodeResponse\x12'\n" +
-	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\x90\x02\n" +
+	"\x0fremaining_count\x18\x01 \x01(\rR\x0eremainingCount\"\xa7\x03\n" +
 	"\n" +
 	"Collection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -6481,7 +6500,11 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x02id\x18\x06 \x01(\tR\x02id\x12&\n" +
 	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x12\x1f\n" +
 	"\vvector_type\x18\f \x01(\tR\n" +
-	"vectorType\"\xbb\x02\n" +
+	"vectorType\x12R\n" +
+	"\x0fattribute_types\x18\r \x03(\v2).veclog.v1.Collection.AttributeTypesEntryR\x0eattributeTypes\x1aA\n" +
+	"\x13AttributeTypesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x03\n" +
 	"\x17CreateCollectionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tdimension\x18\x02 \x01(\rR\tdimension\x12\x16\n" +
@@ -6491,7 +6514,11 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\rseal_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fsealInterval\x12+\n" +
 	"\x0flog_group_count\x18\x06 \x01(\rH\x01R\rlogGroupCount\x88\x01\x01\x12\x1f\n" +
 	"\vvector_type\x18\f \x01(\tR\n" +
-	"vectorTypeB\x0e\n" +
+	"vectorType\x12_\n" +
+	"\x0fattribute_types\x18\r \x03(\v26.veclog.v1.CreateCollectionRequest.AttributeTypesEntryR\x0eattributeTypes\x1aA\n" +
+	"\x13AttributeTypesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0e\n" +
 	"\f_shard_countB\x12\n" +
 	"\x10_log_group_count\"\x18\n" +
 	"\x16ListCollectionsRequest\"R\n" +
@@ -6983,7 +7010,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
@@ -7080,147 +7107,151 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*ShardReplica)(nil),                // 92: veclog.v1.ShardReplica
 	(*ShardStatus)(nil),                 // 93: veclog.v1.ShardStatus
 	(*ErrorDetail)(nil),                 // 94: veclog.v1.ErrorDetail
-	(*timestamppb.Timestamp)(nil),       // 95: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 96: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 97: google.protobuf.Struct
+	nil,                                 // 95: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                 // 96: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	(*timestamppb.Timestamp)(nil),       // 97: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 98: google.protobuf.Duration
+	(*structpb.Struct)(nil),             // 99: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	95, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	95, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	96, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	96, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	96, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	97, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	97, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	98, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	98, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	98, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
 	0,  // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
 	2,  // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
 	2,  // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
 	26, // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	96, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	96, // 10: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	26, // 11: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	36, // 12: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	97, // 13: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	97, // 14: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	44, // 15: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	45, // 16: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	97, // 17: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	97, // 18: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	49, // 19: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	45, // 20: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	45, // 21: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	52, // 22: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	55, // 23: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	57, // 24: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	53, // 25: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	94, // 26: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	97, // 27: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	97, // 28: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	59, // 29: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	58, // 30: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	60, // 31: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	44, // 32: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	44, // 33: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	44, // 34: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	74, // 35: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	93, // 36: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	78, // 37: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	80, // 38: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	83, // 39: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	88, // 40: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	82, // 41: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	84, // 42: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	87, // 43: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	87, // 44: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	85, // 45: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	86, // 46: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	26, // 47: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	93, // 48: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	89, // 49: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	33, // 50: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	90, // 51: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	91, // 52: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	93, // 53: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	92, // 54: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	27, // 55: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	28, // 56: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	30, // 57: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	31, // 58: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	37, // 59: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	38, // 60: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	40, // 61: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	48, // 62: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	50, // 63: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	51, // 64: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	54, // 65: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	46, // 66: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	58, // 67: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	61, // 68: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	63, // 69: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	65, // 70: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	67, // 71: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	69, // 72: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	71, // 73: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	34, // 74: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	35, // 75: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	42, // 76: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	73, // 77: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	76, // 78: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	79, // 79: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	24, // 80: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,  // 81: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,  // 82: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,  // 83: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,  // 84: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,  // 85: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10, // 86: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12, // 87: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14, // 88: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	16, // 89: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	18, // 90: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	20, // 91: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	22, // 92: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	26, // 93: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	29, // 94: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	26, // 95: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	32, // 96: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	36, // 97: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	39, // 98: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	41, // 99: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	53, // 100: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	53, // 101: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	53, // 102: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	56, // 103: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	47, // 104: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	60, // 105: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	62, // 106: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	64, // 107: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	66, // 108: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	68, // 109: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	70, // 110: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	72, // 111: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	33, // 112: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	33, // 113: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	43, // 114: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	75, // 115: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	77, // 116: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	81, // 117: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	25, // 118: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,  // 119: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,  // 120: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,  // 121: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,  // 122: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11, // 123: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11, // 124: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13, // 125: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15, // 126: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	17, // 127: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	19, // 128: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	21, // 129: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	23, // 130: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	93, // [93:131] is the sub-list for method output_type
-	55, // [55:93] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	98, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	95, // 10: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	98, // 11: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	96, // 12: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	26, // 13: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
+	36, // 14: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
+	99, // 15: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	99, // 16: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	44, // 17: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	45, // 18: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	99, // 19: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	99, // 20: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	49, // 21: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	45, // 22: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	45, // 23: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	52, // 24: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	55, // 25: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	57, // 26: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	53, // 27: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	94, // 28: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	99, // 29: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	99, // 30: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	59, // 31: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	58, // 32: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	60, // 33: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	44, // 34: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	44, // 35: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	44, // 36: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	74, // 37: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	93, // 38: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	78, // 39: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	80, // 40: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	83, // 41: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	88, // 42: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	82, // 43: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	84, // 44: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	87, // 45: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	87, // 46: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	85, // 47: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	86, // 48: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	26, // 49: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	93, // 50: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	89, // 51: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	33, // 52: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	90, // 53: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	91, // 54: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	93, // 55: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	92, // 56: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	27, // 57: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	28, // 58: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	30, // 59: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	31, // 60: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	37, // 61: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	38, // 62: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	40, // 63: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	48, // 64: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	50, // 65: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	51, // 66: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	54, // 67: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	46, // 68: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	58, // 69: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	61, // 70: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	63, // 71: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	65, // 72: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	67, // 73: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	69, // 74: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	71, // 75: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	34, // 76: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	35, // 77: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	42, // 78: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	73, // 79: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	76, // 80: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	79, // 81: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	24, // 82: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,  // 83: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,  // 84: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,  // 85: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,  // 86: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,  // 87: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10, // 88: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12, // 89: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14, // 90: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	16, // 91: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	18, // 92: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	20, // 93: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	22, // 94: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	26, // 95: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	29, // 96: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	26, // 97: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	32, // 98: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	36, // 99: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	39, // 100: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	41, // 101: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	53, // 102: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	53, // 103: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	53, // 104: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	56, // 105: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	47, // 106: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	60, // 107: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	62, // 108: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	64, // 109: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	66, // 110: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	68, // 111: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	70, // 112: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	72, // 113: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	33, // 114: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	33, // 115: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	43, // 116: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	75, // 117: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	77, // 118: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	81, // 119: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	25, // 120: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,  // 121: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,  // 122: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,  // 123: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,  // 124: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11, // 125: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11, // 126: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13, // 127: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15, // 128: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	17, // 129: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	19, // 130: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	21, // 131: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	23, // 132: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	95, // [95:133] is the sub-list for method output_type
+	57, // [57:95] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -7240,7 +7271,7 @@ func file_api_veclogv1_veclog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   95,
+			NumMessages:   97,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

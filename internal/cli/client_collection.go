@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -39,6 +41,8 @@ func newCreateCollectionCommand() *cobra.Command {
 	flags.IntVar(&schema.ShardCount, "shard-count", 0, "number of shards, 1 to 4096 (default 256)")
 	flags.DurationVar(&schema.SealInterval, "seal-interval", 0, "maximum age of a row before it is written to object storage (default 10s)")
 	flags.IntVar(&schema.LogGroupCount, "log-group-count", 0, "number of Raft groups that replicate the shard logs (default: chosen by the server)")
+	flags.StringToStringVar(&schema.AttributeTypes, "attribute-types", nil,
+		"declare all attributes as comma-separated `name=type`: string, number, integer, boolean, timestamp, object or list<type> (default: any attributes)")
 	command.MarkFlagsOneRequired("dimension")
 	command.MarkFlagsOneRequired("metric")
 	return bindClientAction(command, func(ctx context.Context, c *client.Client, output *printer, arguments []string) error {
@@ -74,15 +78,24 @@ func describeCollection(ctx context.Context, c *client.Client, output *printer, 
 	if err != nil {
 		return err
 	}
-	return output.printResult(getCollectionFields(collection), buildCollectionTable(collection)...)
+	table := buildCollectionTable(collection)
+	if len(collection.AttributeTypes) > 0 {
+		table = append(table, nil, []any{"ATTRIBUTE", "TYPE"})
+	}
+	for _, name := range slices.Sorted(maps.Keys(collection.AttributeTypes)) {
+		table = append(table, []any{name, collection.AttributeTypes[name]})
+	}
+	return output.printResult(getCollectionFields(collection), table...)
 }
 
 // getCollectionFields returns the JSON form of a collection in the HTTP API.
 func getCollectionFields(collection client.Collection) map[string]any {
+	attributeTypes := map[string]string{}
+	maps.Copy(attributeTypes, collection.AttributeTypes)
 	return map[string]any{
 		"name": collection.Name, "dimension": collection.Dimension, "metric": collection.Metric, "shard_count": collection.ShardCount,
 		"seal_interval": formatJSONDuration(collection.SealInterval), "log_group_count": collection.LogGroupCount, "id": collection.ID,
-		"vector_type": collection.VectorType,
+		"vector_type": collection.VectorType, "attribute_types": attributeTypes,
 	}
 }
 

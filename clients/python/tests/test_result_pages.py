@@ -31,3 +31,15 @@ def test_result_options_apply_to_searches_and_batches(client: veclog.Client, vec
     with pytest.raises(TypeError, match="'topk'"):
         client.batch_search(name, [{"key": "a", "topk": 1}])  # type: ignore[list-item]
     client.drop_collection(name)
+
+
+def test_declared_attributes_catch_typos(client: veclog.Client) -> None:
+    name, types = f"test-{uuid.uuid4()}", {"licence": "string", "width": "integer"}
+    created = client.create_collection(name, dimension=2, metric="l2", shard_count=1, attribute_types=types)
+    assert created.attribute_types == types and created in {client.describe_collection(name)}
+    client.insert(name, ["a"], [[0, 1]], [{"licence": "editorial", "width": np.int64(7)}])
+    with pytest.raises(veclog.InvalidArgumentError, match='"width": value is "7", expected type integer'):
+        client.insert(name, ["b"], [[0, 1]], [{"width": "7"}])
+    with pytest.raises(veclog.InvalidArgumentError, match='the nearest declared name is "licence"'):
+        client.search(name, key="a", filter='attributes.license == "editorial"')
+    client.drop_collection(name)

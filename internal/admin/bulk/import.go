@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -72,6 +73,7 @@ type batch struct {
 
 // importer keeps several batches in flight and completes them in file order.
 type importer struct {
+	schema     *attributeschema.Schema
 	target     ImportTarget
 	dataset    *rowfile.Dataset
 	collection client.Collection
@@ -102,12 +104,16 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 	if err != nil {
 		return 0, fmt.Errorf("vector type of collection %q: %w", collection.Name, err)
 	}
+	schema, err := attributeschema.New(collection.AttributeTypes)
+	if err != nil {
+		return 0, fmt.Errorf("attribute types of collection %q: %w", collection.Name, err)
+	}
 	dataset, err := rowfile.OpenDataset(ctx, inputs, options.ReadOptions)
 	if err != nil {
 		return 0, err
 	}
 	i := importer{
-		target: target, dataset: dataset, collection: collection, options: options,
+		target: target, dataset: dataset, collection: collection, options: options, schema: schema,
 		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
 		checkpoint: newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
 	}
@@ -221,6 +227,9 @@ func (i *importer) validateRow(row client.Row) (size int, err error) {
 		return 0, fmt.Errorf("vector: %w", err)
 	}
 	encoded, err := attributes.EncodeMap(row.Attributes)
+	if err == nil {
+		err = i.schema.CheckRow(encoded)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("%w; --ignore-columns skips a column", err)
 	}

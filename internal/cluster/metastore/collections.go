@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -64,6 +65,9 @@ func (s *Store) putCollectionIfAbsent(ctx context.Context, collection *metapb.Co
 }
 
 func checkSameSchema(stored, requested *metapb.Collection) error {
+	if !slices.EqualFunc(stored.AttributeDeclarations, requested.AttributeDeclarations, (*metapb.AttributeDeclaration).EqualVT) {
+		return fmt.Errorf("%w: collection %q exists with other attribute_types, of %d attributes", ErrConflict, stored.Name, len(stored.AttributeDeclarations))
+	}
 	if stored.Dimension == requested.Dimension && stored.Metric == requested.Metric && stored.VectorType == requested.VectorType &&
 		stored.ShardCount == requested.ShardCount && stored.SealIntervalNs == requested.SealIntervalNs {
 		return nil

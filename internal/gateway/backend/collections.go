@@ -16,6 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -33,6 +34,8 @@ type Collection struct {
 	Schema      *metapb.Collection
 	formattedID string
 	Space       vector.Space
+	// Attributes is nil unless the collection declares its attributes.
+	Attributes *attributeschema.Schema
 	// AllShards holds 0 to ShardCount-1 and is never modified.
 	AllShards []uint32
 	// ServedPositions[s] is the highest applied position of shard s in any read of this gateway. It never decreases.
@@ -44,7 +47,10 @@ type Collection struct {
 }
 
 func NewCollection(schema *metapb.Collection) *Collection {
+	// The declarations were validated before they were stored.
+	declared, _ := attributeschema.New(getAttributeTypes(schema))
 	return &Collection{
+		Attributes:      declared,
 		Schema:          schema,
 		formattedID:     shard.FormatCollectionID(schema.Id),
 		Space:           vector.Space{Dimension: int(schema.Dimension), Metric: vector.Metric(schema.Metric), Type: vectortype.Type(schema.VectorType)},
@@ -207,15 +213,24 @@ func (c *CollectionCache) IsNameDropped(target *Collection) bool {
 // DescribeSchema returns the public form of schema.
 func DescribeSchema(schema *metapb.Collection) *veclogv1.Collection {
 	return &veclogv1.Collection{
-		Name:          schema.Name,
-		Dimension:     schema.Dimension,
-		VectorType:    vectortype.Type(schema.VectorType).String(),
-		Metric:        strings.ToLower(strings.TrimPrefix(schema.Metric.String(), "METRIC_")),
-		ShardCount:    schema.ShardCount,
-		SealInterval:  durationpb.New(time.Duration(schema.SealIntervalNs)),
-		Id:            shard.FormatCollectionID(schema.Id),
-		LogGroupCount: schema.LogGroupCount,
+		Name:           schema.Name,
+		Dimension:      schema.Dimension,
+		VectorType:     vectortype.Type(schema.VectorType).String(),
+		Metric:         strings.ToLower(strings.TrimPrefix(schema.Metric.String(), "METRIC_")),
+		ShardCount:     schema.ShardCount,
+		SealInterval:   durationpb.New(time.Duration(schema.SealIntervalNs)),
+		Id:             shard.FormatCollectionID(schema.Id),
+		LogGroupCount:  schema.LogGroupCount,
+		AttributeTypes: getAttributeTypes(schema),
 	}
+}
+
+func getAttributeTypes(schema *metapb.Collection) map[string]string {
+	typesByName := make(map[string]string, len(schema.AttributeDeclarations))
+	for _, declaration := range schema.AttributeDeclarations {
+		typesByName[declaration.Name] = declaration.Type
+	}
+	return typesByName
 }
 
 // ParseExpectedID returns metastore.AnyCollectionID for an empty text.

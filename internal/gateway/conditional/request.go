@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
@@ -44,15 +45,19 @@ type Request struct {
 }
 
 // SetCondition compiles expression, which may be empty, for the request's operation.
-func (r *Request) SetCondition(expression string) (err error) {
+func (r *Request) SetCondition(expression string, schema *attributeschema.Schema) (err error) {
 	switch r.expression = expression; {
 	case expression == "":
+		return nil
 	case r.Operation == Delete || r.Operation == DeleteMatches:
 		r.condition, err = filter.Compile(expression)
 	default:
 		r.condition, err = filter.CompileCondition(expression)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.condition.CheckDeclarations(schema)
 }
 
 // ExtendHash adds the rest of the request to a hash of its Rows. A retry therefore matches whatever rows it finds stored.

@@ -184,6 +184,9 @@ func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect
 	if field.Message() != nil && field.Message().FullName() == structName {
 		return d.readAttributes(message, field)
 	}
+	if field.IsMap() {
+		return d.readStringMap(message.Mutable(field).Map(), getElementLimit(field))
+	}
 	if !field.IsList() {
 		value, err := d.readSingular(field, message.NewField(field))
 		if err == nil {
@@ -215,6 +218,19 @@ func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect
 		search.OmitAttributes = true
 	}
 	return err
+}
+
+func (d *jsonDecoder) readStringMap(entries protoreflect.Map, limit int) error {
+	return d.readObject(func(name string) error {
+		text, err := d.readString("a string")
+		if err != nil {
+			return prependPath(err, "[%.64q]", name)
+		}
+		if entries.Set(protoreflect.ValueOfString(name).MapKey(), protoreflect.ValueOfString(text)); entries.Len() > limit {
+			return newElementCountError(entries.Len(), limit)
+		}
+		return nil
+	})
 }
 
 // readSingular reads one value of the type of field. emptyValue is a new value of that type.

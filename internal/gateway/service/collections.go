@@ -83,9 +83,13 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	case sealInterval < minSealInterval || sealInterval > maxSealInterval:
 		return nil, apierror.NewInvalid("seal_interval: value is %v, expected %v to %v", sealInterval, minSealInterval, maxSealInterval)
 	}
+	declarations, err := buildDeclarations(request.AttributeTypes)
+	if err != nil {
+		return nil, err
+	}
 	return &metapb.Collection{
 		Name: strings.Clone(request.Name), Dimension: request.Dimension, Metric: metric, VectorType: metapb.VectorType(vectorType),
-		ShardCount: shardCount, SealIntervalNs: int64(sealInterval), LogGroupCount: logGroupCount,
+		ShardCount: shardCount, SealIntervalNs: int64(sealInterval), LogGroupCount: logGroupCount, AttributeDeclarations: declarations,
 	}, nil
 }
 
@@ -109,7 +113,7 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkVectorType(ctx, vectortype.Type(schema.VectorType)); err != nil {
+	if err := a.checkSchemaVersion(ctx, schema); err != nil {
 		return nil, err
 	}
 	if schema, err = a.storeSchema(ctx, schema, request.LogGroupCount == nil); err != nil {
@@ -126,12 +130,15 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 	return backend.DescribeSchema(schema), nil
 }
 
-// checkVectorType refuses a type that an older node would read as float32.
-func (a *administrator) checkVectorType(ctx context.Context, vectorType vectortype.Type) error {
-	if vectorType == vectortype.Float32 {
+// checkSchemaVersion refuses a schema with a field that an older node would ignore.
+func (a *administrator) checkSchemaVersion(ctx context.Context, schema *metapb.Collection) error {
+	subject := "attribute_types"
+	if vectorType := vectortype.Type(schema.VectorType); vectorType != vectortype.Float32 {
+		subject = "vector_type " + vectorType.String()
+	} else if len(schema.AttributeDeclarations) == 0 {
 		return nil
 	}
-	err := a.Catalog.RequireFeatureVersion(ctx, feature.Version2, "vector_type "+vectorType.String())
+	err := a.Catalog.RequireFeatureVersion(ctx, feature.Version2, subject)
 	if errors.Is(err, metastore.ErrConflict) {
 		return apierror.New(codes.FailedPrecondition, "%v", err)
 	}

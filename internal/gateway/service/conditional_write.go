@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -96,10 +97,10 @@ func parseConditionalWrite(request WriteRequest, target *backend.Collection) (pa
 		if typed.MustExist {
 			parsed.Operation = conditional.InsertExisting
 		}
-		parsed.Rows, err = buildInsertRows(typed, target.Space)
+		parsed.Rows, err = buildInsertRows(typed, target)
 	case *decode.Update:
 		parsed.Operation = conditional.Update
-		parsed.Rows, parsed.RemovedNames, err = buildUpdateRows(typed)
+		parsed.Rows, parsed.RemovedNames, err = buildUpdateRows(typed, target.Attributes)
 	case *veclogv1.DeleteRequest:
 		parsed.Operation = conditional.Delete
 		parsed.Rows, err = buildDeleteRows(typed.Keys)
@@ -107,14 +108,14 @@ func parseConditionalWrite(request WriteRequest, target *backend.Collection) (pa
 	if err != nil {
 		return nil, err
 	}
-	if err := parsed.SetCondition(request.GetCondition()); err != nil {
+	if err := parsed.SetCondition(request.GetCondition(), target.Attributes); err != nil {
 		return nil, apierror.NewInvalid("condition: %v", err)
 	}
 	return parsed, nil
 }
 
 // buildUpdateRows validates every row of request, and returns the fields of a conditional.Request.
-func buildUpdateRows(request *decode.Update) (rows []record.Row, removedNames [][]string, err error) {
+func buildUpdateRows(request *decode.Update, schema *attributeschema.Schema) (rows []record.Row, removedNames [][]string, err error) {
 	if len(request.Rows) == 0 {
 		return nil, nil, apierror.NewInvalid("rows: list is empty, expected 1 to %d rows", limits.MaxRowCount)
 	}
@@ -128,6 +129,9 @@ func buildUpdateRows(request *decode.Update) (rows []record.Row, removedNames []
 			if !utf8.ValidString(name) {
 				return nil, nil, apierror.NewInvalid("rows[%d].remove: name %.64q is not valid UTF-8", index, name)
 			}
+			if _, err := schema.GetType(name); err != nil {
+				return nil, nil, apierror.NewInvalid("rows[%d].remove: %v (key %.64q)", index, err, row.Key)
+			}
 		}
 		for name := range attributes.GetRoot(set).Fields() {
 			if _, isRemoved := slices.BinarySearch(row.Remove, string(name)); isRemoved {
@@ -136,5 +140,5 @@ func buildUpdateRows(request *decode.Update) (rows []record.Row, removedNames []
 		}
 		rows, removedNames = append(rows, record.Row{Key: aliasBytes(row.Key), Attributes: set}), append(removedNames, slices.Compact(row.Remove))
 	}
-	return rows, removedNames, nil
+	return rows, removedNames, checkDeclaredRows(schema, rows, "set")
 }

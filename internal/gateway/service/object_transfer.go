@@ -153,7 +153,7 @@ func decodeSettings(encoded []byte) (*metapb.CollectionSettings, error) {
 	described := backend.DescribeSchema(settings.Schema)
 	request := &veclogv1.CreateCollectionRequest{
 		Name: described.Name, Dimension: described.Dimension, Metric: described.Metric, ShardCount: &described.ShardCount,
-		SealInterval: described.SealInterval, VectorType: described.VectorType,
+		SealInterval: described.SealInterval, VectorType: described.VectorType, AttributeTypes: described.AttributeTypes,
 	}
 	if described.LogGroupCount != 0 {
 		request.LogGroupCount = &described.LogGroupCount

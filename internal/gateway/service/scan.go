@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
@@ -55,11 +56,15 @@ func decodeCursor(text string) (scanCursor, error) {
 	return scanCursor{binary.LittleEndian.Uint64(data[2:]), next, data[1] != 0}, nil
 }
 
-func validateFilter(expression string) error {
+func validateFilter(expression string, schema *attributeschema.Schema) error {
 	if expression == "" {
 		return nil
 	}
-	if _, err := filter.Compile(expression); err != nil {
+	compiled, err := filter.Compile(expression)
+	if err == nil {
+		err = compiled.CheckDeclarations(schema)
+	}
+	if err != nil {
 		return apierror.NewInvalid("filter: %v", err)
 	}
 	return nil
@@ -101,7 +106,7 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if request.Limit != nil && (*request.Limit < 1 || *request.Limit > limits.MaxRowCount) {
 		return nil, apierror.NewInvalid("limit: value is %d, expected 1 to %d", *request.Limit, limits.MaxRowCount)
 	}
-	if err := cmp.Or(validateFilter(request.Filter), requireFeatureVersion2(r.Catalog.Snapshot(), "a scan")); err != nil {
+	if err := cmp.Or(validateFilter(request.Filter, plan.Attributes), requireFeatureVersion2(r.Catalog.Snapshot(), "a scan")); err != nil {
 		return nil, err
 	}
 	scan := fanout.Scan{

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"unicode/utf8"
@@ -14,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
@@ -85,8 +87,8 @@ func validateSearch(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
 	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
 		return apierror.NewInvalid("max_distance: value is %v, expected a finite number", maxDistance)
 	}
-	return cmp.Or(validateQueryVector(plan, request), validateFilter(request.Filter), validateTargetRecall(request.TargetRecall),
-		validateGrouping(request), validateOutputAttributes(request))
+	return cmp.Or(validateQueryVector(plan, request), validateFilter(request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
+		validateGrouping(request, plan.Attributes), validateOutputAttributes(request, plan.Attributes))
 }
 
 func validateQueryVector(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
@@ -107,32 +109,41 @@ func validateQueryVector(plan *fanout.Plan, request *veclogv1.SearchRequest) err
 	return nil
 }
 
-func validateGrouping(request *veclogv1.SearchRequest) error {
+func validateGrouping(request *veclogv1.SearchRequest, schema *attributeschema.Schema) error {
 	switch size := request.GroupSize; {
 	case size != nil && (*size < 1 || *size > limits.MaxTopK):
 		return apierror.NewInvalid("group_size: value is %d, expected 1 to %d", *size, limits.MaxTopK)
 	case size != nil && request.GroupBy == "":
 		return apierror.NewInvalid("group_size: value is %d, expected none because group_by is empty", *size)
-	case request.GroupBy != "" && !isAttributeName(request.GroupBy):
-		return apierror.NewInvalid("group_by: value is %.64q, expected the name of an attribute", request.GroupBy)
+	case request.GroupBy == "":
+		return nil
+	}
+	groupType, err := resolveAttributeName(request.GroupBy, schema)
+	if err != nil {
+		return apierror.NewInvalid("group_by: %v", err)
+	} else if groupType.IsContainer() {
+		return apierror.NewInvalid("group_by: attribute %q has type %s, expected a string, a number or a boolean", request.GroupBy, groupType)
 	}
 	return nil
 }
 
-func validateOutputAttributes(request *veclogv1.SearchRequest) error {
+func validateOutputAttributes(request *veclogv1.SearchRequest, schema *attributeschema.Schema) error {
 	if request.OmitAttributes && len(request.OutputAttributes) > 0 {
 		return apierror.NewInvalid("output_attributes: list has %d names, expected none because omit_attributes is set", len(request.OutputAttributes))
 	}
 	for index, name := range request.OutputAttributes {
-		if !isAttributeName(name) {
-			return apierror.NewInvalid("output_attributes[%d]: value is %.64q, expected the name of an attribute", index, name)
+		if _, err := resolveAttributeName(name, schema); err != nil {
+			return apierror.NewInvalid("output_attributes[%d]: %v", index, err)
 		}
 	}
 	return nil
 }
 
-func isAttributeName(name string) bool {
-	return name != "" && len(name) <= attributes.MaxSize && utf8.ValidString(name)
+func resolveAttributeName(name string, schema *attributeschema.Schema) (attributeschema.Type, error) {
+	if name == "" || len(name) > attributes.MaxSize || !utf8.ValidString(name) {
+		return attributeschema.Any, fmt.Errorf("value is %.64q, expected the name of an attribute", name)
+	}
+	return schema.GetType(name)
 }
 
 // resolveQueryVector returns the vector of request, or the stored vector of its key.

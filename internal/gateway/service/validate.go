@@ -9,8 +9,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 const (
@@ -52,11 +52,11 @@ func validateWriteID(requestID string, producer *veclogv1.Producer) error {
 }
 
 // buildInsertRows validates every row of request and returns the log rows, which alias request.
-func buildInsertRows(request *decode.Insert, space vector.Space) ([]record.Row, error) {
+func buildInsertRows(request *decode.Insert, target *backend.Collection) ([]record.Row, error) {
 	if len(request.Rows) == 0 {
 		return nil, apierror.NewInvalid("rows: list is empty, expected 1 to %d rows", limits.MaxRowCount)
 	}
-	vectors, err := newVectorConverter(&request.InsertRequest, space)
+	vectors, err := newVectorConverter(&request.InsertRequest, target.Space)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func buildInsertRows(request *decode.Insert, space vector.Space) ([]record.Row, 
 		}
 		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: attributeBuffer[attributeOffset:], Vector: storedVector}
 	}
-	return rows, nil
+	return rows, checkDeclaredRows(target.Attributes, rows, "attributes")
 }
 
 func buildDeleteRows(keys []string) ([]record.Row, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
@@ -53,7 +54,7 @@ func (version1Catalog) RequireFeatureVersion(_ context.Context, version feature.
 
 func Test16BitCollectionsNeedFeatureVersion2(t *testing.T) {
 	a := &administrator{Cluster: &backend.Cluster{Catalog: version1Catalog{}}}
-	require.NoError(t, a.checkVectorType(t.Context(), vectortype.Float32))
+	require.NoError(t, a.checkSchemaVersion(t.Context(), &metapb.Collection{VectorType: metapb.VectorType(vectortype.Float32)}))
 	for _, name := range []string{"float16", "bfloat16"} {
 		_, err := a.createCollection(t.Context(), &veclogv1.CreateCollectionRequest{Name: "a", Dimension: 2, Metric: "l2", VectorType: name})
 		require.ErrorContains(t, err, "vector_type "+name+" needs version 2")
@@ -75,4 +76,10 @@ func TestInvalid16BitVectorsAreRejected(t *testing.T) {
 		_, err := convertFirstRow(request, vectortype.Float16)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestDeclarationsNeedFeatureVersion2(t *testing.T) {
+	a := &administrator{Cluster: &backend.Cluster{Catalog: version1Catalog{}}}
+	err := a.checkSchemaVersion(t.Context(), &metapb.Collection{AttributeDeclarations: []*metapb.AttributeDeclaration{{Name: "a", Type: "string"}}})
+	require.ErrorContains(t, err, "attribute_types")
 }

@@ -119,7 +119,7 @@ func (w *Writer) prepareWrite(target *backend.Collection, request WriteRequest, 
 		if prepared.ticket, err = admitInsert(target, now, typed.Rows, admission.RequestOverheadBytes+request.SizeVT()); err != nil {
 			return preparedWrite{}, err
 		}
-		if prepared.rows, err = buildInsertRows(typed, target.Space); err == nil {
+		if prepared.rows, err = buildInsertRows(typed, target); err == nil {
 			err = checkAttributeFormat(w.Catalog.Snapshot(), prepared.rows)
 		}
 	case *veclogv1.DeleteRequest:

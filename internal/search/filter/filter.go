@@ -6,10 +6,12 @@ package filter
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"unicode/utf8"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
@@ -43,6 +45,9 @@ type Filter struct {
 	program     *program
 	readsKey    bool
 	isExpensive bool
+	expression  string
+	// checkedSchema is the latest one that passed CheckDeclarations.
+	checkedSchema atomic.Pointer[attributeschema.Schema]
 }
 
 // Compile returns the filter of expression, from a cache if it was compiled recently.
@@ -81,7 +86,7 @@ func compileUncached(expression string, declaresNew bool) (*Filter, error) {
 		return nil, err
 	}
 	var p planner
-	compiled := &Filter{plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
+	compiled := &Filter{expression: expression, plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
 	if p.testCount > maxTestCount {
 		return nil, fmt.Errorf("%d or more tests exceed the limit of %d; write many values as one list, such as attributes.id in [1, 2]", p.testCount, maxTestCount)
 	}

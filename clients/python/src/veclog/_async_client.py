@@ -101,12 +101,16 @@ class AsyncClient:
         vector_type: VectorType = "float32",
         shard_count: int | None = None,
         seal_interval_seconds: float | None = None,
+        attribute_types: Mapping[str, str] | None = None,
     ) -> Collection:
         """Create a collection and return once it is usable. Repeating an identical call succeeds.
 
-        Rows and queries are rounded to vector_type.
+        Rows and queries are rounded to vector_type. attribute_types declares every attribute, such as "licence" or
+        "camera.make", as "string", "number", "integer", "boolean", "timestamp", "object", or "list<T>" of one of those.
+        Any other attribute or type is then invalid.
         """
         request = api.CreateCollectionRequest(name=name, dimension=dimension, metric=metric, shard_count=shard_count)
+        request.attribute_types.update(attribute_types or {})
         if vector_type != "float32":
             # A gateway of the first release rejects this field.
             request.vector_type = vector_type

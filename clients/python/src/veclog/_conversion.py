@@ -119,6 +119,7 @@ def decode_collection(message: api.Collection) -> Collection:
         seal_interval_seconds=message.seal_interval.ToTimedelta().total_seconds(),
         id=message.id,
         vector_type=cast(VectorType, message.vector_type or "float32"),
+        attribute_types=dict(sorted(message.attribute_types.items())),
     )
 
 

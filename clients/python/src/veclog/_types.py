@@ -1,7 +1,7 @@
 """The values that a Client returns."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Literal, NamedTuple, Self
 
@@ -28,6 +28,8 @@ class Collection:
     seal_interval_seconds: float
     id: str
     vector_type: VectorType = "float32"
+    # Empty if the collection accepts any attributes.
+    attribute_types: Mapping[str, str] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)

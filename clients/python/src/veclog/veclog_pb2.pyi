@@ -227,7 +227,14 @@ class DrainNodeResponse(_message.Message):
     def __init__(self, remaining_count: _Optional[int] = ...) -> None: ...
 
 class Collection(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "id", "log_group_count", "vector_type", "attribute_types")
+    class AttributeTypesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
     NAME_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     METRIC_FIELD_NUMBER: _ClassVar[int]
@@ -236,6 +243,7 @@ class Collection(_message.Message):
     ID_FIELD_NUMBER: _ClassVar[int]
     LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
     VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTE_TYPES_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
     metric: str
@@ -244,10 +252,18 @@ class Collection(_message.Message):
     id: str
     log_group_count: int
     vector_type: str
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ...) -> None: ...
+    attribute_types: _containers.ScalarMap[str, str]
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., id: _Optional[str] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class CreateCollectionRequest(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type")
+    __slots__ = ("name", "dimension", "metric", "shard_count", "seal_interval", "log_group_count", "vector_type", "attribute_types")
+    class AttributeTypesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
     NAME_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     METRIC_FIELD_NUMBER: _ClassVar[int]
@@ -255,6 +271,7 @@ class CreateCollectionRequest(_message.Message):
     SEAL_INTERVAL_FIELD_NUMBER: _ClassVar[int]
     LOG_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
     VECTOR_TYPE_FIELD_NUMBER: _ClassVar[int]
+    ATTRIBUTE_TYPES_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
     metric: str
@@ -262,7 +279,8 @@ class CreateCollectionRequest(_message.Message):
     seal_interval: _duration_pb2.Duration
     log_group_count: int
     vector_type: str
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ...) -> None: ...
+    attribute_types: _containers.ScalarMap[str, str]
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[str] = ..., shard_count: _Optional[int] = ..., seal_interval: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., log_group_count: _Optional[int] = ..., vector_type: _Optional[str] = ..., attribute_types: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class ListCollectionsRequest(_message.Message):
     __slots__ = ()

@@ -327,8 +327,10 @@ type Collection struct {
 	// The log of shard s starts after initial_positions[s]. It is empty unless the collection was
 	// recovered or restored, in which case sealed segments hold the earlier positions.
 	InitialPositions []uint64 `protobuf:"varint,15,rep,packed,name=initial_positions,json=initialPositions,proto3" json:"initial_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In name order. They need feature version 2, because an older gateway would ignore them.
+	AttributeDeclarations []*AttributeDeclaration `protobuf:"bytes,13,rep,name=attribute_declarations,json=attributeDeclarations,proto3" json:"attribute_declarations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -424,6 +426,66 @@ func (x *Collection) GetInitialPositions() []uint64 {
 	return nil
 }
 
+func (x *Collection) GetAttributeDeclarations() []*AttributeDeclaration {
+	if x != nil {
+		return x.AttributeDeclarations
+	}
+	return nil
+}
+
+// An entry of veclog.v1.CreateCollectionRequest.attribute_types.
+type AttributeDeclaration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttributeDeclaration) Reset() {
+	*x = AttributeDeclaration{}
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributeDeclaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributeDeclaration) ProtoMessage() {}
+
+func (x *AttributeDeclaration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributeDeclaration.ProtoReflect.Descriptor instead.
+func (*AttributeDeclaration) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AttributeDeclaration) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AttributeDeclaration) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
 // Placement assigns one collection's log groups and shards to nodes.
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -439,7 +501,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +513,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[3]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +526,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetGroups() []*GroupPlacement {
@@ -500,7 +562,7 @@ type Mirrors struct {
 
 func (x *Mirrors) Reset() {
 	*x = Mirrors{}
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +574,7 @@ func (x *Mirrors) String() string {
 func (*Mirrors) ProtoMessage() {}
 
 func (x *Mirrors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +587,7 @@ func (x *Mirrors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirrors.ProtoReflect.Descriptor instead.
 func (*Mirrors) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mirrors) GetInputHash() uint64 {
@@ -551,7 +613,7 @@ type MirrorGroup struct {
 
 func (x *MirrorGroup) Reset() {
 	*x = MirrorGroup{}
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +625,7 @@ func (x *MirrorGroup) String() string {
 func (*MirrorGroup) ProtoMessage() {}
 
 func (x *MirrorGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +638,7 @@ func (x *MirrorGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorGroup.ProtoReflect.Descriptor instead.
 func (*MirrorGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MirrorGroup) GetNodes() []string {
@@ -600,7 +662,7 @@ type GroupPlacement struct {
 
 func (x *GroupPlacement) Reset() {
 	*x = GroupPlacement{}
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +674,7 @@ func (x *GroupPlacement) String() string {
 func (*GroupPlacement) ProtoMessage() {}
 
 func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +687,7 @@ func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
 func (*GroupPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupPlacement) GetInitialNodes() []string {
@@ -664,7 +726,7 @@ type ShardPlacement struct {
 
 func (x *ShardPlacement) Reset() {
 	*x = ShardPlacement{}
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +738,7 @@ func (x *ShardPlacement) String() string {
 func (*ShardPlacement) ProtoMessage() {}
 
 func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +751,7 @@ func (x *ShardPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPlacement.ProtoReflect.Descriptor instead.
 func (*ShardPlacement) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardPlacement) GetFlushNode() string {
@@ -731,7 +793,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +805,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +818,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Move) GetSource() string {
@@ -783,7 +845,7 @@ type RecordedCheckpoints struct {
 
 func (x *RecordedCheckpoints) Reset() {
 	*x = RecordedCheckpoints{}
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +857,7 @@ func (x *RecordedCheckpoints) String() string {
 func (*RecordedCheckpoints) ProtoMessage() {}
 
 func (x *RecordedCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_metapb_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +870,7 @@ func (x *RecordedCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedCheckpoints.ProtoReflect.Descriptor instead.
 func (*RecordedCheckpoints) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordedCheckpoints) GetCheckpoints() []uint64 {
@@ -837,7 +899,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\b \x01(\rR\x0efeatureVersion\x12-\n" +
 	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\x12,\n" +
 	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\tR\aversion\"\xd5\x02\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\"\xaf\x03\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -850,7 +912,11 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x0flog_group_count\x18\a \x01(\rR\rlogGroupCount\x128\n" +
 	"\vvector_type\x18\f \x01(\x0e2\x17.veclog.meta.VectorTypeR\n" +
 	"vectorType\x12+\n" +
-	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\"\xa5\x01\n" +
+	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\x12X\n" +
+	"\x16attribute_declarations\x18\r \x03(\v2!.veclog.meta.AttributeDeclarationR\x15attributeDeclarations\">\n" +
+	"\x14AttributeDeclaration\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\"\xa5\x01\n" +
 	"\tPlacement\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.veclog.meta.GroupPlacementR\x06groups\x123\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1b.veclog.meta.ShardPlacementR\x06shards\x12.\n" +
@@ -903,35 +969,37 @@ func file_internal_cluster_rpc_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_rpc_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_rpc_metapb_meta_proto_goTypes = []any{
-	(Metric)(0),                 // 0: veclog.meta.Metric
-	(VectorType)(0),             // 1: veclog.meta.VectorType
-	(*Cluster)(nil),             // 2: veclog.meta.Cluster
-	(*Node)(nil),                // 3: veclog.meta.Node
-	(*Collection)(nil),          // 4: veclog.meta.Collection
-	(*Placement)(nil),           // 5: veclog.meta.Placement
-	(*Mirrors)(nil),             // 6: veclog.meta.Mirrors
-	(*MirrorGroup)(nil),         // 7: veclog.meta.MirrorGroup
-	(*GroupPlacement)(nil),      // 8: veclog.meta.GroupPlacement
-	(*ShardPlacement)(nil),      // 9: veclog.meta.ShardPlacement
-	(*Move)(nil),                // 10: veclog.meta.Move
-	(*RecordedCheckpoints)(nil), // 11: veclog.meta.RecordedCheckpoints
+	(Metric)(0),                  // 0: veclog.meta.Metric
+	(VectorType)(0),              // 1: veclog.meta.VectorType
+	(*Cluster)(nil),              // 2: veclog.meta.Cluster
+	(*Node)(nil),                 // 3: veclog.meta.Node
+	(*Collection)(nil),           // 4: veclog.meta.Collection
+	(*AttributeDeclaration)(nil), // 5: veclog.meta.AttributeDeclaration
+	(*Placement)(nil),            // 6: veclog.meta.Placement
+	(*Mirrors)(nil),              // 7: veclog.meta.Mirrors
+	(*MirrorGroup)(nil),          // 8: veclog.meta.MirrorGroup
+	(*GroupPlacement)(nil),       // 9: veclog.meta.GroupPlacement
+	(*ShardPlacement)(nil),       // 10: veclog.meta.ShardPlacement
+	(*Move)(nil),                 // 11: veclog.meta.Move
+	(*RecordedCheckpoints)(nil),  // 12: veclog.meta.RecordedCheckpoints
 }
 var file_internal_cluster_rpc_metapb_meta_proto_depIdxs = []int32{
 	0,  // 0: veclog.meta.Collection.metric:type_name -> veclog.meta.Metric
 	1,  // 1: veclog.meta.Collection.vector_type:type_name -> veclog.meta.VectorType
-	8,  // 2: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
-	9,  // 3: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
-	6,  // 4: veclog.meta.Placement.mirrors:type_name -> veclog.meta.Mirrors
-	7,  // 5: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
-	10, // 6: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
-	10, // 7: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 2: veclog.meta.Collection.attribute_declarations:type_name -> veclog.meta.AttributeDeclaration
+	9,  // 3: veclog.meta.Placement.groups:type_name -> veclog.meta.GroupPlacement
+	10, // 4: veclog.meta.Placement.shards:type_name -> veclog.meta.ShardPlacement
+	7,  // 5: veclog.meta.Placement.mirrors:type_name -> veclog.meta.Mirrors
+	8,  // 6: veclog.meta.Mirrors.groups:type_name -> veclog.meta.MirrorGroup
+	11, // 7: veclog.meta.GroupPlacement.move:type_name -> veclog.meta.Move
+	11, // 8: veclog.meta.ShardPlacement.query_move:type_name -> veclog.meta.Move
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_meta_proto_init() }
@@ -945,7 +1013,7 @@ func file_internal_cluster_rpc_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_meta_proto_rawDesc), len(file_internal_cluster_rpc_metapb_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
