@@ -27,8 +27,9 @@ type generation struct {
 	id         uint64
 	codebook   *ivf.Codebook
 	lists      *postings.Lists
-	// encoders holds *rowEncoder, and searchers *searcher.
-	encoders, searchers sync.Pool
+	// encoders holds *rowEncoder.
+	encoders  sync.Pool
+	searchers bufferStack[searcher]
 	// summariesRequested signals that a search waits for summaryProgress.
 	summariesRequested wait.Signal
 	summaryProgress    atomic.Pointer[summaryProgress]
@@ -50,7 +51,7 @@ func newGeneration(ctx context.Context, c *Collection, id uint64, codebook *ivf.
 	g.encoders.New = func() any {
 		return &rowEncoder{encoder: codebook.NewEncoder(), entry: make([]byte, codebook.EntrySize())}
 	}
-	g.searchers.New = func() any { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
+	g.searchers.newBuffer = func() *searcher { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	return g
 }

@@ -175,8 +175,8 @@ func (m *recallMeasurement) countMisses(query *sampleQuery) (missCounts []int, e
 	if query.sourceKey != nil {
 		search.TopK++
 	}
-	buffers := m.searchers.Get().(*searcher)
-	defer m.searchers.Put(buffers)
+	buffers := m.searchers.takeBuffer()
+	defer m.returnSearcher(buffers)
 	for _, search.ProbeFactor = range measuredProbeFactors {
 		result, err := buffers.Search(m.ctx, views.slots, &search)
 		if err != nil {

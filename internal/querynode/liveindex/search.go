@@ -19,6 +19,8 @@ const (
 	// The limit on evaluations is at least minFilteredRowCount, plus filteredRowsPerHit for each hit.
 	minFilteredRowCount = 32768
 	filteredRowsPerHit  = 16
+	// maxIdleSearcherSize suffices for a search that scans about a million rows.
+	maxIdleSearcherSize = 6 << 20
 )
 
 func getMinFilteredRowCount(topK int) int { return minFilteredRowCount + filteredRowsPerHit*topK }
@@ -39,6 +41,13 @@ type searcher struct {
 	views postings.Views
 }
 
+// returnSearcher keeps buffers for the next search, unless an unusual search has made them large.
+func (g *generation) returnSearcher(buffers *searcher) {
+	if buffers.GetByteCount() <= maxIdleSearcherSize {
+		g.searchers.returnBuffer(buffers)
+	}
+}
+
 // BeginSearch returns ErrNeedsExactSearch if there are no lists, or only a scan reaches targetRecall, which is 0
 // for that of the index. Otherwise the caller must call End.
 func (c *Collection) BeginSearch(targetRecall float64) (*Search, error) {
@@ -48,7 +57,7 @@ func (c *Collection) BeginSearch(targetRecall float64) (*Search, error) {
 	// Lists are closed only after they have stopped serving.
 	for g := c.serving.Load(); g != nil && metadata != nil && !math.IsInf(probeFactor, 1); g = c.serving.Load() {
 		if endSearch, isOpen := g.lists.BeginSearch(); isOpen {
-			return &Search{generation: g, endSearch: endSearch, searcher: g.searchers.Get().(*searcher), probeFactor: probeFactor, isCovered: true}, nil
+			return &Search{generation: g, endSearch: endSearch, searcher: g.searchers.takeBuffer(), probeFactor: probeFactor, isCovered: true}, nil
 		}
 	}
 	return nil, ErrNeedsExactSearch
@@ -92,6 +101,6 @@ func (s *Search) FindHits(ctx context.Context, query postings.Query) (result pos
 // End lets the lists reclaim what the search could read.
 func (s *Search) End() {
 	clear(s.searcher.views)
-	s.generation.searchers.Put(s.searcher)
+	s.generation.returnSearcher(s.searcher)
 	s.endSearch()
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
@@ -81,6 +82,15 @@ func (l *Lists) NewSearcher(computeDistances DistanceFunc) *Searcher {
 	scanner := listScanner{lists: l, query: l.codebook.NewQuery()}
 	return &Searcher{computeDistances: computeDistances, finder: matchFinder{refiner: refiner{scanner: scanner}}}
 }
+
+// GetByteCount returns the memory of the buffers that grow with a search.
+func (s *Searcher) GetByteCount() int {
+	refiner := &s.finder.refiner
+	return getCapacitySize(refiner.scanner.estimates) + getCapacitySize(refiner.scanner.blocks) + getCapacitySize(refiner.rows) +
+		getCapacitySize(s.finder.matches) + getCapacitySize(s.ownMatches) + getCapacitySize(s.hits)
+}
+
+func getCapacitySize[T any](values []T) int { return cap(values) * int(unsafe.Sizeof(*new(T))) }
 
 // Search returns the nearest of the rows that it finds in views. The caller must have acquired the views after
 // Lists.BeginSearch, and each slot must have an entry for every live row of its view.

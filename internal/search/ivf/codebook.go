@@ -71,7 +71,7 @@ func (c *Codebook) ListCount() int { return len(c.nodes) - len(c.children) }
 
 // GetByteCount returns the memory that the codebook occupies.
 func (c *Codebook) GetByteCount() int64 {
-	return int64(len(c.basis) + len(c.offsets) + len(c.nodes)*int(unsafe.Sizeof(node{})) + len(c.children)*int(unsafe.Sizeof(childRange{})) +
+	return int64(3*len(c.basis) + len(c.offsets) + len(c.nodes)*int(unsafe.Sizeof(node{})) + len(c.children)*int(unsafe.Sizeof(childRange{})) +
 		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.axis.direction)+len(c.rotation.signs)))
 }
 

@@ -28,8 +28,10 @@ type kernel struct {
 	// addFixedPoint is addOffset for int16 values.
 	addFixedPoint    func(sums []float32, values []int16, scale float32)
 	computeOffsetDot func(values []int16, offset []int8) int32
-	// addWeightedRows adds scale times the sum of weights[i] times row i of matrix to values. len(weights) is even.
-	addWeightedRows func(values []float32, matrix []int8, weights []int16, scale float32)
+	// roundToBytes writes values*multiplier as the vector that a byteMatrix multiplies.
+	roundToBytes func(output [][4]uint8, values []float32, multiplier float32)
+	// addMatrixProduct adds scale times the product of matrix and values to output.
+	addMatrixProduct func(output []float32, matrix *byteMatrix, values [][4]uint8, scale float32)
 	// encodeLevels quantizes values*multiplier with a step of 1. It writes the bit planes that code has room for, and
 	// the odd integers for which they stand.
 	encodeLevels func(code []byte, levels, values []float32, multiplier float32)

@@ -24,7 +24,7 @@ func detectSIMDKernels() []*kernel {
 		name: "avx2", combine: combineAVX2, computeDot: computeDotAVX2, applyButterflies: applyButterfliesAVX2,
 		roundValues: roundValuesAVX2, addOffset: addOffsetAVX2, addFixedPoint: addFixedPointAVX2, computeOffsetDot: computeOffsetDotAVX2,
 		encodeLevels: encodeLevelsAVX2, fillTable: fillTableAVX2, tableSizePerByte: 2 * 16, scanBlocks: scanBlocksAVX2,
-		addWeightedRows: addWeightedRowsAVX2, sumDifferences: sumDifferencesPortable,
+		roundToBytes: roundToBytesAVX2, addMatrixProduct: addMatrixProductAVX2, sumDifferences: sumDifferencesPortable,
 		countAtMost: countAtMostAVX2, appendIndexesAtMost: appendIndexesAtMostAVX2,
 	}
 	if !archsimd.X86.AVX512() {
@@ -142,30 +142,45 @@ func computeOffsetDotAVX2(values []int16, offset []int8) int32 {
 	return sum
 }
 
-func addWeightedRowsAVX2(values []float32, matrix []int8, weights []int16, scale float32) {
-	outputs, columns := cast.Slice[[2][2]octet](values), cast.Slice[[2][16]int8](matrix)
-	weightPairs, scales := cast.Slice[int32](weights), archsimd.BroadcastFloat32x8(scale)
+func roundToBytesAVX2(output [][4]uint8, values []float32, multiplier float32) {
+	outputs := cast.Slice[[8]int32](output)
+	inputs := cast.Slice[[4]octet](values)[:len(outputs)]
+	multipliers, middles := archsimd.BroadcastFloat32x8(multiplier), archsimd.BroadcastFloat32x8(byteVectorOffset+0.5)
+	maxLevels, zeros := archsimd.BroadcastInt32x8(2*byteVectorOffset-1), archsimd.Int32x8{}
 	for index := range outputs {
-		var sum0, sum1, sum2, sum3 archsimd.Int32x8
-		for pair, weightPair := range weightPairs {
-			even, odd := &columns[2*pair*len(outputs)+index], &columns[(2*pair+1)*len(outputs)+index]
-			factors := archsimd.BroadcastInt32x8(weightPair).AsInt16x16()
-			a, b := archsimd.LoadInt8x16(&even[0]).ExtendToInt16(), archsimd.LoadInt8x16(&odd[0]).ExtendToInt16()
-			c, d := archsimd.LoadInt8x16(&even[1]).ExtendToInt16(), archsimd.LoadInt8x16(&odd[1]).ExtendToInt16()
-			sum0, sum1 = sum0.Add(a.InterleaveLoGrouped(b).DotProductPairs(factors)), sum1.Add(a.InterleaveHiGrouped(b).DotProductPairs(factors))
-			sum2, sum3 = sum2.Add(c.InterleaveLoGrouped(d).DotProductPairs(factors)), sum3.Add(c.InterleaveHiGrouped(d).DotProductPairs(factors))
+		packed := zeros
+		for member := 3; member >= 0; member-- {
+			packed = packed.ShiftAllLeft(8).Or(archsimd.LoadFloat32x8(&inputs[index][member]).Mul(multipliers).Add(middles).ConvertToInt32().Min(maxLevels).Max(zeros))
 		}
-		output := &outputs[index]
-		addScaledSums(&output[0][0], sum0.Select128FromPair(0, 2, sum1), scales)
-		addScaledSums(&output[0][1], sum0.Select128FromPair(1, 3, sum1), scales)
-		addScaledSums(&output[1][0], sum2.Select128FromPair(0, 2, sum3), scales)
-		addScaledSums(&output[1][1], sum2.Select128FromPair(1, 3, sum3), scales)
+		packed.Store(&outputs[index])
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-func addScaledSums(values *octet, sums archsimd.Int32x8, scales archsimd.Float32x8) {
-	sums.ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x8(values)).Store(values)
+func addMatrixProductAVX2(output []float32, matrix *byteMatrix, values [][4]uint8, scale float32) {
+	outputs, allTiles, quads := cast.Slice[[4]octet](output), cast.Slice[[4][32]int8](matrix.tiles), cast.Slice[uint32](values)
+	zeroSums := cast.Slice[[4][8]int32](matrix.zeroSums)[:len(outputs)]
+	scales, ones := archsimd.BroadcastFloat32x8(scale), archsimd.BroadcastInt16x16(1)
+	for index := range outputs {
+		tiles := allTiles[index*len(quads):][:len(quads)]
+		var sum0, sum1, sum2, sum3 archsimd.Int32x8
+		for column, quad := range quads {
+			tile, factors := &tiles[column], archsimd.BroadcastUint32x8(quad).AsUint8x32()
+			sum0 = sum0.Add(factors.DotProductPairsSaturated(archsimd.LoadInt8x32(&tile[0])).DotProductPairs(ones))
+			sum1 = sum1.Add(factors.DotProductPairsSaturated(archsimd.LoadInt8x32(&tile[1])).DotProductPairs(ones))
+			sum2 = sum2.Add(factors.DotProductPairsSaturated(archsimd.LoadInt8x32(&tile[2])).DotProductPairs(ones))
+			sum3 = sum3.Add(factors.DotProductPairsSaturated(archsimd.LoadInt8x32(&tile[3])).DotProductPairs(ones))
+		}
+		addScaledSums(&outputs[index][0], sum0, &zeroSums[index][0], scales)
+		addScaledSums(&outputs[index][1], sum1, &zeroSums[index][1], scales)
+		addScaledSums(&outputs[index][2], sum2, &zeroSums[index][2], scales)
+		addScaledSums(&outputs[index][3], sum3, &zeroSums[index][3], scales)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+func addScaledSums(values *octet, sums archsimd.Int32x8, zeroSums *[8]int32, scales archsimd.Float32x8) {
+	sums.Sub(archsimd.LoadInt32x8(zeroSums)).ConvertToFloat32().Mul(scales).Add(archsimd.LoadFloat32x8(values)).Store(values)
 }
 
 func encodeLevelsAVX2(code []byte, levels, values []float32, multiplier float32) {
@@ -231,15 +246,18 @@ func separateRows(words, odd archsimd.Uint16x16) (low, high archsimd.Uint16x8) {
 	return evenRows.InterleaveLo(oddRows), evenRows.InterleaveHi(oddRows)
 }
 
+// scanBlocksAVX2 first leaves the sums in estimates, because the terms and the table's operands do not fit the
+// registers together. No loop may carry a 128-bit value: the compiler would move it with an SSE instruction, which
+// some CPUs run very slowly between AVX instructions.
+//
 //go:norace
 func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms) {
+	const headerLineCount = blockHeaderSize / lineSize
 	tables, outputs := cast.Slice[[4][32]byte](table), cast.Slice[[2]octet](estimates)
-	lines, nibbleMask := cast.Slice[[2][32]byte](blocks), archsimd.BroadcastUint8x32(15)
+	lines, stride, nibbleMask := cast.Slice[[2][32]byte](blocks), headerLineCount+len(tables), archsimd.BroadcastUint8x32(15)
 	nibbleShift, byteShift := archsimd.BroadcastUint16x16(nibbleShiftFactor), archsimd.BroadcastUint16x16(byteShiftFactor)
-	maxValues, minValues := archsimd.BroadcastFloat32x8(math.MaxFloat32), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
-	scaleMask := archsimd.BroadcastUint32x8(0xffff0000)
 	for block := range outputs {
-		factors, codeLines := cast.Pointer[[2][2]octet](&lines[0]), lines[blockHeaderSize/lineSize:][:len(tables)]
+		codeLines := lines[block*stride+headerLineCount:][:len(tables)]
 		var words, odd archsimd.Uint16x16
 		for index := range tables {
 			entries, codes := &tables[index], &codeLines[index]
@@ -248,17 +266,21 @@ func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms)
 			words, odd = words.Add(sums), odd.Add(sums.MulHigh(byteShift))
 		}
 		low, high := separateRows(words, odd)
-		zeroSums, steps := archsimd.BroadcastFloat32x8(terms.zeroSum), archsimd.BroadcastFloat32x8(terms.step)
-		weights, units, bases := archsimd.BroadcastFloat32x8(terms.weight), archsimd.BroadcastFloat32x8(terms.unit), archsimd.BroadcastFloat32x8(terms.base)
-		tailWeights := archsimd.BroadcastFloat32x8(terms.tailWeight)
+		low.ExtendToUint32().AsInt32x8().ConvertToFloat32().Store(&outputs[block][0])
+		high.ExtendToUint32().AsInt32x8().ConvertToFloat32().Store(&outputs[block][1])
+	}
+	zeroSums, steps := archsimd.BroadcastFloat32x8(terms.zeroSum), archsimd.BroadcastFloat32x8(terms.step)
+	weights, tailWeights := archsimd.BroadcastFloat32x8(terms.weight), archsimd.BroadcastFloat32x8(terms.tailWeight)
+	units, bases, scaleMask := archsimd.BroadcastFloat32x8(terms.unit), archsimd.BroadcastFloat32x8(terms.base), archsimd.BroadcastUint32x8(0xffff0000)
+	maxValues, minValues := archsimd.BroadcastFloat32x8(math.MaxFloat32), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
+	for block := range outputs {
+		factors := cast.Pointer[[2][2]octet](&lines[block*stride])
 		for half := range 2 {
-			halves := archsimd.LoadFloat32x8(&factors[0][half]).AsUint32x8()
-			low.ExtendToUint32().AsInt32x8().ConvertToFloat32().Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x8()).
+			halves, output := archsimd.LoadFloat32x8(&factors[0][half]).AsUint32x8(), &outputs[block][half]
+			archsimd.LoadFloat32x8(output).Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x8()).
 				Add(archsimd.LoadFloat32x8(&factors[1][half]).Mul(weights)).Sub(halves.ShiftAllLeft(16).AsFloat32x8().Mul(tailWeights)).
-				Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block][half])
-			low = high
+				Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(output)
 		}
-		lines = lines[blockHeaderSize/lineSize+len(tables):]
 	}
 	archsimd.ClearAVXUpperBits()
 }

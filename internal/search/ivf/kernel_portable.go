@@ -10,7 +10,8 @@ import (
 var portableKernel = kernel{
 	name: "portable", combine: combinePortable, computeDot: computeDotPortable, applyButterflies: applyButterfliesPortable,
 	roundValues: roundValuesPortable, addOffset: addScaledPortable[int8], addFixedPoint: addScaledPortable[int16], computeOffsetDot: computeOffsetDotPortable,
-	addWeightedRows: addWeightedRowsPortable, encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanBlocks: scanBlocksPortable,
+	roundToBytes: roundToBytesPortable, addMatrixProduct: addMatrixProductPortable,
+	encodeLevels: encodeLevelsPortable, fillTable: fillTablePortable, tableSizePerByte: len(byteTable{}), scanBlocks: scanBlocksPortable,
 	sumDifferences: sumDifferencesPortable, countAtMost: countAtMostPortable, appendIndexesAtMost: appendIndexesAtMostPortable,
 }
 
@@ -71,17 +72,21 @@ func computeOffsetDotPortable(values []int16, offset []int8) (sum int32) {
 	return sum
 }
 
-func addWeightedRowsPortable(values []float32, matrix []int8, weights []int16, scale float32) {
-	for start := 0; start < len(values); start += laneCount {
-		var sums [laneCount]int32
-		for row, weight := range weights {
-			for lane, value := range (*[laneCount]int8)(matrix[row*len(values)+start:]) {
-				sums[lane] += int32(weight) * int32(value)
-			}
+func roundToBytesPortable(output [][4]uint8, values []float32, multiplier float32) {
+	for index, value := range values {
+		level := truncateToRange(float32(value*multiplier)+(byteVectorOffset+0.5), 2*byteVectorOffset-1)
+		output[index/laneCount*8+index%8][index%laneCount/8] = uint8(level)
+	}
+}
+
+func addMatrixProductPortable(output []float32, matrix *byteMatrix, values [][4]uint8, scale float32) {
+	for row := range output {
+		tiles, sum := matrix.tiles[row/laneCount*len(values):][:len(values)], -matrix.zeroSums[row]
+		for index := range values {
+			left, right := &tiles[index][row%laneCount], &values[index]
+			sum += int32(left[0])*int32(right[0]) + int32(left[1])*int32(right[1]) + int32(left[2])*int32(right[2]) + int32(left[3])*int32(right[3])
 		}
-		for lane, sum := range sums {
-			values[start+lane] += float32(float32(sum) * scale)
-		}
+		output[row] += float32(float32(sum) * scale)
 	}
 }
 

@@ -8,6 +8,8 @@ type projection struct {
 	// basis holds a working vector for each component of the head. Times scales, they are orthonormal up to rounding.
 	basis  []int8
 	scales []float32
+	// forward has the vectors of basis as its rows, and backward as its columns.
+	forward, backward byteMatrix
 	tailStatistics
 }
 
@@ -28,13 +30,17 @@ func newProjection(basis []int8, workingCount int, statistics tailStatistics) pr
 		}
 		p.scales[index] = float32(1 / math.Sqrt(float64(max(squaredNorm, 1))))
 	}
+	p.forward = newByteMatrix(len(p.scales), workingCount, func(row, column int) int8 { return basis[row*workingCount+column] })
+	p.backward = newByteMatrix(workingCount, len(p.scales), func(row, column int) int8 { return basis[column*workingCount+row] })
 	return p
 }
 
-// computeHead takes a working vector as unit times values.
-func (p *projection) computeHead(k *kernel, head []float32, values []int16, unit float64) {
+// computeHead sets the head of v.
+func (p *projection) computeHead(k *kernel, v *splitVector) {
+	clear(v.head)
+	p.forward.addProduct(k, v.head, v.working, 1, v.buffer)
 	for index, scale := range p.scales {
-		head[index] = float32(float64(unit*float64(scale)) * float64(k.computeOffsetDot(values, p.basis[index*len(values):][:len(values)])))
+		v.head[index] *= scale
 	}
 }
 
@@ -42,31 +48,29 @@ func (p *projection) computeHead(k *kernel, head []float32, values []int16, unit
 type splitVector struct {
 	// working becomes the tail. It is the head if there is no basis.
 	working, head, scratch []float32
-	fixedValues            []int16
+	buffer                 [][4]uint8
 	tailSquaredNorm        float64
 }
 
-func (c *Codebook) newSplitVector() *splitVector {
-	count := len(c.center)
-	v := &splitVector{working: make([]float32, count), scratch: make([]float32, count), fixedValues: make([]int16, count)}
-	if v.head = v.working; len(c.basis) > 0 {
-		v.head = c.newVector()
+func (q *quantizer) newSplitVector() *splitVector {
+	count := len(q.center)
+	v := &splitVector{working: make([]float32, count), scratch: make([]float32, count), buffer: make([][4]uint8, count/4)}
+	if v.head = v.working; len(q.basis) > 0 {
+		v.head = q.newVector()
 	}
 	return v
 }
 
 // separateTail sets the head of v, and subtracts it from v.working.
-func (c *Codebook) separateTail(v *splitVector) {
-	if len(c.basis) == 0 {
+func (q *quantizer) separateTail(v *splitVector) {
+	if len(q.basis) == 0 {
 		return
 	}
-	unit, _ := c.kernel.roundToFixedPoint(v.fixedValues, v.working)
-	c.computeHead(c.kernel, v.head, v.fixedValues, unit)
-	weights, fixedWeights := v.scratch[:len(v.head)], v.fixedValues[:len(v.head)]
-	for index, scale := range c.scales {
+	q.computeHead(q.kernel, v)
+	weights := v.scratch[:len(v.head)]
+	for index, scale := range q.scales {
 		weights[index] = v.head[index] * scale
 	}
-	unit, _ = c.kernel.roundToFixedPoint(fixedWeights, weights)
-	c.kernel.addWeightedRows(v.working, c.basis, fixedWeights, float32(-unit))
-	v.tailSquaredNorm = c.computeDot(v.working, v.working)
+	q.backward.addProduct(q.kernel, v.working, weights, -1, v.buffer)
+	v.tailSquaredNorm = q.computeDot(v.working, v.working)
 }

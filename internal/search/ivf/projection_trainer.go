@@ -30,9 +30,9 @@ type neighborhood struct {
 	neighbors []projectedRow
 }
 
-// fitProjection returns the layout with which a search of listCount lists is cheapest. That is the full layout, without
+// fitProjection returns the layout with which a search is cheapest. That is the full layout, without
 // a basis, unless most of the variance among neighbors lies in a subspace. rows are in random order.
-func fitProjection(ctx context.Context, workers parallel.Workers, transform *transform, rows []member, listCount int) (layout, projection, error) {
+func fitProjection(ctx context.Context, workers parallel.Workers, transform *transform, rows []member) (layout, projection, error) {
 	full := newLayout(transform.space.Dimension)
 	var candidates []layout
 	for _, codeSize := range headCodeSizes {
@@ -54,9 +54,9 @@ func fitProjection(ctx context.Context, workers parallel.Workers, transform *tra
 	if err != nil {
 		return full, projection{}, err
 	}
-	best, bestCost := full, estimateSearchCost(neighborhoods, full, listCount)
+	best, bestCost := full, estimateSearchCost(neighborhoods, full)
 	for _, candidate := range candidates {
-		if cost := estimateSearchCost(neighborhoods, candidate, listCount); cost < bestCost {
+		if cost := estimateSearchCost(neighborhoods, candidate); cost < bestCost {
 			best, bestCost = candidate, cost
 		}
 	}
@@ -124,17 +124,19 @@ func buildBasis(directions [][]float32, seed uint64) []int8 {
 }
 
 // projectSample replaces each of rows with its head.
-func projectSample(ctx context.Context, workers parallel.Workers, p *projection, rows []member) error {
-	if len(p.basis) == 0 {
+func projectSample(ctx context.Context, workers parallel.Workers, q *quantizer, rows []member) error {
+	if len(q.basis) == 0 {
 		return nil
 	}
 	return workers.RunBatches(ctx, len(rows), chunkRowCount, func(start, end int) error {
-		head := make([]float32, len(p.scales))
+		v := q.newSplitVector()
 		for index := start; index < end; index++ {
 			row := &rows[index]
-			p.computeHead(activeKernel, head, row.values, row.unit)
-			row.values = row.values[:len(head)]
-			row.unit, row.squaredNorm = activeKernel.roundToFixedPoint(row.values, head)
+			clear(v.working)
+			row.addTo(v.working, 1)
+			q.computeHead(activeKernel, v)
+			row.values = row.values[:len(v.head)]
+			row.unit, row.squaredNorm = activeKernel.roundToFixedPoint(row.values, v.head)
 			row.squaredDistance, row.tailSquaredNorm = row.squaredNorm, max(0, row.squaredDistance-row.squaredNorm)
 		}
 		return nil

@@ -7,14 +7,13 @@ import (
 // The model of a top-10 search has its cost in scanned bytes. journal/index-projection.md compares it with measurements.
 const (
 	modelHitCount = 10
-	// A search scans about scannedRowsPerList times as many rows as there are lists, and is modeled with at least minScannedRowCount.
-	scannedRowsPerList = 3
-	minScannedRowCount = 5000
+	// The numbers of scanned rows and of candidates grow together with a collection, so one size stands for all.
+	modelScannedRowCount = 15_000
 	// refinementCost covers the sketches of a candidate, and rescoringCost locating a row, beside reading its vector.
 	refinementCost = 1000
-	rescoringCost  = 1500
+	rescoringCost  = 4000
 	// A row is a candidate if its estimate is within errorMargin standard errors of the last hit.
-	errorMargin = 3
+	errorMargin = 3.5
 	// tailQuantile defines tailStatistics.
 	tailQuantile = 0.95
 )
@@ -38,7 +37,8 @@ func (r projectedRow) computeSplitDot(other projectedRow, headCount int) splitDo
 // difference of distances over which the number of neighbors grows e times.
 //
 // Both have the quantization error of the head, for which half of the squared distance of two neighbors stands for
-// a row's squared residual. A scan also lacks the dot product of the tails, which a sketch estimates.
+// a row's squared residual, and the rounding error of the projection.
+// A scan also lacks the dot product of the tails, which a sketch estimates.
 func (n neighborhood) computeRelativeErrors(candidate layout) (scanError, refinedError float64) {
 	headCount, count := candidate.componentCount, float64(len(n.neighbors))
 	sketchError := math.Pi/2/float64(max(8*candidate.sketchSize-normBitCount, 1)) - 1/float64(len(n.probe.values))
@@ -50,6 +50,9 @@ func (n neighborhood) computeRelativeErrors(candidate layout) (scanError, refine
 		distance := headDistance + (probe.tail+row.tail)/2 - dot.tail
 		distanceSum, maxDistance = distanceSum+distance, max(maxDistance, distance)
 		headError := codeErrors[candidate.bitCount] * headDistance * headDistance / float64(headCount)
+		if candidate.sketchSize > 0 {
+			headError += byteVectorError * (probe.head + probe.tail + row.head + row.tail) * 2 * math.Abs(headDistance) / float64(len(neighbor.values))
+		}
 		scanError += headError + dot.tail*dot.tail
 		refinedError += headError + sketchError*math.Abs(probe.tail*row.tail)
 	}
@@ -58,7 +61,7 @@ func (n neighborhood) computeRelativeErrors(candidate layout) (scanError, refine
 }
 
 // estimateSearchCost takes the full layout, or one whose head is no longer than the coordinates of the rows.
-func estimateSearchCost(neighborhoods []neighborhood, candidate layout, listCount int) float64 {
+func estimateSearchCost(neighborhoods []neighborhood, candidate layout) float64 {
 	scanErrors, refinedErrors := make([]float64, len(neighborhoods)), make([]float64, len(neighborhoods))
 	for index, n := range neighborhoods {
 		scanErrors[index], refinedErrors[index] = n.computeRelativeErrors(candidate)
@@ -66,7 +69,7 @@ func estimateSearchCost(neighborhoods []neighborhood, candidate layout, listCoun
 	countCandidates := func(errors []float64) float64 {
 		return modelHitCount * math.Exp(errorMargin*selectQuantile(errors, 0.5))
 	}
-	return float64(max(scannedRowsPerList*listCount, minScannedRowCount)*candidate.getScannedSize()) + refinementCost*countCandidates(scanErrors) +
+	return float64(modelScannedRowCount*candidate.getScannedSize()) + refinementCost*countCandidates(scanErrors) +
 		float64(rescoringCost+4*len(neighborhoods[0].probe.values))*countCandidates(refinedErrors)
 }
 

@@ -87,10 +87,10 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 		return nil, err
 	}
 	quantizer := quantizer{transform: transform}
-	if quantizer.layout, quantizer.projection, err = fitProjection(ctx, workers, &transform, rows, t.listCount); err != nil {
+	if quantizer.layout, quantizer.projection, err = fitProjection(ctx, workers, &transform, rows); err != nil {
 		return nil, err
 	}
-	if err := projectSample(ctx, workers, &quantizer.projection, rows); err != nil {
+	if err := projectSample(ctx, workers, &quantizer, rows); err != nil {
 		return nil, err
 	}
 	groupCount := chooseGroupCount(t.listCount)
