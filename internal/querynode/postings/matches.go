@@ -157,13 +157,7 @@ func (f *matchFinder) appendOwnMatches(ctx context.Context, output []match) (_ [
 
 // appendMatches appends those of rows that are live and pass the filter.
 func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) ([]match, error) {
-	lookups := make([]replica.RowLookup, 0, filterGroupSize)
-	for index := range rows {
-		if row := rows[index].reference; f.views.includes(row) {
-			lookups = append(lookups, replica.RowLookup{View: f.views[row.getSlot()].View, Position: row.getPosition()})
-		}
-	}
-	f.touchedSum += replica.PrefetchLookups(lookups)
+	f.touchedSum += f.views.prefetchRows(len(rows), func(index int) reference { return rows[index].reference })
 	live := rows[:0]
 	for _, row := range rows {
 		var isLive bool

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ func TestServePasses(t *testing.T) {
 	for _, query := range w.queries {
 		_, _ = output.Write(cast.Slice[byte](query.Vector))
 	}
+	// The runtime would otherwise release the memory of the training during the passes.
+	debug.FreeOSMemory()
 	for probeFactor := 0.0; ; {
 		require.NoError(t, output.Flush())
 		if _, err := fmt.Scanln(&probeFactor); err != nil {

@@ -33,6 +33,17 @@ func (v Views) includes(row reference) bool {
 	return int(row.getSlot()) < len(v) && row.getPosition() <= v[row.getSlot()].MaxPosition
 }
 
+// prefetchRows loads what findLiveRow reads for count rows. The result has no meaning, but keeps the loads.
+func (v Views) prefetchRows(count int, getRow func(index int) reference) byte {
+	lookups := make([]replica.RowLookup, 0, pageRowCount)
+	for index := range count {
+		if row := getRow(index); v.includes(row) {
+			lookups = append(lookups, replica.RowLookup{View: v[row.getSlot()].View, Position: row.getPosition()})
+		}
+	}
+	return replica.PrefetchLookups(lookups)
+}
+
 func (v Views) findLiveRow(row reference) (_ replica.StoredRow, isLive bool) {
 	if !v.includes(row) {
 		return replica.StoredRow{}, false
@@ -125,6 +136,9 @@ func (s *Sweep) rewriteList(target *list, views Views) (replacedPages []page) {
 func (s *Sweep) findRetainedRows(state *listState, rowCount int, views Views) []retainedRow {
 	retained := make([]retainedRow, 0, rowCount)
 	for index := range rowCount {
+		if index%pageRowCount == 0 {
+			views.prefetchRows(min(pageRowCount, rowCount-index), func(offset int) reference { return s.lists.layout.getReference(state, index+offset) })
+		}
 		row := s.lists.layout.getReference(state, index)
 		if int(row.getSlot()) < len(s.isRetired) && s.isRetired[row.getSlot()] {
 			continue

@@ -9,6 +9,8 @@ type RowLookup struct {
 // PrefetchLookups loads what FindLiveRow reads for each of lookups. One call of that takes about eight dependent cache
 // misses, and has too many branches to overlap with the next. Each loop here is short enough for the CPU to overlap
 // the misses of many rows. The result has no meaning, but keeps the loads.
+//
+//go:noinline
 func PrefetchLookups(lookups []RowLookup) (sum byte) {
 	for _, lookup := range lookups {
 		if positions := lookup.View.layout.firstPositions; len(positions) > 0 {

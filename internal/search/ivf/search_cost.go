@@ -37,8 +37,7 @@ func (r projectedRow) computeSplitDot(other projectedRow, headCount int) splitDo
 // difference of distances over which the number of neighbors grows e times.
 //
 // Both have the quantization error of the head, for which half of the squared distance of two neighbors stands for
-// a row's squared residual, and the rounding error of the projection.
-// A scan also lacks the dot product of the tails, which a sketch estimates.
+// a row's squared residual. A scan also lacks the dot product of the tails, which a sketch estimates.
 func (n neighborhood) computeRelativeErrors(candidate layout) (scanError, refinedError float64) {
 	headCount, count := candidate.componentCount, float64(len(n.neighbors))
 	sketchError := math.Pi/2/float64(max(8*candidate.sketchSize-normBitCount, 1)) - 1/float64(len(n.probe.values))
@@ -50,11 +49,14 @@ func (n neighborhood) computeRelativeErrors(candidate layout) (scanError, refine
 		distance := headDistance + (probe.tail+row.tail)/2 - dot.tail
 		distanceSum, maxDistance = distanceSum+distance, max(maxDistance, distance)
 		headError := codeErrors[candidate.bitCount] * headDistance * headDistance / float64(headCount)
+		// Rounding adds noise to a vector before its projection, and to its head before that is subtracted.
+		var noise float64
 		if candidate.sketchSize > 0 {
-			headError += byteVectorError * (probe.head + probe.tail + row.head + row.tail) * 2 * math.Abs(headDistance) / float64(len(neighbor.values))
+			noise = byteVectorError * (probe.head + probe.tail + row.head + row.tail)
 		}
+		headError += noise*2*math.Abs(headDistance)/float64(len(neighbor.values)) + noise*noise/float64(headCount)
 		scanError += headError + dot.tail*dot.tail
-		refinedError += headError + sketchError*math.Abs(probe.tail*row.tail)
+		refinedError += headError + sketchError*math.Abs((probe.tail+noise)*(row.tail+noise))
 	}
 	scale := max(maxDistance-distanceSum/count, minWorkingNorm)
 	return math.Sqrt(scanError/count) / scale, math.Sqrt(refinedError/count) / scale
