@@ -33,7 +33,7 @@ func TestClientCommands(t *testing.T) {
 		{command: "collection create zero --dimension 2 --metric l2 --shard-count 0", expectedError: "--shard-count is 0"},
 		{command: "get photos", expectedError: "usage: veclog get COLLECTION KEY..."},
 		{command: "collection drop photos --expected-id 0000000000000001", expectedError: "with ID 0000000000000001 does not exist"},
-		{command: "collection drop photos --expected-id=", expectedError: "expected_id is empty"},
+		{command: "collection drop photos --expected-id=", expectedError: "--expected-id is empty"},
 		{command: "collection drop photos", expectedOutput: `^Dropped`},
 		{command: "collection describe photos", expectedError: `collection "photos" does not exist`},
 	} {

@@ -61,8 +61,10 @@ func TestEndlessStallBoundsMemoryAndEndsUnaided(t *testing.T) {
 	neighbor := cluster.CreateCollection(client.Collection{Name: "neighbor"})
 	cluster.AddFaults("flush", faults.Rule{Point: "objectstore.put", Action: faults.Hang})
 
-	keyCount := insertUntilRefused(t, collection, "max-backlog", maxBacklog/(4*dimension))
-	require.Greater(t, keyCount*4*dimension, uint64(memoryLimit), "the backlog must exceed the memory limit")
+	// The log packs a component into 28 bits.
+	const rowSize = dimension * 28 / 8
+	keyCount := insertUntilRefused(t, collection, "max-backlog", maxBacklog/rowSize)
+	require.Greater(t, keyCount*rowSize, uint64(memoryLimit), "the backlog must exceed the memory limit")
 	for _, node := range cluster.SelectNodes("log", "query", "flush", "gateway") {
 		require.Less(t, measureLiveHeap(t, cluster, node), float64(memoryLimit), node.Name)
 	}

@@ -59,7 +59,8 @@ func TestIdleAndStuckShardsPinNoWALFile(t *testing.T) {
 		rows[xxhash.Sum64String(key)%shardCount].Key = key
 	}
 	for index := range rows {
-		rows[index].Vector = slices.Repeat([]float32{float32(index)}, dimension)
+		// The log would store 16-bit values in half the bytes.
+		rows[index].Vector = slices.Repeat([]float32{float32(index) + 0.1}, dimension)
 	}
 	insertRows(t, cluster.Client, collection.Name, rows...)
 	loadHotShard := func() {
