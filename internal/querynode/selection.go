@@ -46,6 +46,9 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 		}
 		isSelected[shardIndex] = true
 		if !isReady {
+			if loader.shard.isFarBehind(freshTime) {
+				continue
+			}
 			if waitContext == nil {
 				var cancel context.CancelFunc
 				waitContext, cancel = context.WithTimeout(ctx, time.Duration(selection.WaitTimeoutMs)*time.Millisecond)
@@ -59,6 +62,13 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 		shards = append(shards, loader.shard)
 	}
 	return collection, shards, nil
+}
+
+// isFarBehind reports whether the shard has missed requiredFreshTime by so much that a read should go to the next
+// replica without waiting. Such a shard is replaying a backlog, which takes seconds.
+func (s *servedShard) isFarBehind(requiredFreshTime time.Duration) bool {
+	freshTime := s.getFreshTime()
+	return freshTime != replica.NeverFresh && freshTime < requiredFreshTime-maxStaleness
 }
 
 // startCoverage returns an empty coverage for shards, which selectShards has returned for selection.

@@ -112,6 +112,15 @@ func TestShardWithoutFreshnessProofIsNotCovered(t *testing.T) {
 	}
 }
 
+func TestReadDoesNotWaitForAShardThatIsFarBehind(t *testing.T) {
+	f := newFixture(t).startNode()
+	f.requireCurrentRows()
+	f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = true })
+	f.insertRow(makeKey(0, 0), 1)
+	time.Sleep(2 * maxStaleness)
+	require.NotContains(t, f.getCoveredShards(f.selectHeads(time.Hour)), uint32(0))
+}
+
 func TestInvalidSearchesAreRefused(t *testing.T) {
 	f := newFixture(t).startNode()
 	for expectedMessage, modify := range map[string]func(*querypb.SearchRequest){
