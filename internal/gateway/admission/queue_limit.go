@@ -129,7 +129,8 @@ func (q *queueLimit) updateLimitLocked(now time.Time) {
 	window := q.window
 	seconds, latency := now.Sub(window.startTime).Seconds(), time.Duration(window.latencySum/window.bytes)
 	bytesPerSecond := window.bytes / seconds
-	q.averageBytesPerSecond += min(1, seconds/throughputTimeConstant.Seconds()) * (bytesPerSecond - q.averageBytesPerSecond)
+	// A window that spans a stall or a partition counts like an ordinary one, because it shows no capacity.
+	q.averageBytesPerSecond += min(seconds, 2*measurementWindow.Seconds()) / throughputTimeConstant.Seconds() * (bytesPerSecond - q.averageBytesPerSecond)
 	q.servedBytes = int64(window.offsetSum/window.bytes + window.bytes/2)
 	q.baseLatency = min(q.baseLatency, latency)
 
