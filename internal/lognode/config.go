@@ -45,7 +45,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		WorkerCount:       min(max(runtime.GOMAXPROCS(0)/2, 1), 4),
-		FailureTimeout:    500 * time.Millisecond,
+		FailureTimeout:    400 * time.Millisecond,
 		PeerGracePeriod:   3 * time.Second,
 		CommitNoticeDelay: 20 * time.Millisecond,
 		MaxBacklog:        16 << 30,

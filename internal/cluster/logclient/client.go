@@ -43,6 +43,7 @@ type dependencies struct {
 	getSnapshot         func() *metastore.Snapshot
 	connect             func(nodeName string) (*grpc.ClientConn, error)
 	connectThroughRelay func(relayName, targetName string) (*grpc.ClientConn, error)
+	zone                string
 	faults              *faults.Injector
 	logger              *slog.Logger
 }
@@ -51,9 +52,9 @@ type dependencies struct {
 type Client struct {
 	dependencies
 	// links has the *link of each registered log node as a key.
-	links            sync.Map
-	relayedLinkCount atomic.Int64
-	diversionCount   atomic.Int64
+	links               sync.Map
+	relayedLinkCount    atomic.Int64
+	sourceOverrideCount atomic.Int64
 
 	leaders       leaderTable
 	retries       retryQueue
@@ -83,7 +84,7 @@ type peer struct {
 // New returns a client of the log nodes in the runtime's catalog.
 func New(runtime *node.Runtime) *Client {
 	c := newClient(dependencies{
-		getSnapshot: runtime.Catalog.Snapshot, connect: runtime.Connect, faults: runtime.Faults, logger: runtime.Logger,
+		getSnapshot: runtime.Catalog.Snapshot, connect: runtime.Connect, zone: runtime.Zone, faults: runtime.Faults, logger: runtime.Logger,
 		connectThroughRelay: func(relayName, targetName string) (*grpc.ClientConn, error) {
 			return relay.Connect(runtime, relayName, targetName)
 		},
@@ -93,7 +94,10 @@ func New(runtime *node.Runtime) *Client {
 	}, func() float64 { return float64(c.relayedLinkCount.Load()) })
 	runtime.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "veclog_subscription_diversions_total", Help: "Times that this node moved a log group's subscriptions off a congested stream.",
-	}, func() float64 { return float64(c.diversionCount.Load()) })
+	}, func() float64 { return float64(c.sourceOverrideCount.Load()) })
+	runtime.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "veclog_cross_zone_subscriptions", Help: "Shard subscriptions of this node that a log node in another zone serves.",
+	}, func() float64 { return float64(c.countCrossZoneSubscriptions()) })
 	return c
 }
 
@@ -102,7 +106,7 @@ func newClient(dependencies dependencies) *Client {
 	c := &Client{
 		dependencies:  dependencies,
 		leaders:       leaderTable{leaders: map[shard.GroupID]leader{}, changed: make(chan struct{})},
-		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, diversions: map[shard.GroupID]*diversion{}},
+		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, overrides: map[shard.GroupID]sourceOverride{}},
 		retryNeeded:   wait.NewSignal(),
 		cancel:        cancel,
 	}
@@ -135,7 +139,7 @@ func (c *Client) followLeaders(ctx context.Context) {
 			writes = p.appends.takeMisrouted(writes, hasAbortedCalls)
 		}
 		c.dispatchWrites(writes)
-		c.updateDiversions(time.Now(), peers, snapshot)
+		c.updateSources(time.Now(), peers, snapshot)
 		c.reconcileSubscriptions(snapshot.Dropped)
 		select {
 		case <-c.retryNeeded:

@@ -100,9 +100,7 @@ func startFakeLog(t *testing.T) (*fakeLog, *metapb.Node) {
 
 // startClient returns a client of two fake log nodes.
 func startClient(t *testing.T) (client *Client, first, second *fakeLog) {
-	snapshot := &metastore.Snapshot{Nodes: map[string]*metapb.Node{}, Placements: map[uint64]*metapb.Placement{
-		testCollection.Id: {Groups: []*metapb.GroupPlacement{{Nodes: []string{"first", "second"}}}},
-	}}
+	snapshot := &metastore.Snapshot{Nodes: map[string]*metapb.Node{}}
 	first, snapshot.Nodes["first"] = startFakeLog(t)
 	second, snapshot.Nodes["second"] = startFakeLog(t)
 	pool := rpc.NewPool()

@@ -15,8 +15,9 @@ func getGroupID(collection *metapb.Collection, shardIndex uint32) shard.GroupID 
 }
 
 type leader struct {
-	peer *peer
-	term uint64
+	peer            *peer
+	term            uint64
+	inSyncFollowers []string
 }
 
 // leaderTable holds each group's announcement with the highest term.
@@ -30,10 +31,13 @@ type leaderTable struct {
 }
 
 // getPeer returns nil if no leader of group is known.
-func (t *leaderTable) getPeer(group shard.GroupID) *peer {
+func (t *leaderTable) getPeer(group shard.GroupID) *peer { return t.getLeader(group).peer }
+
+// getLeader returns the zero value if no leader of group is known.
+func (t *leaderTable) getLeader(group shard.GroupID) leader {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.leaders[group].peer
+	return t.leaders[group]
 }
 
 func (t *leaderTable) getVersion() uint64 {
@@ -56,7 +60,7 @@ func (t *leaderTable) recordLeaderships(p *peer, leaderships []*logpb.Leadership
 	}
 	for _, leadership := range leaderships {
 		if group := (shard.GroupID{Collection: leadership.CollectionId, Index: leadership.Group}); leadership.Term >= t.leaders[group].term {
-			t.leaders[group] = leader{p, leadership.Term}
+			t.leaders[group] = leader{p, leadership.Term, leadership.InSyncFollowers}
 		}
 	}
 	t.version++

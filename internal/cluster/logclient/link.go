@@ -151,10 +151,17 @@ func (s *observedStream) RecvMsg(message any) error {
 // monitorRoute chooses the route until ctx ends. A link with regular responses is never pinged.
 func (l *link) monitorRoute(ctx context.Context) {
 	for l.waitForSilence(ctx) {
-		if l.isBroken.Store(!l.pingDirectly(ctx, pingTimeout)); l.isBroken.Load() {
+		if l.setBroken(!l.pingDirectly(ctx, pingTimeout)); l.isBroken.Load() {
 			l.tryRelay(ctx)
 			l.used.Notify()
 		}
+	}
+}
+
+// setBroken makes the client choose the sources of its subscriptions again after a change.
+func (l *link) setBroken(isBroken bool) {
+	if l.isBroken.Swap(isBroken) != isBroken {
+		l.client.retryNeeded.Notify()
 	}
 }
 
@@ -166,7 +173,7 @@ func (l *link) waitForSilence(ctx context.Context) bool {
 	case <-ctx.Done():
 	}
 	for wait.Sleep(ctx, silenceInterval) == nil && l.hasReceived.Swap(false) {
-		l.isBroken.Store(false)
+		l.setBroken(false)
 	}
 	// The ping that follows covers every use so far.
 	select {

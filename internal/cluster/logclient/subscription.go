@@ -42,12 +42,14 @@ type Subscription struct {
 }
 
 type subscriptionTable struct {
-	mutex      sync.Mutex
-	open       map[*Subscription]struct{}
-	attached   map[uint64]*Subscription
-	diversions map[shard.GroupID]*diversion
-	lastID     uint64
-	config     SubscriptionConfig
+	mutex    sync.Mutex
+	open     map[*Subscription]struct{}
+	attached map[uint64]*Subscription
+	// sources holds the log nodes that answer directly, by name.
+	sources   map[string]source
+	overrides map[shard.GroupID]sourceOverride
+	lastID    uint64
+	config    SubscriptionConfig
 }
 
 // SubscriptionConfig applies to all subscriptions of a client. The zero value gives the lowest latency.

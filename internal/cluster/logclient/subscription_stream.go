@@ -22,9 +22,9 @@ type subscriptionStream struct {
 	peer      *peer
 	startOnce sync.Once
 	queued    wait.Signal
-	// request holds the unsent changes. subscriptionTable.mutex guards it and health.
-	request *logpb.SubscribeRequest
-	health  streamHealth
+	// request holds the unsent changes. subscriptionTable.mutex guards it and congestion.
+	request    *logpb.SubscribeRequest
+	congestion streamCongestion
 }
 
 func (s *subscriptionStream) queueStartLocked(start *logpb.SubscriptionStart) {
@@ -97,7 +97,7 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 			return err
 		}
 		table.mutex.Lock()
-		s.health.recordResponse(time.Now(), response)
+		s.congestion.recordResponse(time.Now(), response.IsCongested)
 		maxWorkerCount := table.config.MaxDeliveryConcurrency
 		table.mutex.Unlock()
 		if response.IsCongested {
@@ -110,7 +110,7 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 			s.confirmApply(response.CommitTimeNs)
 		}
 		for _, end := range response.Ends {
-			table.handleEnd(end)
+			s.handleEnd(end)
 		}
 		received.Release()
 	}
@@ -137,19 +137,27 @@ func (t *subscriptionTable) findAttached(subscriptions []*Subscription, ids ...u
 	return subscriptions
 }
 
-func (t *subscriptionTable) handleEnd(end *logpb.SubscriptionEnd) {
-	subscription := t.findAttached(nil, end.SubscriptionId)[0]
-	switch {
-	case subscription == nil:
-	case end.Code == logpb.Code_CODE_TRUNCATED:
+// handleEnd accepts only the leader's word that a log is truncated, because a follower that has received a snapshot
+// holds less.
+func (s *subscriptionStream) handleEnd(end *logpb.SubscriptionEnd) {
+	client := s.peer.client
+	subscription := client.subscriptions.findAttached(nil, end.SubscriptionId)[0]
+	if subscription == nil {
+		return
+	}
+	switch leader := client.leaders.getPeer(subscription.group); {
+	case end.Code == logpb.Code_CODE_TRUNCATED && leader == s.peer:
 		subscription.fail(ErrTruncated)
 	case end.Code == logpb.Code_CODE_DROPPED:
 		subscription.fail(ErrDropped)
 	default:
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
+		client.subscriptions.mutex.Lock()
+		defer client.subscriptions.mutex.Unlock()
+		if leader != s.peer {
+			client.subscriptions.overrides[subscription.group] = sourceOverride{expiry: time.Now().Add(exclusionDuration)}
+		}
 		subscription.detachLocked()
-		subscription.client.retryNeeded.Notify()
+		client.retryNeeded.Notify()
 	}
 }
 

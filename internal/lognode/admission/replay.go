@@ -13,27 +13,49 @@ const (
 	// In one interval the rate rises by at most replayGain, and falls by at most maxDecreaseSteps times that.
 	replayGain       = 0.1
 	maxDecreaseSteps = 3
+	// Replay is suspended while the latency exceeds the base by suspensionDelayFactor times the target delay. A
+	// latency that outlasts maxSuspension has another cause, and becomes the base.
+	suspensionDelayFactor = 2
+	maxSuspension         = 30 * time.Second
 	// An unused rate decays, because the spare capacity that it measured may be gone.
 	unusedRateDecay = 0.99
-	// minReplayRate is in bytes per second. It guarantees that every backlog shrinks.
+	// minReplayRate is in bytes per second. It makes a backlog shrink unless replay is suspended.
 	minReplayRate    = 8 << 20
 	replayBurstBytes = 2 << 20
 	// baseLatencyWeight is the number of intervals over which the base latency is averaged.
 	baseLatencyWeight = 40
 	// Replay is not limited after idleTimeout without a commit.
 	idleTimeout = time.Second
+	// Subscribers are refused for followerPrecedence after a follower was, which spans the pauses between its reads.
+	followerPrecedence = time.Second
+	// A follower may overdraw the bucket further than a subscriber's read does, so only followers make it wait.
+	followerOverdraftBytes = 2 << 20
+)
+
+// Reader is the kind of recipient of a backlog.
+type Reader uint8
+
+// A Follower precedes every Subscriber: once it is current, it restores the redundancy and serves subscribers itself.
+const (
+	Follower Reader = iota
+	Subscriber
 )
 
 // ReplayPacer gives readers of a backlog the capacity that live writes leave, whether the bottleneck is
 // the disk, the network or the CPU. It is a token bucket whose rate follows the commit latency.
 //
 // The rate is that at which backlogs shrink: what is appended to a log during its replay is credited, so
-// a reader always gains on the head. The zero value is ready, and it is safe for concurrent use.
+// a reader that is served gains on the head. A link that cannot carry even that suspends all replay. The zero value is ready, and it is safe for concurrent use.
 type ReplayPacer struct {
 	mutex sync.Mutex
 	// rate is in bytes per second. tokens is in bytes, and negative after a read that exceeded it.
 	rate, tokens               float64
 	refillTime, lastCommitTime time.Time
+	// suspensionStart is zero unless replay is suspended.
+	suspensionStart time.Time
+	lastReadTime    time.Time
+	// Subscribers are refused until followerWaitEnd.
+	followerWaitEnd time.Time
 	// baseLatency estimates the mean commit latency without replay. It is 0 before the first commit.
 	baseLatency time.Duration
 	interval    replayInterval
@@ -55,19 +77,25 @@ func (p *ReplayPacer) RecordCommit(now time.Time, latency time.Duration) {
 	p.interval.latencySum += latency
 	p.interval.commitCount++
 	if now.Sub(p.interval.start) >= replayControlInterval {
-		p.adjustRate(p.interval.latencySum / time.Duration(p.interval.commitCount))
+		p.adjustRate(now, p.interval.latencySum/time.Duration(p.interval.commitCount))
 		p.interval = replayInterval{start: now}
 	}
 }
 
-func (p *ReplayPacer) adjustRate(latency time.Duration) {
-	if p.baseLatency == 0 {
+func (p *ReplayPacer) adjustRate(now time.Time, latency time.Duration) {
+	if p.baseLatency == 0 || p.isSuspended() && now.Sub(p.suspensionStart) >= maxSuspension {
 		p.baseLatency = latency
-	} else if isReplaying := p.interval.hasReplay || p.interval.wasThrottled; !isReplaying || latency < p.baseLatency {
-		p.baseLatency += (latency - p.baseLatency) / baseLatencyWeight
 	}
 	targetDelay := max(minTargetDelay, p.baseLatency/2)
 	headroom := 1 - float64(latency-p.baseLatency)/float64(targetDelay)
+	if latency <= p.baseLatency+suspensionDelayFactor*targetDelay {
+		p.suspensionStart = time.Time{}
+	} else if !p.isSuspended() {
+		p.suspensionStart = now
+	}
+	if latency < p.baseLatency || !p.interval.hasReplay && !p.interval.wasThrottled && !p.isSuspended() {
+		p.baseLatency += (latency - p.baseLatency) / baseLatencyWeight
+	}
 	if headroom < 0 || p.interval.wasThrottled {
 		p.rate *= 1 + replayGain*min(max(headroom, -maxDecreaseSteps), 1)
 	} else {
@@ -76,20 +104,37 @@ func (p *ReplayPacer) adjustRate(latency time.Duration) {
 	p.rate = max(p.rate, minReplayRate)
 }
 
-// AdmitRead reports whether a replay may make one read now. appendedBytes is the growth of the caller's
-// logs since its last call.
-func (p *ReplayPacer) AdmitRead(now time.Time, appendedBytes int64) bool {
+func (p *ReplayPacer) isSuspended() bool { return !p.suspensionStart.IsZero() }
+
+// IsReplaying reports whether a recent read may have raised the commit latency.
+func (p *ReplayPacer) IsReplaying(now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return now.Sub(p.lastReadTime) < idleTimeout
+}
+
+// AdmitRead reports whether a replay may make one read now. appendedBytes is the growth of the caller's
+// logs since its last call.
+func (p *ReplayPacer) AdmitRead(now time.Time, reader Reader, appendedBytes int64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if reader == Subscriber && now.Before(p.followerWaitEnd) {
+		return false
+	}
 	if now.Sub(p.lastCommitTime) >= idleTimeout {
-		p.tokens = replayBurstBytes
+		p.tokens, p.suspensionStart = replayBurstBytes, time.Time{}
 	}
 	if elapsed := now.Sub(p.refillTime); elapsed > 0 {
 		p.tokens, p.refillTime = p.tokens+p.rate*elapsed.Seconds(), now
 	}
 	p.tokens = min(p.tokens+float64(appendedBytes), replayBurstBytes)
-	p.interval.wasThrottled = p.interval.wasThrottled || p.tokens <= 0
-	return p.tokens > 0
+	isAdmitted := !p.isSuspended() && (p.tokens > 0 || reader == Follower && p.tokens > -followerOverdraftBytes)
+	if isAdmitted {
+		p.lastReadTime = now
+	} else if p.interval.wasThrottled = true; reader == Follower {
+		p.followerWaitEnd = now.Add(followerPrecedence)
+	}
+	return isAdmitted
 }
 
 // RecordRead charges the bytes that an admitted read has sent.

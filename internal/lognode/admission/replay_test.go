@@ -22,7 +22,7 @@ func (l simulatedLink) replayBacklog(backlogBytes float64) (duration, maxQueueDe
 	var pacer ReplayPacer
 	var queuedBytes float64
 	random, start := rand.New(rand.NewPCG(1, 2)), time.Unix(1000, 0)
-	for duration = -warmupDuration; backlogBytes > 0 && duration < time.Hour; duration += step {
+	for duration = -warmupDuration; backlogBytes > 0 && duration < 10*time.Minute; duration += step {
 		now := start.Add(duration)
 		queuedBytes = max(0, queuedBytes+(l.liveTrafficRate-l.capacity)*step.Seconds())
 		queueDelay := time.Duration(queuedBytes / l.capacity * float64(time.Second))
@@ -35,7 +35,7 @@ func (l simulatedLink) replayBacklog(backlogBytes float64) (duration, maxQueueDe
 		pacer.RecordCommit(now, latency+l.unrelatedDelay)
 		appendedBytes := l.appendRate * step.Seconds()
 		backlogBytes += appendedBytes
-		if pacer.AdmitRead(now, int64(appendedBytes)) {
+		if pacer.AdmitRead(now, Subscriber, int64(appendedBytes)) {
 			pacer.RecordRead(readSize)
 			backlogBytes, queuedBytes = backlogBytes-readSize, queuedBytes+readSize
 		}
@@ -62,15 +62,69 @@ func TestReplayUsesSpareCapacityWithShortQueues(t *testing.T) {
 func TestReplayGainsOnTheHeadUnderPermanentCongestion(t *testing.T) {
 	link := simulatedLink{capacity: 1e9, appendRate: 10 * minReplayRate, baseLatency: time.Millisecond, unrelatedDelay: time.Second}
 	duration, _ := link.replayBacklog(20 * minReplayRate)
-	require.InDelta(t, 20, duration.Seconds(), 1)
+	require.Less(t, duration, maxSuspension+20*time.Second)
+}
+
+// The link cannot carry the appends to the backlog in addition to the live traffic.
+func TestReplayDoesNotOverloadALinkWithoutSpareCapacity(t *testing.T) {
+	link := simulatedLink{capacity: 125e6, liveTrafficRate: 110e6, appendRate: 40e6, baseLatency: 20 * time.Millisecond}
+	_, maxQueueDelay := link.replayBacklog(160e6)
+	require.Less(t, maxQueueDelay, 150*time.Millisecond)
 }
 
 func TestReplayIsUnlimitedWithoutWrites(t *testing.T) {
 	var pacer ReplayPacer
 	now := time.Unix(1000, 0)
 	pacer.RecordCommit(now, time.Millisecond)
-	require.True(t, pacer.AdmitRead(now, 0))
+	require.True(t, pacer.AdmitRead(now, Subscriber, 0))
 	pacer.RecordRead(1 << 30)
-	require.False(t, pacer.AdmitRead(now.Add(idleTimeout/2), 0))
-	require.True(t, pacer.AdmitRead(now.Add(idleTimeout), 0))
+	require.False(t, pacer.AdmitRead(now.Add(idleTimeout/2), Subscriber, 0))
+	require.True(t, pacer.AdmitRead(now.Add(idleTimeout), Subscriber, 0))
+}
+
+func TestSubscribersWaitForFollowersAndLoseTheirCredit(t *testing.T) {
+	const readSize, step = 1 << 19, time.Millisecond
+	var pacer ReplayPacer
+	now := time.Unix(1000, 0)
+	pacer.RecordCommit(now, time.Millisecond)
+	readForOneSecond := func(readers ...Reader) (readBytes [2]int) {
+		for range time.Second / step {
+			now = now.Add(step)
+			pacer.RecordCommit(now, time.Millisecond+minTargetDelay*3/2)
+			for _, reader := range readers {
+				// Only the subscriber's log grows.
+				for credit := int64(reader) * readSize; pacer.AdmitRead(now, reader, credit); credit = 0 {
+					pacer.RecordRead(readSize)
+					readBytes[reader] += readSize
+				}
+			}
+		}
+		return readBytes
+	}
+	readForOneSecond(Follower)
+	readBytes := readForOneSecond(Subscriber, Follower)
+	require.Zero(t, readBytes[Subscriber])
+	require.InDelta(t, minReplayRate, readBytes[Follower], readSize)
+	readForOneSecond(Subscriber)
+	require.Greater(t, readForOneSecond(Subscriber)[Subscriber], int(time.Second/step)*readSize)
+}
+
+func TestSlowFollowerDoesNotStarveSubscribers(t *testing.T) {
+	const readSize = 1 << 20
+	var pacer ReplayPacer
+	subscriberBytes, start := 0, time.Unix(1000, 0)
+	pacer.RecordCommit(start, time.Millisecond)
+	for elapsed := time.Millisecond; elapsed <= 10*time.Second; elapsed += time.Millisecond {
+		now := start.Add(elapsed)
+		pacer.RecordCommit(now, time.Millisecond+minTargetDelay*3/2)
+		if pacer.AdmitRead(now, Subscriber, 0) {
+			pacer.RecordRead(readSize)
+			subscriberBytes += readSize
+		}
+		if elapsed%time.Second == 0 {
+			require.True(t, pacer.AdmitRead(now, Follower, 0))
+			pacer.RecordRead(readSize)
+		}
+	}
+	require.Greater(t, subscriberBytes, 10*minReplayRate*3/4)
 }

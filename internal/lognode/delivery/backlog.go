@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
@@ -37,7 +38,7 @@ func (s *Stream) admitReplayLocked() bool {
 			appendedBytes += sub.TakeReplayCredit()
 		}
 	}
-	if !hasReplay || s.host.ReplayPacer.AdmitRead(s.host.Now(), appendedBytes) {
+	if !hasReplay || s.host.ReplayPacer.AdmitRead(s.host.Now(), admission.Subscriber, appendedBytes) {
 		return true
 	}
 	s.scheduleWakeup(replayRetryDelay)

@@ -3,29 +3,80 @@ package group
 import (
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 )
 
 // Raft answers a lagging follower's append response with more entries, which it reads from storage inside Step.
 // A leader therefore controls a catch-up by choosing when to step those responses.
+//
+// A node sends each peer the backlog of one group at a time, at the rate that the replay pacer allows. The other
+// groups cost nothing meanwhile, and each restored replica takes over sends (journal/recovery-order.md).
 
 const (
 	// catchUpTimePerRound limits the delay that lagging followers add to a round.
 	catchUpTimePerRound = 2 * time.Millisecond
 	// A follower that is further behind than minPacedLag yields to live writes, unless the quorum needs it.
 	minPacedLag = 500 * time.Millisecond
-	// catchUpReturnDelay is the time after a node's last catch-up append for which no leadership returns to it.
-	catchUpReturnDelay = time.Second
+	// catchUpTimeout ends the catch-up of a follower that does not answer. Its next response starts another.
+	catchUpTimeout = time.Second
+	// catchUpReportDuration is the time after its last catch-up append for which a node reports that it is behind.
+	catchUpReportDuration = time.Second
 )
 
-// catchUpStep is a lagging follower's append response. Raft's flow control bounds their number.
-type catchUpStep struct {
+// catchUp is one lagging follower of one group.
+type catchUp struct {
 	group    *Group
-	response *raftpb.Message
+	follower uint64
+	peer     *Peer
+	// isPreferredLeader is set if the follower will lead the group once it is current.
+	isPreferredLeader bool
+
+	// responses have not been stepped. Raft's flow control bounds their number.
+	responses []*raftpb.Message
+	// expiry ends the catch-up if it has no responses by then.
+	expiry time.Time
+	// creditedBytes is the part of appliedBytes that precedes the catch-up's turn or that the pacer has credited.
+	creditedBytes int64
+}
+
+// catchUpQueue orders the catch-ups of one peer. The first has the turn. It is safe for concurrent use.
+type catchUpQueue struct {
+	mutex    sync.Mutex
+	catchUps []*catchUp
+}
+
+// add puts preferred leaders first, because they take over more sends than their replication costs.
+func (q *catchUpQueue) add(c *catchUp) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := len(q.catchUps)
+	for c.isPreferredLeader && index > 0 && !q.catchUps[index-1].isPreferredLeader {
+		index--
+	}
+	q.catchUps = slices.Insert(q.catchUps, index, c)
+}
+
+func (q *catchUpQueue) remove(c *catchUp) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.catchUps = slices.DeleteFunc(q.catchUps, func(other *catchUp) bool { return other == c })
+}
+
+// getFirst returns nil if the queue is empty.
+func (q *catchUpQueue) getFirst() *catchUp {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.catchUps) == 0 {
+		return nil
+	}
+	return q.catchUps[0]
 }
 
 // getFollowerIndex returns the index after which Raft would continue in answer to an append response.
@@ -48,61 +99,106 @@ func (m *stateMachine) isFarBehind(index uint64) bool {
 	return m.getLagAfterEntry(max(entryIndex-1, 0)) >= minPacedLag
 }
 
-func (s catchUpStep) isPaced() bool {
-	g := s.group
-	if !g.isServing() || s.response.GetReject() || !g.state.isFarBehind(s.response.GetIndex()) {
-		return false
+// findCatchUp returns nil unless the follower is catching up.
+func (m *messenger) findCatchUp(follower uint64) *catchUp {
+	if index := slices.IndexFunc(m.catchUps, func(c *catchUp) bool { return c.follower == follower }); index >= 0 {
+		return m.catchUps[index]
 	}
+	return nil
+}
+
+// holdCatchUpResponse reports whether it has taken an append response for runCatchUps.
+func (m *messenger) holdCatchUpResponse(sender *Peer, response *raftpb.Message) bool {
+	g := m.group
+	c := m.findCatchUp(response.GetFrom())
+	if c == nil {
+		if !g.state.isFromLaggingFollower(response) {
+			return false
+		}
+		c = &catchUp{
+			group: g, follower: response.GetFrom(), peer: sender, creditedBytes: g.state.appliedBytes,
+			isPreferredLeader: slices.Index(g.GetPlacement().Nodes, sender.name) == 0,
+		}
+		m.catchUps, g.worker.catchUps = append(m.catchUps, c), append(g.worker.catchUps, c)
+		sender.catchUps.add(c)
+		g.host.metrics.LaggingFollowers.Inc()
+	}
+	c.responses = append(c.responses, response)
+	return true
+}
+
+// holdsResponses is false for nil.
+func (c *catchUp) holdsResponses() bool { return c != nil && len(c.responses) > 0 }
+
+// isNeededForQuorum reports whether commits wait for the follower.
+func (c *catchUp) isNeededForQuorum() bool {
+	g := c.group
 	voterCount, currentCount := 0, 0
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if !progress.IsLearner {
 			voterCount++
-			if id == g.replicaID || (id != s.response.GetFrom() && g.messenger.routes[id].IsAvailable() && progress.Match >= g.commitIndex) {
+			if id == g.replicaID || (id != c.follower && g.messenger.routes[id].IsAvailable() && progress.Match >= g.commitIndex) {
 				currentCount++
 			}
 		}
 	})
-	return currentCount > voterCount/2
+	return currentCount <= voterCount/2
 }
 
-// runCatchUpSteps spreads the catch-up over many rounds. After a node's restart, every group would
-// otherwise read its follower's backlog in the same round.
-func (w *Worker) runCatchUpSteps() {
-	if len(w.catchUpSteps) == 0 {
+// admitRead reports whether the catch-up has the turn and the pacer's permission.
+func (c *catchUp) admitRead() bool {
+	g := c.group
+	appendedBytes := g.state.appliedBytes - c.creditedBytes
+	c.creditedBytes = g.state.appliedBytes
+	return c.peer.catchUps.getFirst() == c && g.host.ReplayPacer.AdmitRead(g.worker.now, admission.Follower, appendedBytes)
+}
+
+// stepResponse passes the oldest response to Raft, unless it must wait.
+func (c *catchUp) stepResponse() (isStepped bool) {
+	g, response := c.group, c.responses[0]
+	isFarBehind := g.isServing() && g.state.isFarBehind(getFollowerIndex(response))
+	if isFarBehind && !response.GetReject() && !c.isNeededForQuorum() && !c.admitRead() {
+		return false
+	}
+	c.responses, c.expiry = slices.Delete(c.responses, 0, 1), g.worker.now
+	if isFarBehind {
+		c.expiry = c.expiry.Add(catchUpTimeout)
+	}
+	g.stepMessage(response)
+	g.processReady() // This charges the pacer.
+	return true
+}
+
+// endIfComplete reports whether it has ended the catch-up and passed the turn on.
+func (c *catchUp) endIfComplete() bool {
+	g := c.group
+	if !g.isClosed() && (c.holdsResponses() || g.worker.now.Before(c.expiry)) {
+		return false
+	}
+	g.messenger.catchUps = slices.DeleteFunc(g.messenger.catchUps, func(other *catchUp) bool { return other == c })
+	g.host.metrics.LaggingFollowers.Dec()
+	c.peer.catchUps.remove(c)
+	if next := c.peer.catchUps.getFirst(); next != nil {
+		next.group.worker.Post(requestRound)
+	}
+	return true
+}
+
+// runCatchUps spreads the storage reads over many rounds.
+func (w *Worker) runCatchUps() {
+	if len(w.catchUps) == 0 {
 		return
 	}
-	pacer, start, hasTime := &w.host.ReplayPacer, w.host.Now(), true
-	isAdmitted := !slices.ContainsFunc(w.catchUpSteps, catchUpStep.isPaced) || pacer.AdmitRead(start, w.takeCatchUpCredit())
-	w.catchUpSteps = slices.DeleteFunc(w.catchUpSteps, func(step catchUpStep) bool {
-		if step.group.isClosed() {
-			return true
+	start, hasTime := w.host.Now(), true
+	for _, c := range w.catchUps {
+		for hasTime && c.holdsResponses() && !c.group.isClosed() && c.stepResponse() {
+			hasTime = w.host.Now().Sub(start) < catchUpTimePerRound
 		}
-		isPaced := step.isPaced()
-		if !hasTime || (isPaced && !isAdmitted) {
-			return false
-		}
-		step.group.stepMessage(step.response)
-		if isPaced {
-			step.group.processReady() // This charges the pacer.
-			isAdmitted = pacer.AdmitRead(start, 0)
-		}
-		hasTime = w.host.Now().Sub(start) < catchUpTimePerRound
-		return true
-	})
-	if !hasTime && len(w.catchUpSteps) > 0 {
+	}
+	w.catchUps = slices.DeleteFunc(w.catchUps, (*catchUp).endIfComplete)
+	if !hasTime {
 		w.Post(requestRound)
 	}
-}
-
-// takeCatchUpCredit returns by how many bytes the lagging followers' logs have grown since the previous call.
-func (w *Worker) takeCatchUpCredit() (appendedBytes int64) {
-	for _, step := range w.catchUpSteps {
-		if g, follower := step.group, step.response.GetFrom(); g.isServing() {
-			appendedBytes += g.state.appliedBytes - g.leader.creditedBytes[follower]
-			g.leader.creditedBytes[follower] = g.state.appliedBytes
-		}
-	}
-	return appendedBytes
 }
 
 // chargeCatchUp reports an outgoing append to the pacer if its follower is far behind.
@@ -113,10 +209,9 @@ func (m *messenger) chargeCatchUp(message *raftpb.Message) {
 	}
 }
 
-// observeCatchUp notes an incoming append that ends before the leader's commit index. The link that
-// carries a backlog would be slow for a group that this node leads.
+// observeCatchUp notes an incoming append that ends before the leader's commit index.
 func (m *messenger) observeCatchUp(message *raftpb.Message) {
 	if message.GetIndex()+uint64(len(message.Entries)) < message.GetCommit() {
-		m.group.host.catchingUpUntil.Store(int64(m.group.host.GetUptime() + catchUpReturnDelay))
+		m.group.host.catchingUpUntil.Store(int64(m.group.host.GetUptime() + catchUpReportDuration))
 	}
 }

@@ -9,6 +9,30 @@ import (
 // After each commit Raft sends its followers an append without entries, which they answer. That is half of
 // all messages, although a busy group's next append carries the same commit index. A group therefore holds
 // such a commit notice for one to two CommitNoticeDelays, and discards it if another append follows.
+//
+// A follower's subscribers wait for the commit index. Their notice is held only while a later entry is in flight,
+// whose commit supersedes it within a round trip.
+
+// hasSubscribersContext marks the append responses of a replica with live subscriptions. Raft ignores their Context.
+var hasSubscribersContext = []byte{1}
+
+func (m *messenger) reportSubscribers(response *raftpb.Message) {
+	if slices.ContainsFunc(m.group.state.shards, func(s *shardLog) bool { return len(s.subscriptions) > 0 }) {
+		response.Context = hasSubscribersContext
+	}
+}
+
+func (m *messenger) observeSubscribers(response *raftpb.Message) {
+	m.subscribedFollowers = slices.DeleteFunc(m.subscribedFollowers, func(id uint64) bool { return id == response.GetFrom() })
+	if len(response.Context) > 0 {
+		m.subscribedFollowers = append(m.subscribedFollowers, response.GetFrom())
+	}
+}
+
+// isNoticeUrgent reports whether subscribers would wait for a held notice until its deadline.
+func (m *messenger) isNoticeUrgent(notice *raftpb.Message) bool {
+	return notice.GetCommit() >= notice.GetIndex() && slices.Contains(m.subscribedFollowers, notice.GetTo())
+}
 
 // holdCommitNotice reports whether it has taken message. Otherwise it sends or discards the notice that is
 // held for the same follower, so messages keep their order.
@@ -21,7 +45,7 @@ func (m *messenger) holdCommitNotice(message *raftpb.Message) bool {
 		m.commitNotices = slices.Delete(m.commitNotices, index, index+1)
 	}
 	delay := m.group.host.config.CommitNoticeDelay
-	if !isAppend || len(message.Entries) > 0 || delay == 0 {
+	if !isAppend || len(message.Entries) > 0 || delay == 0 || m.isNoticeUrgent(message) {
 		return false
 	}
 	w := m.group.worker

@@ -123,6 +123,17 @@ func (e *election) awaitElectionResult() {
 	e.delayTicks = min(voteDelayTicks+e.leaderlessTicks/4, maxVoteDelayTicks) + e.group.worker.random.IntN(voteDelayTicks)
 }
 
+// handleVoteRequest makes a leader campaign at once if a candidate with a shorter log deposes it. That follows a
+// transfer whose request arrives after its timeout, and would leave the group without a leader for voteDelayTicks.
+func (e *election) handleVoteRequest(request *raftpb.Message) {
+	g := e.group
+	wasLeader := g.raft.BasicStatus().RaftState == raft.StateLeader
+	g.stepMessage(request)
+	if status := g.raft.BasicStatus(); wasLeader && status.RaftState == raft.StateFollower && status.GetVote() == raft.None {
+		e.campaign()
+	}
+}
+
 // admitPreVote reports whether Raft should see a pre-vote request. The survivors of a failure campaign at
 // the same moment; if each granted the other's pre-vote, they would split the vote.
 func (e *election) admitPreVote(request *raftpb.Message) bool {

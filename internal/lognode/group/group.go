@@ -19,8 +19,10 @@ const (
 	maxInflightMessages   = 256
 	// A collection's groups share collectionInflightBytes of unacknowledged entries per follower.
 	collectionInflightBytes = 128 << 20
-	maxGroupInflightBytes   = 16 << 20
-	maxApplyBytes           = 4 << 20
+	// maxGroupInflightBytes also bounds the queue that a catch-up puts ahead of live messages. It exceeds
+	// maxProposedBytes, so that a lagging follower gains on the head at any round trip time.
+	maxGroupInflightBytes = 4 << 20
+	maxApplyBytes         = 4 << 20
 )
 
 // Group is this node's replica of one Raft group. Apart from the immutable and atomic fields, it belongs

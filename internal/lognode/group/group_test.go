@@ -26,6 +26,7 @@ func newIdleGroup(t *testing.T) *Group {
 	rawNode, err := raft.NewRawNode(&raft.Config{ID: 1, ElectionTick: electionTicks, HeartbeatTick: 1, MaxInflightMsgs: 1, Storage: storage})
 	require.NoError(t, err)
 	g := &Group{host: h, worker: h.Workers[0], replicaID: 1, raft: rawNode}
+	g.election.group = g
 	g.messenger = messenger{group: g, routes: map[uint64]*Peer{2: h.Peers.Get("other")}}
 	return g
 }
@@ -42,6 +43,21 @@ func TestStoppingNodeIgnoresTransfer(t *testing.T) {
 		g.host.isStopping.Store(isStopping)
 		g.messenger.receiveMessage(g.messenger.routes[2], &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
 		require.Equal(t, !isStopping, g.raft.BasicStatus().RaftState == raft.StateCandidate)
+	}
+}
+
+func TestLeaderCampaignsAtOnceIfACandidateWithAShorterLogDeposesIt(t *testing.T) {
+	for candidateIndex, expectedRole := range map[uint64]raft.StateType{1: raft.StateCandidate, 2: raft.StateFollower} {
+		g := newIdleGroup(t)
+		g.collection = &Collection{}
+		require.NoError(t, g.raft.Campaign())
+		g.raft.Advance(g.raft.Ready())
+		g.stepMessage(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1))})
+		require.Equal(t, raft.StateLeader, g.raft.BasicStatus().RaftState)
+		g.messenger.receiveMessage(g.messenger.routes[2], &raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), LogTerm: new(uint64(1)), Index: &candidateIndex,
+		})
+		require.Equal(t, expectedRole, g.raft.BasicStatus().RaftState)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
 )
 
 // Environment is all that a Host knows of time, scheduling and the network. Its methods may be called concurrently.
@@ -113,7 +114,12 @@ func (h *Host) Tick() {
 		}
 	}
 	h.environment.StartRounds()
-	if count := h.Balancer.CloseSample(h.GetUptime(), TickInterval, h.Peers.listLoads()); count > 0 {
+	var peerLoads []outlier.Load
+	// Replay raises the latency on purpose, and yields before any leadership does.
+	if !h.ReplayPacer.IsReplaying(h.Now()) {
+		peerLoads = h.Peers.listLoads()
+	}
+	if count := h.Balancer.CloseSample(h.GetUptime(), TickInterval, peerLoads); count > 0 {
 		h.config.Logger.Warn("commits are far slower than a peer's; transferring leadership",
 			"commit_latency", time.Duration(h.DescribeLeaderLoad().MaxLatencyNs), "group_count", count, "led_group_count", h.Balancer.LedGroupCount.Load())
 	}
@@ -166,5 +172,5 @@ func (h *Host) acceptsLeadership() bool {
 // DescribeLeaderLoad returns what the node reports to its peers' outlier detectors.
 func (h *Host) DescribeLeaderLoad() *peerpb.LeaderLoad {
 	load, isReturnDelayed := h.Balancer.GetLoad(h.GetUptime())
-	return &peerpb.LeaderLoad{MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes, DelaysReturn: isReturnDelayed || h.IsCatchingUp()}
+	return &peerpb.LeaderLoad{MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes, DelaysReturn: isReturnDelayed}
 }

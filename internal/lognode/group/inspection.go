@@ -48,7 +48,7 @@ func GetStatus(g *Group) Status {
 func ListLeaderships(catalog *Catalog) (leaderships []*logpb.Leadership) {
 	for g := range catalog.ListGroups() {
 		if current := g.servingTerm.Load(); current != nil {
-			leaderships = append(leaderships, &logpb.Leadership{CollectionId: g.id.Collection, Group: g.id.Index, Term: current.term})
+			leaderships = append(leaderships, current.announcement)
 		}
 	}
 	return leaderships

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
@@ -19,16 +20,16 @@ type leader struct {
 	transfer  transferState
 	// queuedBytes is the size of the records that have positions and are not applied.
 	queuedBytes int64
-	// creditedBytes maps a lagging follower to the part of appliedBytes that the replay pacer has credited.
-	creditedBytes map[uint64]int64
+	inSync      inSyncSet
 	// trackers end with the leadership, because the next leader must reject every read that precedes its own tracking.
 	trackers map[*shardLog]*conflict.Tracker
 }
 
 // servingTerm is an immutable description of a serving leader's term and configuration.
 type servingTerm struct {
-	term        uint64
-	otherVoters []remoteReplica
+	term         uint64
+	otherVoters  []remoteReplica
+	announcement *logpb.Leadership
 }
 
 type remoteReplica struct {
@@ -41,16 +42,17 @@ func (g *Group) isServing() bool { return g.leader != nil }
 
 // beginLeadership runs when a leader applies the first entry of its term, which is then its last entry.
 func (g *Group) beginLeadership() {
-	g.leader = &leader{group: g, transfer: transferState{backoffTicks: initialBackoffTicks}, creditedBytes: map[uint64]int64{}, trackers: map[*shardLog]*conflict.Tracker{}}
+	g.leader = &leader{group: g, transfer: transferState{backoffTicks: initialBackoffTicks}, trackers: map[*shardLog]*conflict.Tracker{}}
 	g.leader.proposals.lastIndex, g.election.expectedMatch = g.state.appliedIndex, g.state.appliedIndex
 	for _, s := range g.state.shards {
 		s.committedHead.Store(s.head)
 	}
 	g.collection.headVersion.Add(1)
+	g.leader.inSync = newInSyncSet(g.commitIndex)
+	g.leader.inSync.update(g.commitIndex, g.leader.listFollowerMatches())
 	g.leader.publishLeadership()
 	g.host.metrics.Elections.Inc()
 	g.host.Balancer.LedGroupCount.Add(1)
-	g.host.LeaderWatchers.Announce(g.id, g.term.Load())
 }
 
 func (g *Group) endLeadership() {
@@ -64,12 +66,14 @@ func (g *Group) endLeadership() {
 func (l *leader) publishLeadership() {
 	g := l.group
 	current := &servingTerm{term: g.term.Load()}
+	current.announcement = &logpb.Leadership{CollectionId: g.id.Collection, Group: g.id.Index, Term: current.term, InSyncFollowers: l.inSync.nodes}
 	for _, member := range g.state.membership.Members {
 		if !member.Learner && member.ReplicaId != g.replicaID {
 			current.otherVoters = append(current.otherVoters, remoteReplica{peer: g.messenger.routes[member.ReplicaId], replicaID: member.ReplicaId})
 		}
 	}
 	g.servingTerm.Store(current)
+	g.host.LeaderWatchers.Announce(current.announcement)
 }
 
 // tick runs on each tick of a serving leader.
@@ -77,6 +81,9 @@ func (l *leader) tick() error {
 	g := l.group
 	l.detectSlowDisk()
 	l.reportLoad()
+	if l.inSync.update(g.commitIndex, l.listFollowerMatches()) {
+		l.publishLeadership()
+	}
 	l.transfer.backoffTicks = max(l.transfer.backoffTicks-1, 0)
 	if l.transfer.remainingTicks > 0 {
 		if l.transfer.remainingTicks--; l.transfer.remainingTicks == 0 {

@@ -44,6 +44,10 @@ type messenger struct {
 	noticeDeadline time.Time
 	// isInNoticeQueue is set while Worker.noticeQueue holds the messenger.
 	isInNoticeQueue bool
+	// subscribedFollowers holds the replicas whose last append response reported subscriptions.
+	subscribedFollowers []uint64
+	// catchUps holds the elements of Worker.catchUps that belong to the group.
+	catchUps []*catchUp
 	// firstLeaderCommit is the commit index in the first append that this process received.
 	firstLeaderCommit uint64
 }
@@ -62,6 +66,7 @@ func (m *messenger) updateRoutes() {
 		}
 	}
 	m.routes = routes
+	m.subscribedFollowers = nil
 }
 
 func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
@@ -80,13 +85,13 @@ func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
 		m.firstLeaderCommit = cmp.Or(m.firstLeaderCommit, message.GetCommit())
 		m.observeCatchUp(message)
 	case raftpb.MsgAppResp:
-		if g.state.isFromLaggingFollower(message) {
-			g.worker.catchUpSteps = append(g.worker.catchUpSteps, catchUpStep{group: g, response: message})
+		m.observeSubscribers(message)
+		if m.holdCatchUpResponse(sender, message) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		// Raft would repeat a full append on every heartbeat for as long as the follower's disk stalls.
-		if message.GetReject() && m.isProbing(message.GetFrom()) {
+		// Raft would repeat an append on every heartbeat for as long as the follower's disk stalls, or its response is held.
+		if message.GetReject() && m.isProbing(message.GetFrom()) || m.findCatchUp(message.GetFrom()).holdsResponses() {
 			return
 		}
 	case raftpb.MsgPreVote:
@@ -94,6 +99,9 @@ func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
 		if !g.election.admitPreVote(message) {
 			return
 		}
+	case raftpb.MsgVote:
+		g.election.handleVoteRequest(message)
+		return
 	case raftpb.MsgTimeoutNow:
 		if g.host.isStopping.Load() {
 			return
@@ -141,6 +149,8 @@ func (m *messenger) sendMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		m.chargeCatchUp(message)
+	case raftpb.MsgAppResp:
+		m.reportSubscribers(message)
 	case raftpb.MsgPreVote:
 		g.election.lastEntry = entryID{term: message.GetLogTerm(), index: message.GetIndex()}
 	case raftpb.MsgHeartbeatResp:

@@ -22,6 +22,7 @@ type Metrics struct {
 	PressureSeals     prometheus.Counter
 	refusedRows       *prometheus.CounterVec
 	Replicas          prometheus.Gauge
+	LaggingFollowers  prometheus.Gauge
 	ApplyLatency      prometheus.Histogram
 }
 
@@ -42,6 +43,7 @@ func NewMetrics(factory promauto.Factory) *Metrics {
 		MembershipChanges: registerCounter("veclog_log_membership_changes_total", "Membership changes that this node has proposed."),
 		refusedRows:       factory.NewCounterVec(prometheus.CounterOpts{Name: "veclog_log_refused_rows_total", Help: "Rows refused by admission control."}, []string{"reason"}),
 		Replicas:          factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_replicas", Help: "Raft group replicas on this node."}),
+		LaggingFollowers:  factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_lagging_followers", Help: "Followers of this node's groups that receive a backlog or wait for one."}),
 		SentMessages:      registerCounter("veclog_log_sent_messages_total", "Raft messages queued for peers."),
 		ReplayedBytes:     registerCounter("veclog_log_replayed_bytes_total", "Record bytes sent to subscriptions that replay a backlog."),
 		TransferredGroups: registerCounter("veclog_log_released_groups_total", "Leadership transfers started because this node committed far more slowly than a peer."),

@@ -50,6 +50,7 @@ type Peer struct {
 	leaderLoad atomic.Pointer[peerpb.LeaderLoad]
 	// isStopping is true if the peer was shutting down as of its last probe response.
 	isStopping atomic.Bool
+	catchUps   catchUpQueue
 }
 
 // PeerSet holds the peers that the node has communicated with. It is safe for concurrent use.
@@ -86,11 +87,14 @@ func (s *PeerSet) Find(name string) *Peer {
 	return s.byName[name]
 }
 
+// listLoads describes the peers that accept leadership.
 func (s *PeerSet) listLoads() (loads []outlier.Load) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range s.peers {
-		loads = append(loads, p.getLoad())
+		if p.getEligibleDuration() > 0 {
+			loads = append(loads, p.getLoad())
+		}
 	}
 	return loads
 }

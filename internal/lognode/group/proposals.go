@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// maxProposedBatches limits a group's unapplied entries. Records that arrive meanwhile share the next
-	// entry, so the cost per entry is spread over more rows as the load rises.
-	maxProposedBatches = 2
+	// A group proposes no further entry while maxProposedBatches or maxProposedBytes are unapplied. Records that
+	// arrive meanwhile share the next entry, so the cost per entry is spread over more rows as the load rises.
+	// The count covers the gateways' frames of one round trip between zones (journal/write-latency.md).
+	maxProposedBatches = 8
+	maxProposedBytes   = 2 * targetEntryBytes
 	// targetEntryBytes is the size at which a batch takes no further record.
 	targetEntryBytes = 1 << 20
 )
@@ -198,10 +200,19 @@ func (l *leader) acknowledgeWhenApplied(sender waiter, isApplied bool) {
 	}
 }
 
+// hasProposalCapacity is always true for a second entry, whose transfer then overlaps the fsync of a large first one.
+func (q *proposalQueue) hasProposalCapacity() bool {
+	proposedBytes := 0
+	for _, proposed := range q.batches[:q.proposedCount] {
+		proposedBytes += proposed.size
+	}
+	return q.proposedCount < 2 || proposedBytes < maxProposedBytes
+}
+
 func (l *leader) proposeBatches() {
 	g := l.group
 	q, w := &l.proposals, g.worker
-	for q.proposedCount < min(len(q.batches), maxProposedBatches) {
+	for q.proposedCount < min(len(q.batches), maxProposedBatches) && q.hasProposalCapacity() {
 		next := q.batches[q.proposedCount]
 		// Raft copies the data of a proposal, so the buffer can be reused.
 		data := logentry.Append(w.entryBuffer[:0], g.state.getLogTime(), next.records)

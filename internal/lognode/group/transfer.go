@@ -108,11 +108,11 @@ func (l *leader) startLeadershipTransfer() bool {
 	if l.proposals.membershipIndex > g.election.expectedMatch {
 		return false
 	}
-	successor := g.host.Balancer.TakeTransfer(g.host.GetUptime(), func(load outlier.Load) uint64 {
+	successor := g.host.Balancer.TakeTransfer(g.host.GetUptime(), func(isSuitable func(outlier.Load) bool) uint64 {
 		// Behind a slow link, no follower is within a tick of the leader. One that has every committed entry
 		// lacks at most maxProposedBatches.
 		return leadership.ChooseSuccessor(l.listMembers(g.commitIndex), g.GetPlacement().Nodes, true, func(node string) time.Duration {
-			if p := g.host.Peers.Get(node); load.IsFarSlowerThan(p.getLoad()) {
+			if p := g.host.Peers.Get(node); isSuitable(p.getLoad()) {
 				return p.getEligibleDuration()
 			}
 			return 0

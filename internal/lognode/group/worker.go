@@ -35,8 +35,8 @@ type Worker struct {
 	// removeGroup replaces the slice, so that an iteration can continue.
 	orderedGroups []*Group
 	// tombstones holds the removed replicas. A group is in at most one of the two maps.
-	tombstones   map[shard.GroupID]*logstore.Group
-	catchUpSteps []catchUpStep
+	tombstones map[shard.GroupID]*logstore.Group
+	catchUps   []*catchUp
 	// now is the time at which the round began.
 	now         time.Time
 	tickCount   uint64
@@ -80,7 +80,7 @@ func (w *Worker) RunRound(now time.Time, tasks []func(), output *Output) {
 	if w.isTickDue.Swap(false) {
 		w.tickGroups()
 	}
-	w.runCatchUpSteps()
+	w.runCatchUps()
 	for _, g := range w.dirtyGroups {
 		g.processReady()
 		g.dirty = false

@@ -22,9 +22,10 @@ type Balancer struct {
 	sample     outlier.Load
 	sampleTime time.Duration
 	// Until transferDeadline, transferCount more groups may move to peers that are far faster than slowLoad.
-	transferCount    int
-	transferDeadline time.Duration
-	slowLoad         outlier.Load
+	transferCount     int
+	transferDeadline  time.Duration
+	slowLoad          outlier.Load
+	maxSuccessorBytes int64
 }
 
 // transferIntervalCount is the number of sample intervals after which unused transfers expire.
@@ -45,6 +46,7 @@ func (b *Balancer) CloseSample(now, interval time.Duration, peers []outlier.Load
 	b.sample.Add(outlier.Load{MaxLatency: now - b.sampleTime - interval})
 	if transferCount = b.detector.AddSample(now, b.sample, peers, int(b.LedGroupCount.Load())); transferCount > 0 {
 		b.transferCount, b.transferDeadline, b.slowLoad = transferCount, now+transferIntervalCount*interval, b.detector.GetLoad()
+		b.maxSuccessorBytes = b.slowLoad.GetMaxSuccessorBytes(peers)
 	}
 	b.sample, b.sampleTime = outlier.Load{}, now
 	return transferCount
@@ -58,14 +60,16 @@ func (b *Balancer) GetLoad(now time.Duration) (load outlier.Load, isReturnDelaye
 }
 
 // TakeTransfer returns raft.None unless the node is transferring groups. Otherwise it returns the result of
-// findSuccessor, which receives the node's load, and counts a transfer if that is a replica.
-func (b *Balancer) TakeTransfer(now time.Duration, findSuccessor func(outlier.Load) uint64) uint64 {
+// findSuccessor, which receives the test of a peer's load, and counts a transfer if that is a replica.
+func (b *Balancer) TakeTransfer(now time.Duration, findSuccessor func(isSuitable func(outlier.Load) bool) uint64) uint64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.transferCount == 0 || now > b.transferDeadline {
 		return raft.None
 	}
-	successor := findSuccessor(b.slowLoad)
+	successor := findSuccessor(func(peer outlier.Load) bool {
+		return b.slowLoad.IsFarSlowerThan(peer) && peer.CommittedBytes < b.maxSuccessorBytes
+	})
 	if successor != raft.None {
 		b.transferCount--
 	}

@@ -1,6 +1,8 @@
 package leadership
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -11,16 +13,16 @@ import (
 // Watchers holds the unsent announcements of every WatchLeaders call, at most one per group and call.
 // The zero value is ready.
 type Watchers struct {
-	mutex sync.Mutex
-	terms map[wait.Signal]map[shard.GroupID]uint64
+	mutex  sync.Mutex
+	unsent map[wait.Signal]map[shard.GroupID]*logpb.Leadership
 }
 
-// Announce notifies every registered call that this node leads the group in term.
-func (w *Watchers) Announce(id shard.GroupID, term uint64) {
+// Announce passes a leadership of this node to every registered call. The caller must not modify it afterwards.
+func (w *Watchers) Announce(announcement *logpb.Leadership) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for wakeup, terms := range w.terms {
-		terms[id] = term
+	for wakeup, unsent := range w.unsent {
+		unsent[shard.GroupID{Collection: announcement.CollectionId, Index: announcement.Group}] = announcement
 		wakeup.Notify()
 	}
 }
@@ -29,11 +31,11 @@ func (w *Watchers) Announce(id shard.GroupID, term uint64) {
 func (w *Watchers) Register() wait.Signal {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.terms == nil {
-		w.terms = map[wait.Signal]map[shard.GroupID]uint64{}
+	if w.unsent == nil {
+		w.unsent = map[wait.Signal]map[shard.GroupID]*logpb.Leadership{}
 	}
 	wakeup := wait.NewSignal()
-	w.terms[wakeup] = map[shard.GroupID]uint64{}
+	w.unsent[wakeup] = map[shard.GroupID]*logpb.Leadership{}
 	return wakeup
 }
 
@@ -41,17 +43,14 @@ func (w *Watchers) Register() wait.Signal {
 func (w *Watchers) Unregister(wakeup wait.Signal) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	delete(w.terms, wakeup)
+	delete(w.unsent, wakeup)
 }
 
 // TakeAnnouncements returns and clears a call's unsent announcements.
 func (w *Watchers) TakeAnnouncements(wakeup wait.Signal) []*logpb.Leadership {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	var announcements []*logpb.Leadership
-	for id, term := range w.terms[wakeup] {
-		announcements = append(announcements, &logpb.Leadership{CollectionId: id.Collection, Group: id.Index, Term: term})
-	}
-	clear(w.terms[wakeup])
+	announcements := slices.Collect(maps.Values(w.unsent[wakeup]))
+	clear(w.unsent[wakeup])
 	return announcements
 }

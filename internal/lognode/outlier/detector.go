@@ -16,6 +16,9 @@ const (
 	latencyMargin = 25 * time.Millisecond
 	// A peer that commits less than 1/throughputRatio of this node's bytes may be fast only because it is idle.
 	throughputRatio = 8
+	// A peer takes no more groups once it commits maxLoadPercent of the nodes' mean. That is the share of two
+	// nodes that replace a third; beyond it, the groups of a saturated cluster would gather on its last fast nodes.
+	maxLoadPercent = 150
 	// windowSampleCount is the number of samples that a Load covers.
 	windowSampleCount = 5
 
@@ -49,6 +52,14 @@ func (l *Load) Add(other Load) {
 // IsFarSlowerThan reports whether peer commits a comparable volume much faster.
 func (l Load) IsFarSlowerThan(peer Load) bool {
 	return peer.CommittedBytes > l.CommittedBytes/throughputRatio && l.MaxLatency > latencyRatio*peer.MaxLatency+latencyMargin
+}
+
+// GetMaxSuccessorBytes returns the CommittedBytes below which one of peers may take groups from this node.
+func (l Load) GetMaxSuccessorBytes(peers []Load) int64 {
+	for _, peer := range peers {
+		l.Add(peer)
+	}
+	return l.CommittedBytes * maxLoadPercent / 100 / int64(len(peers)+1)
 }
 
 // Detector holds the history of one node. The zero value is ready.

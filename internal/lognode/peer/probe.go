@@ -15,9 +15,9 @@ import (
 
 const (
 	// probesPerTimeout is the number of probe intervals in Config.FailureTimeout.
-	probesPerTimeout = 5
+	probesPerTimeout = 4
 	// handshakeIntervals extends the timeout of a reconnection, which takes several round trips.
-	handshakeIntervals   = 2 * probesPerTimeout
+	handshakeIntervals   = 10
 	maxOutstandingProbes = 64
 )
 

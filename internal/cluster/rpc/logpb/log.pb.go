@@ -133,12 +133,14 @@ func (*WatchLeadersRequest) Descriptor() ([]byte, []int) {
 }
 
 type Leadership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Group        uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The nodes of the other voters that keep up with the commits, and so can serve subscriptions without a lag.
+	InSyncFollowers []string `protobuf:"bytes,4,rep,name=in_sync_followers,json=inSyncFollowers,proto3" json:"in_sync_followers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -190,6 +192,13 @@ func (x *Leadership) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Leadership) GetInSyncFollowers() []string {
+	if x != nil {
+		return x.InSyncFollowers
+	}
+	return nil
 }
 
 type WatchLeadersResponse struct {
@@ -687,7 +696,7 @@ type SubscribeResponse struct {
 	CommitTimeNs int64 `protobuf:"varint,10,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
 	// The previous response waited for the connection, although no subscription replays a backlog.
 	IsCongested bool `protobuf:"varint,11,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
-	// The log node is far behind the leader of one of its groups.
+	// The log node is far behind the leader of one of its groups. Only clients of feature version 1 read it.
 	IsCatchingUp  bool `protobuf:"varint,12,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1130,12 +1139,13 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"$internal/cluster/rpc/logpb/log.proto\x12\n" +
 	"veclog.log\"\x15\n" +
-	"\x13WatchLeadersRequest\"[\n" +
+	"\x13WatchLeadersRequest\"\x87\x01\n" +
 	"\n" +
 	"Leadership\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"P\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
+	"\x11in_sync_followers\x18\x04 \x03(\tR\x0finSyncFollowers\"P\n" +
 	"\x14WatchLeadersResponse\x128\n" +
 	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\x8c\x01\n" +
 	"\rAppendRequest\x12#\n" +
