@@ -69,7 +69,7 @@ func TestBackupIsIncrementalVerifiedAndAtomic(t *testing.T) {
 	requireRestore("previous", firstModel)
 
 	flipStoredBit(t, listMatches(t, directory, "collections/*/0000/*.arrow")[0])
-	_, err = runRestore(t, cluster, targetURL, "--collection", collection.Name, "--as", "damaged")
+	_, err = runRestore(t, cluster, targetURL, "--collection", collection.Name, "--as", "corrupt")
 	require.ErrorContains(t, err, "is missing or corrupt")
 	runBackup(t, cluster, targetURL)
 	requireRestore("newest", model)

@@ -32,10 +32,10 @@ func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
 		d.cluster.RestartNodes("query")
 		d.VerifyHistory()
 	}
-	damageObjects := func(part string, damage func(path string) error) {
+	corruptObjects := func(part string, corruption func(path string) error) {
 		for _, path := range d.listIndexKeys() {
 			if strings.Contains(path, part) {
-				require.NoError(t, damage(path))
+				require.NoError(t, corruption(path))
 			}
 		}
 	}
@@ -58,11 +58,11 @@ func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
 	require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("entries"))
 	recall := d.MeasureRecall(200, checker.Filter{})
 
-	// No flush node replaces the files, so each restart meets the damage.
-	for index, damage := range []func(string) error{flipMiddleByte, truncateFile, os.Remove} {
-		damageObjects(".index", damage)
+	// No flush node replaces the files, so each restart meets the corruption.
+	for index, corruption := range []func(string) error{flipMiddleByte, truncateFile, os.Remove} {
+		corruptObjects(".index", corruption)
 		restartQueryNode()
-		require.Positive(t, d.sumListMetric("reassigned_rows_total"), "damage %d", index)
+		require.Positive(t, d.sumListMetric("reassigned_rows_total"), "corruption %d", index)
 		require.EqualValues(t, rowCount+tailRowCount, d.sumListMetric("entries"))
 		require.False(t, d.isSearchExact())
 		require.InDelta(t, recall, d.MeasureRecall(200, checker.Filter{}), 0.03)
@@ -72,8 +72,8 @@ func TestRestartReadsIndexFilesAndSurvivesTheirLoss(t *testing.T) {
 		d.cluster.KillNodes("flush")
 	}
 
-	for _, damage := range []func(string) error{flipMiddleByte, os.Remove} {
-		damageObjects(indexfile.GetCodebookKey(d.id, codebook.Id), damage)
+	for _, corruption := range []func(string) error{flipMiddleByte, os.Remove} {
+		corruptObjects(indexfile.GetCodebookKey(d.id, codebook.Id), corruption)
 		restartQueryNode()
 		require.True(t, d.isSearchExact())
 		d.cluster.StartNodes("flush")

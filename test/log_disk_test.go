@@ -16,11 +16,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
-// TestDamagedLogDiskElectsNoStaleLeader acknowledges rows on log-0 and log-1 only, and then starts log-1 with a
-// damaged disk beside log-2, which lacks the rows. The two must not form a quorum.
-func TestDamagedLogDiskElectsNoStaleLeader(t *testing.T) {
+// TestCorruptLogDiskElectsNoStaleLeader acknowledges rows on log-0 and log-1 only, and then starts log-1 with a
+// corrupt disk beside log-2, which lacks the rows. The two must not form a quorum.
+func TestCorruptLogDiskElectsNoStaleLeader(t *testing.T) {
 	t.Parallel()
-	for name, damage := range map[string]func(t *testing.T, directory, backup string){
+	for name, corruption := range map[string]func(t *testing.T, directory, backup string){
 		"empty": func(t *testing.T, directory, _ string) { require.NoError(t, os.RemoveAll(directory)) },
 		"old": func(t *testing.T, directory, backup string) {
 			require.NoError(t, os.RemoveAll(directory))
@@ -51,7 +51,7 @@ func TestDamagedLogDiskElectsNoStaleLeader(t *testing.T) {
 			waitForSyncCounter(t, cluster, "log-1", backup)
 
 			cluster.KillNodes("log-0", "log-1")
-			damage(t, directory, backup)
+			corruption(t, directory, backup)
 			require.NoError(t, cluster.LaunchNode("log-1"))
 			cluster.StartNodes("log-2")
 			_, err := cluster.Client.Count(newExpiringContext(t), collection.Name, client.WithStrongConsistency())

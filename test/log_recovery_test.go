@@ -120,7 +120,7 @@ func TestRecoverWhileTheLostNodesAreDown(t *testing.T) {
 }
 
 // A killed node keeps its lease for metastore.LeaseTTL. Logs that were founded on two such nodes would never have a
-// quorum, because the nodes' next disks must not create the founding replicas.
+// quorum, because the nodes' next disks must not create the initial voters.
 func TestRecoverBeforeTheLeasesOfTheLostNodesExpire(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})

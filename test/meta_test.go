@@ -40,8 +40,8 @@ func (c *loadedCluster) listEtcdVoters() map[string]uint64 {
 	return voters
 }
 
-// rewriteFiles applies damage to every file that matches pattern in directory.
-func rewriteFiles(t *testing.T, directory, pattern string, damage func([]byte) []byte) {
+// rewriteFiles applies corruption of every file that matches pattern in directory.
+func rewriteFiles(t *testing.T, directory, pattern string, corruption func([]byte) []byte) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, pattern))
 	require.NoError(t, err)
@@ -49,28 +49,28 @@ func rewriteFiles(t *testing.T, directory, pattern string, damage func([]byte) [
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		damaged := damage(slices.Clone(content))
-		require.False(t, bytes.Equal(content, damaged), path)
-		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		corrupted := corruption(slices.Clone(content))
+		require.False(t, bytes.Equal(content, corrupted), path)
+		require.NoError(t, os.WriteFile(path, corrupted, 0o600))
 	}
 }
 
-func TestMetaNodeWithADamagedDiskRejoinsUnderANewMemberID(t *testing.T) {
+func TestMetaNodeWithACorruptDiskRejoinsUnderANewMemberID(t *testing.T) {
 	t.Parallel()
-	// A member rejoins from a snapshot, and its log may then have too few entries to damage. Each damage
+	// A member rejoins from a snapshot, and its log may then have too few entries to corrupt. Each corruption
 	// to the log therefore starts a sequence.
-	for _, damageNames := range [][]string{
+	for _, corruptionNames := range [][]string{
 		{"log records", "database pages", "database values", "empty disk", "state file", "truncated database"},
 		{"truncated log"},
 	} {
-		t.Run(damageNames[0], func(t *testing.T) {
+		t.Run(corruptionNames[0], func(t *testing.T) {
 			t.Parallel()
-			checkRejoinAfterDamages(t, damageNames)
+			checkRejoinAfterCorruptions(t, corruptionNames)
 		})
 	}
 }
 
-func checkRejoinAfterDamages(t *testing.T, damageNames []string) {
+func checkRejoinAfterCorruptions(t *testing.T, corruptionNames []string) {
 	const database, log = "etcd/member/snap/db", "etcd/member/wal/*.wal"
 	replaceValues := func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("flush-0"), []byte("flush-9")) }
 	cluster := startLoadedCluster(t, devcluster.Config{})
@@ -82,7 +82,7 @@ func checkRejoinAfterDamages(t *testing.T, damageNames []string) {
 		content, err := os.ReadFile(filepath.Join(directory, "etcd/member.json"))
 		return err == nil && json.Unmarshal(content, &state) == nil && state.AppliedIndex > 64
 	})
-	damages := map[string]func(){
+	corruptions := map[string]func(){
 		"empty disk":      func() { cluster.DeleteNodeData("meta-0") },
 		"log records":     func() { rewriteFiles(t, directory, log, replaceValues) },
 		"truncated log":   func() { rewriteFiles(t, directory, log, func(content []byte) []byte { return content[:4096] }) },
@@ -100,11 +100,11 @@ func checkRejoinAfterDamages(t *testing.T, damageNames []string) {
 			})
 		},
 	}
-	for _, name := range damageNames {
-		t.Log("damage:", name)
+	for _, name := range corruptionNames {
+		t.Log("corruption:", name)
 		before := cluster.listEtcdVoters()
 		cluster.KillNodes("meta-0")
-		damages[name]()
+		corruptions[name]()
 		cluster.StartNodes("meta-0")
 		after := cluster.listEtcdVoters()
 		require.Len(t, after, 3, name)

@@ -116,7 +116,7 @@ func requireNoShardIsCovered(t *testing.T, cluster *harness.Cluster, node devclu
 	require.Empty(t, response.Coverage.GetShards())
 }
 
-func TestDamagedSegmentIsNeverServed(t *testing.T) {
+func TestCorruptSegmentIsNeverServed(t *testing.T) {
 	t.Parallel()
 	const keyCount = 8000
 	cluster := harness.StartCluster(t, devcluster.Config{QueryNodeCount: 1, ExtraFlags: map[string][]string{"query": {smallGrowingMemoryFlag}}})
@@ -143,7 +143,7 @@ func TestDamagedSegmentIsNeverServed(t *testing.T) {
 	sealKeys(50, keyCount)
 	require.Positive(t, cluster.SumMetric("query", spilledBytesMetric))
 
-	// After a restart, the damaged segment is the node's only source of those rows.
+	// After a restart, the corrupt segment is the node's only source of those rows.
 	cluster.RestartNodes("query")
 	_, err = cluster.Client.Count(newExpiringContext(t), collection.Name)
 	requireRetryable(t, err)

@@ -275,7 +275,7 @@ func TestRestoreOfAStoreOfTheFirstRelease(t *testing.T) {
 	require.NoError(t, err)
 	dataDirectory := harness.ExtractArchive(t, archive)
 	directory := filepath.Join(dataDirectory, "objects")
-	intactURL, damagedURL := copyStore(t, directory), copyStore(t, directory, "collections/*/0002")
+	intactURL, corruptURL := copyStore(t, directory), copyStore(t, directory, "collections/*/0002")
 	model := map[string]client.Row{}
 	for writeIndex := range 3 {
 		applyArchivedWrite(model, writeIndex)
@@ -286,7 +286,7 @@ func TestRestoreOfAStoreOfTheFirstRelease(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, feature.Latest, status.FeatureVersion)
 	flags := []string{"--collection", archivedSchema.Name, "--as", "copy"}
-	_, err = runRestore(t, cluster, damagedURL, flags...)
+	_, err = runRestore(t, cluster, corruptURL, flags...)
 	require.ErrorContains(t, err, "1 of 4 shards have no objects")
 	report, err := runRestore(t, cluster, intactURL, flags...)
 	require.NoError(t, err)

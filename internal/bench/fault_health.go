@@ -22,7 +22,7 @@ const (
 
 // invisibleFaultKinds may leave everything working while they are held: a partial partition may cut only unused
 // links, a node runs normally until its old disk returns, and an index object is rewritten.
-var invisibleFaultKinds = []string{"partial-partition", "old-disk", damageIndexKind}
+var invisibleFaultKinds = []string{"partial-partition", "old-disk", corruptIndexKind}
 
 // healthChecker asserts that the cluster's status follows the faults.
 type healthChecker struct {

@@ -60,7 +60,7 @@ var faultKinds = map[string]faultKind{
 	"old-disk":          {diskRoles, fault.restoreOldDisk},
 	"storage-hang":      {storageRoles, injectRule(faults.Rule{Point: "objectstore.", Action: faults.Hang})},
 	"storage-error":     {storageRoles, injectRule(faults.Rule{Point: "objectstore.", Action: faults.Fail, Probability: 0.5})},
-	damageIndexKind:     {storageRoles, fault.damageIndex},
+	corruptIndexKind:    {storageRoles, fault.corruptIndex},
 	"storage-lost-ack":  {flushRole, injectRule(faults.Rule{Point: objectstore.FaultAfterPut, Action: faults.Fail})},
 }
 

@@ -21,12 +21,12 @@ func TestCrashDuringDiskErrorIsNotTolerated(t *testing.T) {
 	}
 }
 
-func TestDamageDeletesAndCorruptsObjectsOnlyUnderPrefix(t *testing.T) {
+func TestCorruptionDeletesAndCorruptsObjectsOnlyUnderPrefix(t *testing.T) {
 	store, counts := objectstore.NewMemory(), map[string]int{}
 	for index := range 200 {
 		require.NoError(t, objectstore.CreateFromBytes(t.Context(), store, fmt.Sprintf("%d/nested/%d", index%2, index), []byte("data")))
 	}
-	require.NoError(t, damageObjects(t.Context(), store, "0/", rand.New(rand.NewPCG(1, 1))))
+	require.NoError(t, corruptObjects(t.Context(), store, "0/", rand.New(rand.NewPCG(1, 1))))
 	for index := range 200 {
 		if data, err := objectstore.ReadAll(t.Context(), store, fmt.Sprintf("%d/nested/%d", index%2, index)); string(data) != "data" {
 			counts[fmt.Sprintf("prefix %d, deleted %t", index%2, err != nil)]++

@@ -94,7 +94,7 @@ func (r *faultRunner) getEndTime() time.Time { return r.start.Add(r.config.Durat
 // listKinds returns the selected kinds of fault that apply to role.
 func (r *faultRunner) listKinds(role string) []string {
 	return slices.DeleteFunc(slices.Clone(r.config.FaultKinds), func(kind string) bool {
-		return kind == damageIndexKind && !r.config.HasIndex || !slices.Contains(r.config.FaultRoles, role) || !slices.Contains(faultKinds[kind].roles, role)
+		return kind == corruptIndexKind && !r.config.HasIndex || !slices.Contains(r.config.FaultRoles, role) || !slices.Contains(faultKinds[kind].roles, role)
 	})
 }
 

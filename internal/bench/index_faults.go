@@ -13,15 +13,15 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
-// damageIndexKind applies only to a collection with an index.
-const damageIndexKind = "damage-index"
+// corruptIndexKind applies only to a collection with an index.
+const corruptIndexKind = "damage-index"
 
-// damageIndex corrupts or deletes a quarter of the index's objects while the node is down, so that its restart reads them.
-func (f fault) damageIndex(ctx context.Context) error {
-	return errors.Join(f.local.KillNode(f.node.Name), f.damageIndexObjects(ctx), f.hold(), f.local.StartNode(ctx, f.node.Name))
+// corruptIndex corrupts or deletes a quarter of the index's objects while the node is down, so that its restart reads them.
+func (f fault) corruptIndex(ctx context.Context) error {
+	return errors.Join(f.local.KillNode(f.node.Name), f.corruptIndexObjects(ctx), f.hold(), f.local.StartNode(ctx, f.node.Name))
 }
 
-func (f fault) damageIndexObjects(ctx context.Context) error {
+func (f fault) corruptIndexObjects(ctx context.Context) error {
 	store, err := objectstore.Open(f.local.GetObjectStoreURL(), nil)
 	if err != nil {
 		return err
@@ -31,16 +31,16 @@ func (f fault) damageIndexObjects(ctx context.Context) error {
 		return fmt.Errorf("collection ID: %w", err)
 	}
 	// A separate source keeps the later faults independent of the number of objects.
-	return damageObjects(ctx, store, indexfile.GetPrefix(collectionID), rand.New(rand.NewPCG(f.random.Uint64(), 0)))
+	return corruptObjects(ctx, store, indexfile.GetPrefix(collectionID), rand.New(rand.NewPCG(f.random.Uint64(), 0)))
 }
 
-// damageObjects deletes an eighth of the objects under prefix, and changes one bit in another eighth.
-func damageObjects(ctx context.Context, store objectstore.Store, prefix string, random *rand.Rand) error {
+// corruptObjects deletes an eighth of the objects under prefix, and changes one bit in another eighth.
+func corruptObjects(ctx context.Context, store objectstore.Store, prefix string, random *rand.Rand) error {
 	keys, err := store.List(ctx, prefix)
 	for index := 0; index < len(keys) && err == nil; index++ {
 		switch key, choice := keys[index], random.IntN(8); {
 		case strings.HasSuffix(key, "/"):
-			err = damageObjects(ctx, store, key, random)
+			err = corruptObjects(ctx, store, key, random)
 		case choice == 0:
 			err = store.Delete(ctx, key)
 		case choice == 1:

@@ -85,13 +85,13 @@ func printRecoveryPlan(output io.Writer, plan *quorumrecovery.Plan) error {
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SHARD\tCHECKPOINT\tLAST POSITION\tLOG SOURCE")
-	damagedCount := 0
+	lostQuorumCount := 0
 	for _, s := range plan.Shards {
 		if !s.HasQuorum {
-			damagedCount++
+			lostQuorumCount++
 			fmt.Fprintf(table, "%d\t%d\t%d\t%s\n", s.Index, s.Checkpoint, s.LastPosition, cmp.Or(path.Join(s.SourceNode, s.SourceQuarantine), "-"))
 		}
 	}
-	fmt.Fprintf(table, "%d of %d shards lost their quorum. Their acknowledged writes after LAST POSITION, if any, are not recovered.\n", damagedCount, len(plan.Shards))
+	fmt.Fprintf(table, "%d of %d shards lost their quorum. Their acknowledged writes after LAST POSITION, if any, are not recovered.\n", lostQuorumCount, len(plan.Shards))
 	return table.Flush()
 }

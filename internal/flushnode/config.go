@@ -24,13 +24,13 @@ type Config struct {
 	KeyCacheSize          node.ByteSize
 	PurgeDelay            time.Duration
 	GarbageGracePeriod    time.Duration
-	HandoverTimeout       time.Duration
+	FinalSealTimeout      time.Duration
 }
 
 // DefaultConfig returns the defaults. ObjectStore has none.
 func DefaultConfig() Config {
 	return Config{
-		BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64, HandoverTimeout: 2 * time.Second,
+		BufferLimit: 512 << 20, SealSize: 64 << 20, UploadConcurrency: 64, FinalSealTimeout: 2 * time.Second,
 		TargetSegmentCount: shardowner.DefaultTargetSegmentCount, CompactionConcurrency: shardowner.DefaultJobPermitCount,
 		KeyCacheSize: 4 << 30, PurgeDelay: 24 * time.Hour, GarbageGracePeriod: time.Minute,
 	}
@@ -42,7 +42,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.BufferLimit, "buffer-limit", "memory for write buffers, capped at a quarter of --memory-limit; at the limit the node stops reading the log")
 	flags.Var(&c.SealSize, "seal-size", "size at which a shard's write buffer seals early, capped at a quarter of --buffer-limit")
 	flags.IntVar(&c.UploadConcurrency, "upload-concurrency", c.UploadConcurrency, "maximum number of concurrent seal uploads")
-	flags.DurationVar(&c.HandoverTimeout, "handover-timeout", c.HandoverTimeout, "time limit for sealing the buffers after SIGTERM; the next owners replay the rest from the log")
+	flags.DurationVar(&c.FinalSealTimeout, "handover-timeout", c.FinalSealTimeout, "time limit for sealing the buffers after SIGTERM; the next owners replay the rest from the log")
 	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a shard above which some are merged; most shards start up to a quarter earlier")
 	flags.IntVar(&c.CompactionConcurrency, "compaction-concurrency", c.CompactionConcurrency, "maximum number of concurrent small compaction jobs; as many large ones, and one urgent one, run beside them")
 	flags.Var(&c.KeyCacheSize, "key-cache-size", "space in the data directory for the keys of segments, which compaction otherwise reads from the object store")

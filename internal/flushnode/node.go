@@ -123,14 +123,14 @@ func (n *flushNode) serveShards(ctx context.Context) {
 	}
 	<-ctx.Done()
 
-	handoverContext, cancel := context.WithTimeout(workContext, n.config.HandoverTimeout)
+	finalSealContext, cancel := context.WithTimeout(workContext, n.config.FinalSealTimeout)
 	defer cancel()
 	positions := map[*shardWorker]uint64{}
 	for _, worker := range n.listWorkers() {
 		positions[worker] = worker.sealBuffer()
 	}
 	for worker, position := range positions {
-		worker.waitUntilFlushed(handoverContext, position)
+		worker.waitUntilFlushed(finalSealContext, position)
 	}
 }
 

@@ -74,7 +74,7 @@ func TestStoppingNodeWaitsForASuccessor(t *testing.T) {
 	for _, follower := range followers {
 		follower.runtime.Faults.SetRules(faults.Rule{Point: wal.FaultPointSync, Action: faults.Hang})
 	}
-	// The followers fall behind and stop accepting leadership, until some time into the handover.
+	// The followers fall behind and stop accepting leadership, until some time into the leadership transfers.
 	time.Sleep(5 * group.TickInterval)
 	leader.cancel()
 	time.Sleep(group.TickInterval)

@@ -98,7 +98,7 @@ func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, exp
 		return nil, status.Errorf(codes.InvalidArgument, "filter: %v", err)
 	}
 	input, coverage := acquireScanInput(shards)
-	defer n.startRelease(input)
+	defer n.releaseInBackground(input)
 	input.attributes.Reset(&input.sources)
 	var total atomic.Uint64
 	countRange := func(rows rowRange) {
@@ -122,5 +122,5 @@ func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, exp
 	if err := checkFilterResult(ctx, filter); err != nil {
 		return nil, err
 	}
-	return &querypb.CountResponse{Coverage: coverage, RowCount: total.Load()}, checkDamage(input.views)
+	return &querypb.CountResponse{Coverage: coverage, RowCount: total.Load()}, checkCorruption(input.views)
 }

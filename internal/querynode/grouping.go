@@ -188,7 +188,7 @@ func findListHits(ctx context.Context, search *liveindex.Search, query postings.
 		round.TopK = collector.fetchCount
 		result, err := search.FindHits(ctx, round)
 		if err == nil {
-			// Damage could move a row into a full group.
+			// Corruption could move a row into a full group.
 			err = new(replica.RowVerifier).VerifyHits(result.Hits)
 		}
 		if err != nil {

@@ -117,7 +117,7 @@ func (l *shardLoader) ReceiveManifest(ctx context.Context, mayWait bool) (m mani
 func (l *shardLoader) Subscribe(ctx context.Context, position uint64, fail context.CancelCauseFunc) (unsubscribe func()) {
 	consumer := newLogConsumer(l.shard, fail)
 	subscription := l.log.Subscribe(l.schema, l.shard.id.Index, position, consumer)
-	l.failOnDamage(fail)
+	l.failOnCorruption(fail)
 	// Most shards never pause, and a goroutine is a large part of an idle shard's memory.
 	context.AfterFunc(consumer.firstPause, func() { consumer.resumeAfterPauses(ctx, subscription, l.metrics.pauses) })
 	return subscription.Close
@@ -143,7 +143,7 @@ func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.
 	detached := l.shard.swapReplica(nil)
 	if detached == nil {
 		config := l.getReplicaConfig(l.getSpace(), l.schema)
-		config.ReportDamage = l.reportDamage
+		config.ReportCorruption = l.reportCorruption
 		detached = replica.New(config)
 	}
 	if rebuild(detached) {
@@ -157,9 +157,9 @@ func (l *shardLoader) RebuildReplica(ctx context.Context, rebuild func(*replica.
 }
 
 func (l *shardLoader) DiscardReplicaIfCorrupt() {
-	if l.shard.isDamaged.Load() {
+	if l.shard.isCorrupt.Load() {
 		l.unloadShard()
-		l.shard.isDamaged.Store(false)
+		l.shard.isCorrupt.Store(false)
 	}
 }
 

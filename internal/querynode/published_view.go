@@ -30,11 +30,11 @@ func (s *servedShard) publishViewLocked() {
 }
 
 // loadViews calls visit with the published view of each of shards, and omits a shard that has become unreadable since
-// it was selected. The caller must have called readers.BeginRead, and must call checkDamage after it has used a view.
+// it was selected. The caller must have called readers.BeginRead, and must call checkCorruption after it has used a view.
 func loadViews(shards []*servedShard, visit func(*servedShard, *replica.View)) *querypb.Coverage {
 	coverage := newCoverage(len(shards))
 	for _, served := range shards {
-		// The check comes first, because discarding a damaged replica clears isDamaged.
+		// The check comes first, because discarding a corrupt replica clears isCorrupt.
 		if !served.isReadable() {
 			continue
 		}

@@ -164,7 +164,7 @@ func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page 
 // Every page evaluates all m candidates, so the limit on m keeps the m*m/limit evaluations of a whole scan linear in the rows.
 func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page *querypb.ShardPage) (isSelective bool, err error) {
 	input, _ := acquireScanInput([]*servedShard{served})
-	defer s.node.startRelease(input)
+	defer s.node.releaseInBackground(input)
 	if len(input.views) == 0 {
 		return false, errShardUnreadable
 	}
@@ -188,7 +188,7 @@ func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page 
 			}
 		}
 	}
-	if err := input.views[0].GetDamage(); err != nil {
+	if err := input.views[0].GetCorruption(); err != nil {
 		return false, err
 	}
 	return true, s.appendMatches(page, matches, replica.EndScanOrder)

@@ -53,10 +53,10 @@ type scanInput struct {
 
 var scanInputPool = sync.Pool{New: func() any { return new(scanInput) }}
 
-// checkDamage covers every report for the replicas, because another read may have indexed damaged attributes.
-func checkDamage[View interface{ GetDamage() error }](views []View) error {
+// checkCorruption covers every report for the replicas, because another read may have indexed corrupt attributes.
+func checkCorruption[View interface{ GetCorruption() error }](views []View) error {
 	for _, view := range views {
-		if err := view.GetDamage(); err != nil {
+		if err := view.GetCorruption(); err != nil {
 			return status.Error(codes.Unavailable, err.Error())
 		}
 	}
@@ -86,8 +86,8 @@ func (s *scanInput) release() {
 
 const maxPendingReleases = 64
 
-// startRelease releases input in the background, because the last view of a chunk unmaps it, which must not delay results.
-func (n *queryNode) startRelease(input *scanInput) {
+// releaseInBackground uses another goroutine, because the last view of a chunk unmaps it, which must not delay results.
+func (n *queryNode) releaseInBackground(input *scanInput) {
 	n.releaseSlots <- struct{}{}
 	go func() {
 		input.release()
@@ -115,7 +115,7 @@ func (n *queryNode) getScanner(filter *rowFilter) *vector.Scanner {
 // scanShards is the node's scanFunc.
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
 	input, coverage := acquireScanInput(shards)
-	defer n.startRelease(input)
+	defer n.releaseInBackground(input)
 	if slices.ContainsFunc(queries, func(query searchQuery) bool { return query.filter != nil || query.grouping != nil }) {
 		input.attributes.Reset(&input.sources)
 	}
@@ -141,7 +141,7 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 	if err != nil {
 		return slices.Repeat([]searchResult{{err: status.FromContextError(err).Err()}}, len(queries))
 	}
-	if err := checkDamage(input.views); err != nil {
+	if err := checkCorruption(input.views); err != nil {
 		return slices.Repeat([]searchResult{{err: err}}, len(queries))
 	}
 	results := make([]searchResult, len(queries))

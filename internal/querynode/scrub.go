@@ -11,31 +11,31 @@ import (
 // scrubPeriodically checks the mapped files until ctx ends.
 func (n *queryNode) scrubPeriodically(ctx context.Context) {
 	for wait.Sleep(ctx, n.config.ScrubInterval) == nil {
-		n.cache.ScrubMappings(ctx, int64(n.config.ScrubRate), func(id shard.ID, damage error) {
+		n.cache.ScrubMappings(ctx, int64(n.config.ScrubRate), func(id shard.ID, corruption error) {
 			if loader := n.getAssignment().getLoader(id); loader != nil {
-				loader.reportDamage(damage)
+				loader.reportCorruption(corruption)
 			}
 		})
 		n.metrics.scrubs.Inc()
 	}
 }
 
-// reportDamage makes the loader discard the whole replica, because the key index and the superseded set
+// reportCorruption makes the loader discard the whole replica, because the key index and the superseded set
 // were computed by comparing stored keys.
-func (l *shardLoader) reportDamage(damage error) {
-	if l.shard.isDamaged.Swap(true) {
+func (l *shardLoader) reportCorruption(corruption error) {
+	if l.shard.isCorrupt.Swap(true) {
 		return
 	}
-	l.metrics.damagedFiles.Inc()
-	l.logger.Error("a mapped file is damaged; reloading its shard", "error", damage)
+	l.metrics.corruptFiles.Inc()
+	l.logger.Error("a mapped file is corrupt; reloading its shard", "error", corruption)
 	if fail := l.failSubscription.Load(); fail != nil {
-		(*fail)(replica.ErrDamaged)
+		(*fail)(replica.ErrCorrupt)
 	}
 }
 
-// failOnDamage arranges for a call of fail once damage is reported, which may already have happened.
-func (l *shardLoader) failOnDamage(fail context.CancelCauseFunc) {
-	if l.failSubscription.Store(&fail); l.shard.isDamaged.Load() {
-		fail(replica.ErrDamaged)
+// failOnCorruption arranges for a call of fail once corruption is reported, which may already have happened.
+func (l *shardLoader) failOnCorruption(fail context.CancelCauseFunc) {
+	if l.failSubscription.Store(&fail); l.shard.isCorrupt.Load() {
+		fail(replica.ErrCorrupt)
 	}
 }

@@ -43,7 +43,7 @@ func (f *fixture) waitForIncrease(counter prometheus.Counter, increase float64, 
 	f.waitUntil(counter.Desc().String(), func() bool { return testutil.ToFloat64(counter) >= expected })
 }
 
-func TestScrubReloadsDamagedCacheFile(t *testing.T) {
+func TestScrubReloadsCorruptCacheFile(t *testing.T) {
 	f := newScrubbingFixture(t)
 	f.insertRow(makeKey(0, 0), 1)
 	f.sealShard(0)
@@ -53,22 +53,22 @@ func TestScrubReloadsDamagedCacheFile(t *testing.T) {
 	path, segmentSize := f.listCacheFiles()[0], f.manifests[0].Segments[0].Size
 	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
-	for index, damageFile := range []func(){
+	for index, corruptFile := range []func(){
 		func() { overwriteFile(t, path, segmentSize/2, []byte{expected[segmentSize/2] ^ 1}) },
 		func() { overwriteFile(t, path, int64(len(expected)-1), []byte{expected[len(expected)-1] ^ 1}) },
 		func() { require.NoError(t, os.Truncate(path, 0)) },
 	} {
-		f.waitForIncrease(f.node.metrics.rebuilds, 1, damageFile)
+		f.waitForIncrease(f.node.metrics.rebuilds, 1, corruptFile)
 		f.requireCurrentRows()
 		actual, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 		f.waitForIncrease(f.node.metrics.scrubs, 2, func() {})
-		require.EqualValues(t, index+1, testutil.ToFloat64(f.node.metrics.damagedFiles))
+		require.EqualValues(t, index+1, testutil.ToFloat64(f.node.metrics.corruptFiles))
 	}
 }
 
-func TestScrubStopsServingDamagedObjectWithoutChangingIt(t *testing.T) {
+func TestScrubStopsServingCorruptObjectWithoutChangingIt(t *testing.T) {
 	f := newScrubbingFixture(t)
 	f.node.cache.MapsLocalObjects.Store(true)
 	for index := range 1100 {
@@ -82,13 +82,13 @@ func TestScrubStopsServingDamagedObjectWithoutChangingIt(t *testing.T) {
 	path := filepath.Join(strings.TrimPrefix(f.config.ObjectStore, "file://"), f.manifests[0].Segments[0].GetObjectKey(f.getShard(0).id))
 	intact, err := os.ReadFile(path)
 	require.NoError(t, err)
-	damaged := bytes.Clone(intact)
-	damaged[len(damaged)/2] ^= 1
-	f.waitForIncrease(f.node.metrics.loadFailures, 1, func() { overwriteFile(t, path, 0, damaged) })
+	corrupted := bytes.Clone(intact)
+	corrupted[len(corrupted)/2] ^= 1
+	f.waitForIncrease(f.node.metrics.loadFailures, 1, func() { overwriteFile(t, path, 0, corrupted) })
 	require.False(t, f.getShard(0).isReadable())
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.True(t, bytes.Equal(damaged, actual))
+	require.True(t, bytes.Equal(corrupted, actual))
 
 	overwriteFile(t, path, 0, intact)
 	f.requireCurrentRows()
@@ -102,7 +102,7 @@ func (discardingExportStream) Context() context.Context { return context.Backgro
 
 func (discardingExportStream) Send(*querypb.ExportShardResponse) error { return nil }
 
-func TestDamagedRowIsNotServedBeforeTheScrub(t *testing.T) {
+func TestCorruptRowIsNotServedBeforeTheScrub(t *testing.T) {
 	key := makeKey(0, 3)
 	fields := map[string][]byte{"key": []byte(key), "vector": vector.AsBytes(makeVector(3.5)), "attributes": []byte("of " + key)}
 	// Each function reports whether the node answered for the shard.
@@ -133,20 +133,20 @@ func TestDamagedRowIsNotServedBeforeTheScrub(t *testing.T) {
 	path := f.listCacheFiles()[0]
 	intact, err := os.ReadFile(path)
 	require.NoError(t, err)
-	damageField := func(value []byte) { overwriteFile(t, path, int64(bytes.Index(intact, value)), []byte{value[0] ^ 1}) }
+	corruptField := func(value []byte) { overwriteFile(t, path, int64(bytes.Index(intact, value)), []byte{value[0] ^ 1}) }
 	for fieldName, value := range fields {
 		for readName, isAnswered := range reads {
-			damageField(value)
-			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { require.False(t, isAnswered(f), "%s of a damaged %s", readName, fieldName) })
+			corruptField(value)
+			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { require.False(t, isAnswered(f), "%s of a corrupt %s", readName, fieldName) })
 			f.requireCurrentRows()
 		}
 	}
-	damageField(fields["key"])
+	corruptField(fields["key"])
 	f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { f.insertRow(key, 100) })
 	f.requireCurrentRows()
 }
 
-func TestFilterOmitsNoRowWithDamagedAttributes(t *testing.T) {
+func TestFilterOmitsNoRowWithCorruptAttributes(t *testing.T) {
 	const rowCount = 8
 	f := newFixture(t)
 	f.config.ScrubInterval = time.Hour
@@ -164,7 +164,7 @@ func TestFilterOmitsNoRowWithDamagedAttributes(t *testing.T) {
 	intact, err := os.ReadFile(path)
 	require.NoError(t, err)
 	endOffset := bytes.Index(intact, bytes.Repeat(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), rowCount))
-	damages := map[string]func(){
+	corruptions := map[string]func(){
 		"offset outside the column": func() { overwriteFile(t, path, int64(endOffset+3), []byte{0x40}) },
 		"offset inside the column":  func() { overwriteFile(t, path, int64(endOffset), []byte{1}) },
 		"value":                     func() { overwriteFile(t, path, int64(bytes.Index(intact, []byte("editorial"))), []byte("x")) },
@@ -173,17 +173,17 @@ func TestFilterOmitsNoRowWithDamagedAttributes(t *testing.T) {
 		runSearch := func() (*querypb.SearchResponse, error) {
 			return f.node.Search(t.Context(), &querypb.SearchRequest{Selection: f.selectHeads(testTimeout), Vector: makeVector(0), TopK: 1, Filter: filter})
 		}
-		for name, damageFile := range damages {
-			damageFile()
+		for name, corruptFile := range corruptions {
+			corruptFile()
 			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() {
 				_, err := runSearch()
-				require.ErrorContains(t, err, replica.ErrDamaged.Error(), "%s with a damaged %s", filter, name)
+				require.ErrorContains(t, err, replica.ErrCorrupt.Error(), "%s with a corrupt %s", filter, name)
 			})
 			response, err := runSearch()
 			require.NoError(t, err)
 			require.Len(t, response.Hits, 1)
 			// A reload discards the attribute index that this search has built.
-			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { f.node.getAssignment().getLoader(f.getShard(0).id).reportDamage(replica.ErrDamaged) })
+			f.waitForIncrease(f.node.metrics.rebuilds, 1, func() { f.node.getAssignment().getLoader(f.getShard(0).id).reportCorruption(replica.ErrCorrupt) })
 		}
 	}
 }

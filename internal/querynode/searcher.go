@@ -85,7 +85,7 @@ func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, q
 	case err != nil:
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if err := checkDamage(*views); err != nil {
+	if err := checkCorruption(*views); err != nil {
 		return nil, err
 	}
 	response, err := buildResponse(coverage, result.Hits, &query)

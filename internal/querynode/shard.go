@@ -24,7 +24,7 @@ type servedShard struct {
 	// readers is that of the assignedCollection.
 	readers *epoch.Readers
 
-	// A search reads the fields from here to isDamaged of every shard, so they are adjacent.
+	// A search reads the fields from here to isCorrupt of every shard, so they are adjacent.
 	index *liveindex.Shard
 	// publishedView is the current view, or nil unless the replica is attached and has reached applied.
 	publishedView atomic.Pointer[replica.View]
@@ -35,8 +35,8 @@ type servedShard struct {
 	freshTime atomic.Int64
 	// idleProof, if not nil, extends freshTime.
 	idleProof atomic.Pointer[idleProof]
-	// isDamaged is set from a report of damage until the replica is discarded.
-	isDamaged atomic.Bool
+	// isCorrupt is set from a report of corruption until the replica is discarded.
+	isCorrupt atomic.Bool
 	// loadError is nil unless the latest load or handoff failed.
 	loadError atomic.Pointer[error]
 
@@ -67,9 +67,9 @@ func newServedShard(id shard.ID, space vector.Space, memory *memoryBudget) *serv
 	return s
 }
 
-// isReadable reports whether the shard is loaded, has applied a confirmed head and has no known damage.
+// isReadable reports whether the shard is loaded, has applied a confirmed head and has no known corruption.
 func (s *servedShard) isReadable() bool {
-	return s.getFreshTime() != replica.NeverFresh && !s.isDamaged.Load()
+	return s.getFreshTime() != replica.NeverFresh && !s.isCorrupt.Load()
 }
 
 func (s *servedShard) meetsRequirement(required requirement) bool {
@@ -203,7 +203,7 @@ func (s *servedShard) acquireViewWith(readIndex func(*replica.Replica)) (view re
 	if !s.isReadable() {
 		return replica.View{}, false
 	}
-	if readIndex(s.replica); s.isDamaged.Load() {
+	if readIndex(s.replica); s.isCorrupt.Load() {
 		return replica.View{}, false
 	}
 	return s.replica.AcquireView(), true

@@ -29,7 +29,7 @@ const (
 )
 
 // TestGuaranteesUnderFaults runs an independent sequence of faults on each role. A round ends with SIGKILL
-// of all nodes and the loss of all query and flush disks, and with damage to the index's objects.
+// of all nodes and the loss of all query and flush disks, and with corruption of the index's objects.
 func TestGuaranteesUnderFaults(t *testing.T) {
 	t.Run("exact", func(t *testing.T) { runFaults(t, false) })
 	t.Run("indexed", func(t *testing.T) { runFaults(t, true) })
@@ -122,7 +122,7 @@ func runFaultRound(t *testing.T, cluster *devCluster, random *rand.Rand, duratio
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), damageIndexObjects(cluster, rand.New(rand.NewPCG(random.Uint64(), 0)))); err != nil {
+	if err := errors.Join(group.Wait(), corruptIndexObjects(cluster, rand.New(rand.NewPCG(random.Uint64(), 0)))); err != nil {
 		return err
 	}
 	logFault(t, "kill", cluster.Nodes, 0)
@@ -136,8 +136,8 @@ func runFaultRound(t *testing.T, cluster *devCluster, random *rand.Rand, duratio
 	return errors.Join(err, applyToNodes(cluster.Nodes, (*devNode).waitUntilReady))
 }
 
-// damageIndexObjects truncates a third of the codebooks and index files of a directory store.
-func damageIndexObjects(cluster *devCluster, random *rand.Rand) error {
+// corruptIndexObjects truncates a third of the codebooks and index files of a directory store.
+func corruptIndexObjects(cluster *devCluster, random *rand.Rand) error {
 	return filepath.WalkDir(filepath.Join(cluster.directory, "objects"), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && strings.Contains(path, "/index/") && random.IntN(3) == 0 {
 			err = os.Truncate(path, random.Int64N(200))

@@ -23,7 +23,7 @@ import (
 const (
 	clusterFileName = "cluster.json"
 	lockTimeout     = time.Second
-	// shutdownTimeout is short because no node remains to take a handover, and every role survives SIGKILL.
+	// shutdownTimeout is short because no node remains to take over its shards or leaderships, and every role survives SIGKILL.
 	shutdownTimeout = 2 * time.Second
 )
 

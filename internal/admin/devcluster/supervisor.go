@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// handoverTimeout bounds the exit of a single node after SIGTERM.
-	handoverTimeout = 30 * time.Second
+	// terminationTimeout bounds the exit of a single node after SIGTERM.
+	terminationTimeout = 30 * time.Second
 	// The restart delay doubles while a node keeps exiting within stableUptime of its start.
 	minRestartDelay = 100 * time.Millisecond
 	maxRestartDelay = 3 * time.Second
@@ -42,13 +42,13 @@ func (n *supervisedNode) getStatus() Node {
 
 // KillNode sends SIGKILL and waits for the exit. The node stays down until StartNode.
 func (c *Cluster) KillNode(name string) error {
-	return c.terminateNode(name, syscall.SIGKILL, handoverTimeout)
+	return c.terminateNode(name, syscall.SIGKILL, terminationTimeout)
 }
 
 // StopNode sends SIGTERM and waits for the exit. The node stays down until StartNode. It is an error
 // if the node has to be killed or exits with a nonzero status.
 func (c *Cluster) StopNode(name string) error {
-	return c.terminateNode(name, syscall.SIGTERM, handoverTimeout)
+	return c.terminateNode(name, syscall.SIGTERM, terminationTimeout)
 }
 
 // PauseNode sends SIGSTOP.

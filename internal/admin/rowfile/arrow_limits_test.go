@@ -15,7 +15,7 @@ import (
 )
 
 // A length with a high byte of 0x7f asks for more memory than any machine has, which would end the process.
-func TestDamagedArrowLengthIsAnError(t *testing.T) {
+func TestCorruptArrowLengthIsAnError(t *testing.T) {
 	metadata := arrow.MetadataFrom(map[string]string{"name": "value"})
 	schema := arrow.NewSchema([]arrow.Field{
 		{Name: "key", Type: arrow.BinaryTypes.String, Metadata: metadata}, {Name: "vector", Type: arrow.ListOf(arrow.PrimitiveTypes.Float32)},
@@ -37,9 +37,9 @@ func TestDamagedArrowLengthIsAnError(t *testing.T) {
 		require.NoError(t, err)
 		errorCount := 0
 		for offset := 3; offset < len(content); offset += 2 {
-			damaged := slices.Clone(content)
-			damaged[offset] = 0x7f
-			if _, err := readContent(t, path, string(damaged), ReadOptions{}); err != nil {
+			corrupted := slices.Clone(content)
+			corrupted[offset] = 0x7f
+			if _, err := readContent(t, path, string(corrupted), ReadOptions{}); err != nil {
 				errorCount++
 			}
 		}

@@ -25,7 +25,7 @@ func getAllocatedBytes() uint64 {
 }
 
 // Parquet's lengths are varints, so one changed byte cannot make a large one.
-func TestDamagedParquetLengthAllocatesLittle(t *testing.T) {
+func TestCorruptParquetLengthAllocatesLittle(t *testing.T) {
 	schema := arrow.NewSchema([]arrow.Field{{Name: "key", Type: arrow.BinaryTypes.String}, {Name: "vector", Type: arrow.ListOf(arrow.PrimitiveTypes.Float32)}}, nil)
 	batch, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(`[{"key": "a", "vector": [1]}]`))
 	require.NoError(t, err)
@@ -39,14 +39,14 @@ func TestDamagedParquetLengthAllocatesLittle(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "rows.parquet")
 	_, err = readContent(t, path, file.String(), ReadOptions{})
 	require.NoError(t, err)
-	// The letter damages the Arrow schema, which the footer holds in base64.
-	for _, damage := range [][]byte{binary.AppendVarint(nil, 1<<31-1), binary.AppendUvarint([]byte{0xfc}, 60<<20), []byte("f")} {
+	// The letter corrupts the Arrow schema, which the footer holds in base64.
+	for _, corruption := range [][]byte{binary.AppendVarint(nil, 1<<31-1), binary.AppendUvarint([]byte{0xfc}, 60<<20), []byte("f")} {
 		for offset := range file.Len() {
-			damaged := slices.Clone(file.Bytes())
-			copy(damaged[offset:], damage)
+			corrupted := slices.Clone(file.Bytes())
+			copy(corrupted[offset:], corruption)
 			startBytes := getAllocatedBytes()
-			_, _ = readContent(t, path, string(damaged), ReadOptions{})
-			require.Less(t, getAllocatedBytes()-startBytes, uint64(minAllocationLimit), "bytes %x at offset %d", damage, offset)
+			_, _ = readContent(t, path, string(corrupted), ReadOptions{})
+			require.Less(t, getAllocatedBytes()-startBytes, uint64(minAllocationLimit), "bytes %x at offset %d", corruption, offset)
 		}
 	}
 }

@@ -18,8 +18,8 @@ func HasData(directory string) bool {
 	return wal.Exist(datadir.ToWALDir(directory))
 }
 
-// VerifyData reads a stopped member's log and database, on which etcd would panic if they were damaged,
-// and returns the index of the last log entry. The database has no checksums, so a damaged value passes.
+// VerifyData reads a stopped member's log and database, on which etcd would panic if they were corrupt,
+// and returns the index of the last log entry. The database has no checksums, so a corrupt value passes.
 func VerifyData(directory string) (lastIndex uint64, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {

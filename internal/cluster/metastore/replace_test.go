@@ -12,18 +12,18 @@ import (
 func TestUnpublishedReplacementIsDroppedByTheNextFreezeOrDrop(t *testing.T) {
 	t.Parallel()
 	server := metatest.Start(t)
-	ctx, store, damaged := t.Context(), server.Store, createCollection(t, server, "photos")
+	ctx, store, corrupted := t.Context(), server.Store, createCollection(t, server, "photos")
 	const firstID, secondID = 1, 2
-	require.NoError(t, store.FreezeCollection(ctx, damaged.Id, firstID))
-	require.NoError(t, store.FreezeCollection(ctx, damaged.Id, secondID))
-	abandoned := damaged.CloneVT()
+	require.NoError(t, store.FreezeCollection(ctx, corrupted.Id, firstID))
+	require.NoError(t, store.FreezeCollection(ctx, corrupted.Id, secondID))
+	abandoned := corrupted.CloneVT()
 	abandoned.Id = firstID
-	require.ErrorIs(t, store.ReplaceCollection(ctx, damaged, abandoned, nil), metastore.ErrConflict)
+	require.ErrorIs(t, store.ReplaceCollection(ctx, corrupted, abandoned, nil), metastore.ErrConflict)
 
-	require.NoError(t, store.DropCollection(ctx, "photos", damaged.Id))
-	require.ErrorIs(t, store.FreezeCollection(ctx, damaged.Id, 3), metastore.ErrConflict)
+	require.NoError(t, store.DropCollection(ctx, "photos", corrupted.Id))
+	require.ErrorIs(t, store.FreezeCollection(ctx, corrupted.Id, 3), metastore.ErrConflict)
 	snapshot, err := server.Catalog.Sync(ctx)
 	require.NoError(t, err)
-	require.Equal(t, map[uint64]bool{damaged.Id: true, firstID: true, secondID: true}, snapshot.Dropped)
+	require.Equal(t, map[uint64]bool{corrupted.Id: true, firstID: true, secondID: true}, snapshot.Dropped)
 	require.Empty(t, snapshot.Frozen)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// planFlushOwners moves shards without a handover: the new owner fences the old one and replays the log
+// planFlushOwners moves shards without waiting for the old owner: the new owner fences the old one and replays the log
 // from the checkpoint.
 func planFlushOwners(drafts []draft, state State, policy Policy) {
 	if len(state.FlushNodes) == 0 {

@@ -118,7 +118,7 @@ func (j *fileJob) writeFile(ctx context.Context, files indexfile.Shard, codebook
 // visitKeys visits rows that have only their Deleted field.
 func (j *fileJob) visitKeys(ctx context.Context, visit func(uint64, record.Row) error) error {
 	reader := j.shard.keys.OpenKeyFile(j.segment)
-	// An earlier attempt may have failed on a damaged key file.
+	// An earlier attempt may have failed on a corrupt key file.
 	if reader == nil || j.failureCount > 0 {
 		stored, err := j.shard.collection.getObjects(j.shard.id.Index).OpenSegment(ctx, j.segment)
 		if err != nil {

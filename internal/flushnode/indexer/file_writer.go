@@ -204,7 +204,7 @@ func (w *fileWriter) applyResult(ctx context.Context, result jobResult) {
 		c.ReportFailure(ctx, "write_index_file", id.GetObjectKey(w.shard.id), result.err)
 		delay := retryBackoff.GetDelay(w.failures[id].count)
 		if errors.Is(result.err, segment.ErrCorrupt) && delay == retryBackoff.Max {
-			// Each attempt encodes the rows before the damage again.
+			// Each attempt encodes the rows before the corruption again.
 			delay = max(delay, c.IdleInterval)
 		}
 		w.failures[id] = failure{w.failures[id].count + 1, time.Now().Add(delay)}

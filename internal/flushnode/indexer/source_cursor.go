@@ -29,7 +29,7 @@ func (s *sourceCursor) findEntry(ctx context.Context, position uint64) (list uin
 		case s.block == nil || s.row == len(s.block.Positions):
 			var err error
 			if s.block, err = s.file.ReadBlock(); err != nil {
-				s.countDamage(err)
+				s.countCorruption(err)
 				s.closeFile()
 			}
 			s.row = 0
@@ -50,14 +50,14 @@ func (s *sourceCursor) openNextFile(ctx context.Context, position uint64) bool {
 		if source := s.remaining[0]; position <= source.End {
 			var err error
 			s.file, err = s.files.OpenFile(ctx, source)
-			s.countDamage(err)
+			s.countCorruption(err)
 		}
 		s.remaining = s.remaining[1:]
 	}
 	return s.file != nil
 }
 
-func (s *sourceCursor) countDamage(err error) {
+func (s *sourceCursor) countCorruption(err error) {
 	if errors.Is(err, indexfile.ErrCorrupt) {
 		s.counters.CorruptFiles.Add(1)
 	}

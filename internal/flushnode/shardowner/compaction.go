@@ -228,7 +228,7 @@ func (c *compactionState) abandonJob(now time.Time, job operation, err error) {
 	c.removeMerge(job)
 	c.failureCount++
 	c.retryTime = now.Add(RetryBackoff.GetDelay(c.failureCount - 1))
-	if corruption, ok := errors.AsType[*compaction.DamagedSegmentError](err); ok {
+	if corruption, ok := errors.AsType[*compaction.CorruptSegmentError](err); ok {
 		c.corruptEnd, c.corruptionRetryTime = corruption.Segment.End, now.Add(corruptionRetryDelay)
 	}
 }

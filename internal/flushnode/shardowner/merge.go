@@ -92,7 +92,7 @@ func (o *spaceEstimation) applyResult(m *Machine, _ time.Time) {
 
 // countCorruption returns err, and counts it if it reports a corrupt segment.
 func (c *Counters) countCorruption(err error) error {
-	if _, corrupt := errors.AsType[*compaction.DamagedSegmentError](err); corrupt {
+	if _, corrupt := errors.AsType[*compaction.CorruptSegmentError](err); corrupt {
 		c.CorruptObjects.Add(1)
 	}
 	return err

@@ -96,13 +96,13 @@ func TestEncodingIsStable(t *testing.T) {
 		"01000000000000000b000000000000000200000061626364658f038fff05f71ac900000000000000006bdef1c117d077f9", hex.EncodeToString(encodeRows(t, []testRow{{11, 2, "abcde"}})))
 }
 
-func TestDamageYieldsOnlyACorrectPrefix(t *testing.T) {
+func TestCorruptionYieldsOnlyACorrectPrefix(t *testing.T) {
 	expected := generateRows(2*maxBlockRowCount + 5)
 	intact := encodeRows(t, expected)
 	blockSize := rowCountSize + maxBlockRowCount*(12+testHeader.EntrySize) + checksumSize
 	first := len(testHeader.encode())
 	second, third := first+blockSize, first+2*blockSize
-	damagedFiles := [][]byte{
+	corruptFiles := [][]byte{
 		slices.Concat(intact[:first], intact[second:]),
 		slices.Concat(intact[:second], intact[third:]),
 		slices.Concat(intact[:third], intact[len(intact)-rowCountSize-checksumSize:]),
@@ -111,10 +111,10 @@ func TestDamageYieldsOnlyACorrectPrefix(t *testing.T) {
 		if offset < first+16 || offset >= third-16 || offset%997 == 0 {
 			flipped := bytes.Clone(intact)
 			flipped[offset] ^= 1 << (offset % 8)
-			damagedFiles = append(damagedFiles, flipped, intact[:offset])
+			corruptFiles = append(corruptFiles, flipped, intact[:offset])
 		}
 	}
-	for _, data := range damagedFiles {
+	for _, data := range corruptFiles {
 		actual, err := decodeRows(data, testHeader)
 		require.ErrorIs(t, err, ErrCorrupt)
 		require.True(t, slices.Equal(expected[:len(actual)], actual))
@@ -200,9 +200,9 @@ func TestCodebookIsVerified(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "centroids", string(data))
 	key := GetCodebookKey(7, codebook.Id)
-	for _, damaged := range []string{"centroidz", "centroid", "centroids!"} {
+	for _, corrupted := range []string{"centroidz", "centroid", "centroids!"} {
 		require.NoError(t, store.Delete(ctx, key))
-		require.NoError(t, objectstore.CreateFromBytes(ctx, store, key, []byte(damaged)))
+		require.NoError(t, objectstore.CreateFromBytes(ctx, store, key, []byte(corrupted)))
 		_, err = LoadCodebook(ctx, store, 7, codebook)
 		require.ErrorIs(t, err, ErrCorrupt)
 	}

@@ -39,9 +39,9 @@ func TestCopyEqualsASegmentWrittenForTheTarget(t *testing.T) {
 func TestCopyRefusesEveryChangedByte(t *testing.T) {
 	intact, _ := encodeRows(t, Header{Dimension: 1, End: 1}, featureVersions[1], 1<<20, []testRow{{position: 1, key: "a", vector: "1234"}})
 	for offset := range intact {
-		damaged := bytes.Clone(intact)
-		damaged[offset] ^= 1
-		reader, err := openStream(damaged, new(atomic.Int64))
+		corrupted := bytes.Clone(intact)
+		corrupted[offset] ^= 1
+		reader, err := openStream(corrupted, new(atomic.Int64))
 		if err == nil {
 			_, err = reader.CopyTo(io.Discard, 7)
 		}

@@ -149,7 +149,7 @@ func (w *Writer) Close() (manifest.Segment, error) {
 
 // encodeTail returns the bytes after the last batch, with the index inserted before the Arrow footer.
 func (w *Writer) encodeTail() (tail []byte, checksum uint64, err error) {
-	w.output.diversion = new(bytes.Buffer)
+	w.output.trailerBuffer = new(bytes.Buffer)
 	if err := w.arrowWriter.Close(); err != nil {
 		return nil, 0, err
 	}
@@ -157,7 +157,7 @@ func (w *Writer) encodeTail() (tail []byte, checksum uint64, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	arrowTail := w.output.diversion.Bytes()
+	arrowTail := w.output.trailerBuffer.Bytes()
 	suffixOffset := len(arrowTail) - arrowSuffixSize
 	footerOffset := suffixOffset - int(binary.LittleEndian.Uint32(arrowTail[suffixOffset:]))
 	tail = slices.Concat(arrowTail[:footerOffset], encodedIndex)
@@ -172,13 +172,13 @@ type hashingWriter struct {
 	destination io.Writer
 	digest      *xxhash.Digest
 	size        int64
-	// diversion, once set, receives all writes instead, uncounted.
-	diversion *bytes.Buffer
+	// trailerBuffer, once set, receives all writes instead, uncounted.
+	trailerBuffer *bytes.Buffer
 }
 
 func (w *hashingWriter) Write(data []byte) (int, error) {
-	if w.diversion != nil {
-		return w.diversion.Write(data)
+	if w.trailerBuffer != nil {
+		return w.trailerBuffer.Write(data)
 	}
 	_, _ = w.digest.Write(data)
 	w.size += int64(len(data))

@@ -9,7 +9,7 @@ import (
 
 // SetAddresses stores new addresses of all meta nodes in the etcd directory of the stopped node named nodeName.
 // Every meta node needs the call before any of them starts. It is safe to repeat, and skips a missing or
-// damaged database, which the node replaces when it rejoins.
+// corrupt database, which the node replaces when it rejoins.
 func SetAddresses(directory, nodeName string, addressesByName map[string]etcdserver.MemberAddresses) error {
 	if _, err := etcdserver.VerifyData(directory); err == nil {
 		if err := etcdserver.SetMemberAddresses(directory, addressesByName); err != nil {

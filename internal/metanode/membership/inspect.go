@@ -15,7 +15,7 @@ const (
 	// absentPeerGracePeriod is how long a starting node waits for every peer to confirm its sync counter,
 	// and for a quorum that can replace suspect data.
 	absentPeerGracePeriod = 5 * time.Second
-	// maxUnfinishedStartCount ends a crash loop on damage that VerifyData does not find.
+	// maxUnfinishedStartCount ends a crash loop on corruption that VerifyData does not find.
 	maxUnfinishedStartCount = 2
 )
 
@@ -47,7 +47,7 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 		return diskUnusable, err
 	}
 	if state.MemberID == 0 {
-		return diskSuspect, fmt.Errorf("%s is missing or damaged", stateFileName)
+		return diskSuspect, fmt.Errorf("%s is missing or corrupt", stateFileName)
 	}
 	if announced := m.readAnnouncedCounter(ctx, state); announced > state.SyncCounter {
 		return diskUnusable, fmt.Errorf("the disk is old: its sync counter is %d, but this member has announced %d", state.SyncCounter, announced)

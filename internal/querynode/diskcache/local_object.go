@@ -21,7 +21,7 @@ func (l *segmentLoad) shouldMapObject() bool {
 
 // mapLocalObject maps the object's own file, read-only. A copy on the same disk would cost write
 // bandwidth, space and page cache without being any closer. The mapping outlives the object's deletion.
-// It makes no hard link, through which damage to the disposable cache would reach the object.
+// It makes no hard link, through which corruption of the disposable cache would reach the object.
 func (l *segmentLoad) mapLocalObject(ctx context.Context) (*replica.Segment, error) {
 	ctx, cancel := context.WithTimeout(ctx, downloadStepTimeout)
 	defer cancel()

@@ -44,7 +44,7 @@ func TestLocalObjectIsVerifiedAndNotCopied(t *testing.T) {
 	require.Empty(t, cachedFiles)
 	loaded.Release()
 
-	_, err = object.WriteAt([]byte("damage"), entry.Size/2)
+	_, err = object.WriteAt([]byte("corruption"), entry.Size/2)
 	require.NoError(t, err)
 	_, err = cache.LoadSegment(t.Context(), testShardID, testSpace, entry)
 	require.Error(t, err)

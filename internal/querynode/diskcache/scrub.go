@@ -50,9 +50,9 @@ func (c *Cache) addScrubTarget(target *scrubTarget, unmap func()) (release func(
 	}
 }
 
-// ScrubMappings reads each mapped file once, through the mapping that searches use, and calls reportDamage for
+// ScrubMappings reads each mapped file once, through the mapping that searches use, and calls reportCorruption for
 // each whose content has changed or is unreadable. It modifies no file, and returns early if ctx ends.
-func (c *Cache) ScrubMappings(ctx context.Context, bytesPerSecond int64, reportDamage func(shard.ID, error)) {
+func (c *Cache) ScrubMappings(ctx context.Context, bytesPerSecond int64, reportCorruption func(shard.ID, error)) {
 	var targets []*scrubTarget
 	for target := range c.scrubTargets.Range {
 		targets = append(targets, target.(*scrubTarget))
@@ -63,7 +63,7 @@ func (c *Cache) ScrubMappings(ctx context.Context, bytesPerSecond int64, reportD
 			return
 		} else if err != nil {
 			c.scrubTargets.Delete(target)
-			reportDamage(target.shardID, fmt.Errorf("%s: %w", target.name, err))
+			reportCorruption(target.shardID, fmt.Errorf("%s: %w", target.name, err))
 		}
 	}
 }

@@ -13,14 +13,14 @@ func TestScrubChecksSpillFiles(t *testing.T) {
 	_, freeCopy, err := cache.SpillBuffer(t.Context(), shardID, make([]byte, 2*scrubStepSize+1))
 	require.NoError(t, err)
 	defer freeCopy()
-	findDamage := func() (shardIDs []shard.ID) {
+	findCorruption := func() (shardIDs []shard.ID) {
 		cache.ScrubMappings(t.Context(), 1<<40, func(id shard.ID, _ error) { shardIDs = append(shardIDs, id) })
 		return shardIDs
 	}
-	require.Empty(t, findDamage())
+	require.Empty(t, findCorruption())
 	// The file has no name by which to change it.
 	for target := range cache.scrubTargets.Range {
 		target.(*scrubTarget).ranges[0].checksum ^= 1
 	}
-	require.Equal(t, []shard.ID{shardID}, findDamage())
+	require.Equal(t, []shard.ID{shardID}, findCorruption())
 }

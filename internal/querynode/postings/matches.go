@@ -175,7 +175,7 @@ func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) (
 		f.touchedSum += live[index].row.PrefetchFields()
 	}
 	for _, row := range live {
-		// Damage could hide a rejected row. An accepted one is verified if it becomes a hit.
+		// Corruption could hide a rejected row. An accepted one is verified if it becomes a hit.
 		if f.query.Accept(row.row) {
 			output = append(output, row)
 		} else if err := f.verifier.VerifyFields(row.row); err != nil {

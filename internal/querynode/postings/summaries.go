@@ -112,7 +112,7 @@ func buildSummaryTable(key attributeindex.SummaryKey, view *replica.View) summar
 	table := summaryTable(slices.Repeat([]summaryCell{{summary: deadSummary}}, 2<<bits.Len64(uint64(view.LiveRowCount()*3/4))))
 	var verifier replica.RowVerifier
 	for row := range view.IterateLiveRows(0, view.Applied()) {
-		// Damage discards the replica with its entries.
+		// Corruption discards the replica with its entries.
 		if verifier.VerifyFields(row) != nil {
 			break
 		}

@@ -8,8 +8,8 @@ import (
 )
 
 // AttributeReader reads attributes for the filters of one scan, whose workers may call it concurrently. It verifies
-// each block of rows at its first read, because a damaged attribute would make a filter omit a hit. The caller
-// must check View.GetDamage after the scan. The zero value is empty, and reuse avoids allocation.
+// each block of rows at its first read, because a corrupt attribute would make a filter omit a hit. The caller
+// must check View.GetCorruption after the scan. The zero value is empty, and reuse avoids allocation.
 type AttributeReader struct {
 	sources []attributeSource
 	// verifiedBlocks has one bit for each block checksum of each source.
@@ -53,7 +53,7 @@ func (r *AttributeReader) FilterMasks(cache *attributeindex.Cache, selector *att
 	s.part.attributeIndex.FilterMasks(cache, selector, s, s.part.getEndRow(s.view.applied), firstRow, masks)
 }
 
-// GetKey implements attributeindex.Rows. It returns nil for a damaged row.
+// GetKey implements attributeindex.Rows. It returns nil for a corrupt row.
 func (s *attributeSource) GetKey(row int) []byte {
 	if !s.verifyRow(row) {
 		return nil
@@ -61,7 +61,7 @@ func (s *attributeSource) GetKey(row int) []byte {
 	return s.part.fields.GetKey(row)
 }
 
-// GetAttributes implements attributeindex.Rows. It returns nil for a damaged row.
+// GetAttributes implements attributeindex.Rows. It returns nil for a corrupt row.
 func (s *attributeSource) GetAttributes(row int) []byte {
 	if !s.verifyRow(row) {
 		return nil
@@ -69,14 +69,14 @@ func (s *attributeSource) GetAttributes(row int) []byte {
 	return s.part.fields.GetAttributes(row)
 }
 
-// verifyRow reports damage to the row's block, and then returns false.
+// verifyRow reports corruption of the row's block, and then returns false.
 func (s *attributeSource) verifyRow(row int) bool {
 	if checksums := s.part.checksums; checksums != nil {
 		block := row / checksumRowCount
 		bit := uint(s.firstBit + block)
 		if word, mask := &s.reader.verifiedBlocks[bit/64], uint64(1)<<(bit%64); word.Load()&mask == 0 {
 			if actual, expected := checksums.computeValue(s.part.fields, block), checksums.values[block]; actual != expected {
-				_ = s.part.reportMismatch(row, actual, expected, s.view.reportDamage) // View.GetDamage returns it.
+				_ = s.part.reportMismatch(row, actual, expected, s.view.reportCorruption) // View.GetCorruption returns it.
 				return false
 			}
 			word.Or(mask)

@@ -9,17 +9,17 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
-func TestAttributesOfASpilledRowAreIntactOrEveryViewReportsDamage(t *testing.T) {
+func TestAttributesOfASpilledRowAreIntactOrEveryViewReportsCorruption(t *testing.T) {
 	const rowCount = 20
 	m := newModel(2, 0, 0)
 	for index := range rowCount {
 		m.log.Append(m.newInsert(index, index, index%3))
 	}
-	var damage error
-	r, data := newSpilledReplica(t, m, rowCount, func(err error) { damage = err })
+	var corruption error
+	r, data := newSpilledReplica(t, m, rowCount, func(err error) { corruption = err })
 	views := []replica.View{r.AcquireView(), r.AcquireView()}
 	defer replica.ReleaseAll(views)
-	require.NoError(t, views[1].GetDamage())
+	require.NoError(t, views[1].GetCorruption())
 	var list replica.SourceList
 	list.Reset(views[:1])
 	var reader replica.AttributeReader
@@ -27,11 +27,11 @@ func TestAttributesOfASpilledRowAreIntactOrEveryViewReportsDamage(t *testing.T) 
 		data[offset] ^= 0x10
 		reader.Reset(&list)
 		for row := range rowCount {
-			if damage = nil; !bytes.Equal(m.log.GetRow(uint64(row+1)).Attributes, reader.GetAttributes(0, row)) {
-				require.ErrorIs(t, damage, replica.ErrDamaged, "offset %d", offset)
+			if corruption = nil; !bytes.Equal(m.log.GetRow(uint64(row+1)).Attributes, reader.GetAttributes(0, row)) {
+				require.ErrorIs(t, corruption, replica.ErrCorrupt, "offset %d", offset)
 			}
 		}
 		data[offset] ^= 0x10
 	}
-	require.ErrorIs(t, views[1].GetDamage(), replica.ErrDamaged)
+	require.ErrorIs(t, views[1].GetCorruption(), replica.ErrCorrupt)
 }

@@ -14,8 +14,8 @@ const checksumRowCount = 8
 // PrefetchRowCount is the number of scattered rows whose cache misses a verification overlaps.
 const PrefetchRowCount = 32
 
-// ErrDamaged means that a mapped file has changed since it was verified.
-var ErrDamaged = errors.New("a mapped file is damaged")
+// ErrCorrupt means that a mapped file has changed since it was verified.
+var ErrCorrupt = errors.New("a mapped file is corrupt")
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -24,7 +24,7 @@ type rowChecksums struct {
 	rowCount int
 	// values[i] covers checksumRowCount rows from row i*checksumRowCount, except for their vectors.
 	values []uint32
-	// vectorValues is the output of encodeVectorChecksums. It may be mapped too, since damage to it is also a mismatch.
+	// vectorValues is the output of encodeVectorChecksums. It may be mapped too, since corruption of it is also a mismatch.
 	vectorValues []byte
 }
 
@@ -63,19 +63,19 @@ type RowVerifier struct {
 	prefetchedSum byte
 }
 
-// VerifyRow returns ErrDamaged, after calling Config.ReportDamage, if the row's stored bytes have changed.
+// VerifyRow returns ErrCorrupt, after calling Config.ReportCorruption, if the row's stored bytes have changed.
 func (v *RowVerifier) VerifyRow(row StoredRow) error {
-	return v.verifyPartRow(row.part, row.row, row.view.reportDamage)
+	return v.verifyPartRow(row.part, row.row, row.view.reportCorruption)
 }
 
 // VerifyFields is VerifyRow for the position, key and attributes only.
 func (v *RowVerifier) VerifyFields(row StoredRow) error {
-	return v.verifyPartFields(row.part, row.row, row.view.reportDamage)
+	return v.verifyPartFields(row.part, row.row, row.view.reportCorruption)
 }
 
 // VerifyVector is VerifyRow for the vector only.
 func (v *RowVerifier) VerifyVector(row StoredRow) error {
-	return row.part.verifyVector(row.row, row.view.reportDamage)
+	return row.part.verifyVector(row.row, row.view.reportCorruption)
 }
 
 // VerifyHits is VerifyRow for every hit. The rows are scattered and each spans about eight pages, so a short loop
@@ -131,64 +131,64 @@ func (p *part) prefetchRow(row int) byte {
 
 // VerifyPosition is VerifyRow for a position that is live in view.
 func (v *RowVerifier) VerifyPosition(view View, position uint64) error {
-	return v.verifyPosition(view.layout, position, view.reportDamage)
+	return v.verifyPosition(view.layout, position, view.reportCorruption)
 }
 
-func (v *RowVerifier) verifyPosition(l *layout, position uint64, reportDamage func(error)) error {
+func (v *RowVerifier) verifyPosition(l *layout, position uint64, reportCorruption func(error)) error {
 	p, row, isStored := l.locateRow(position)
 	if isStored {
-		return v.verifyPartRow(p, row, reportDamage)
+		return v.verifyPartRow(p, row, reportCorruption)
 	}
-	err := fmt.Errorf("%w: live position %d is absent from its segment", ErrDamaged, position)
-	reportDamage(err)
+	err := fmt.Errorf("%w: live position %d is absent from its segment", ErrCorrupt, position)
+	reportCorruption(err)
 	return err
 }
 
-func (v *RowVerifier) verifyPartRow(p *part, row int, reportDamage func(error)) error {
-	if err := p.verifyVector(row, reportDamage); err != nil {
+func (v *RowVerifier) verifyPartRow(p *part, row int, reportCorruption func(error)) error {
+	if err := p.verifyVector(row, reportCorruption); err != nil {
 		return err
 	}
-	return v.verifyPartFields(p, row, reportDamage)
+	return v.verifyPartFields(p, row, reportCorruption)
 }
 
-func (p *part) verifyVector(row int, reportDamage func(error)) error {
+func (p *part) verifyVector(row int, reportCorruption func(error)) error {
 	if p.checksums == nil {
 		return nil
 	}
 	actual := crc32.Checksum(p.block.GetStoredVector(row), checksumTable)
 	if expected := binary.LittleEndian.Uint32(p.checksums.vectorValues[row*crc32.Size:]); actual != expected {
-		return p.reportMismatch(row, actual, expected, reportDamage)
+		return p.reportMismatch(row, actual, expected, reportCorruption)
 	}
 	return nil
 }
 
-func (v *RowVerifier) verifyPartFields(p *part, row int, reportDamage func(error)) error {
+func (v *RowVerifier) verifyPartFields(p *part, row int, reportCorruption func(error)) error {
 	if p.checksums == nil {
 		return nil
 	}
 	if expected := &p.checksums.values[row/checksumRowCount]; expected != v.lastChecksum {
 		if actual := p.checksums.computeValue(p.fields, row/checksumRowCount); actual != *expected {
-			return p.reportMismatch(row, actual, *expected, reportDamage)
+			return p.reportMismatch(row, actual, *expected, reportCorruption)
 		}
 		v.lastChecksum = expected
 	}
 	return nil
 }
 
-func (p *part) reportMismatch(row int, actual, expected uint32, reportDamage func(error)) error {
-	err := fmt.Errorf("%w: row %d after position %d has checksum %08x, expected %08x", ErrDamaged, row-p.startRow, p.firstPosition, actual, expected)
-	reportDamage(err)
+func (p *part) reportMismatch(row int, actual, expected uint32, reportCorruption func(error)) error {
+	err := fmt.Errorf("%w: row %d after position %d has checksum %08x, expected %08x", ErrCorrupt, row-p.startRow, p.firstPosition, actual, expected)
+	reportCorruption(err)
 	return err
 }
 
 // verifyCheckpointRows verifies the two growing rows whose positions determined which of their chunk's rows are sealed.
-// Damage to one in a spill file would otherwise repeat or hide intact rows.
-func (l *layout) verifyCheckpointRows(reportDamage func(error)) {
+// Corruption of one in a spill file would otherwise repeat or hide intact rows.
+func (l *layout) verifyCheckpointRows(reportCorruption func(error)) {
 	if len(l.chunks) == 0 {
 		return
 	}
 	p := &l.parts[len(l.parts)-len(l.chunks)]
 	for row := max(p.startRow-1, 0); row < min(p.startRow+1, p.endRow); row++ {
-		_ = new(RowVerifier).verifyPartRow(p, row, reportDamage) // The report is the only handling.
+		_ = new(RowVerifier).verifyPartRow(p, row, reportCorruption) // The report is the only handling.
 	}
 }

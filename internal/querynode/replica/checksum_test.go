@@ -16,10 +16,10 @@ import (
 )
 
 // newSpilledReplica applies the first rowCount single-row records of m, and moves them to the spill file data.
-func newSpilledReplica(t *testing.T, m *model, rowCount uint64, reportDamage func(error)) (r *replica.Replica, data []byte) {
+func newSpilledReplica(t *testing.T, m *model, rowCount uint64, reportCorruption func(error)) (r *replica.Replica, data []byte) {
 	r = replica.New(replica.Config{
 		Space: m.space, Allocator: &replicatest.Allocator{}, HashKey: xxhash.Sum64,
-		MinChunkSize: 4096, MaxChunkSize: 4096, ReportDamage: reportDamage,
+		MinChunkSize: 4096, MaxChunkSize: 4096, ReportCorruption: reportCorruption,
 	})
 	t.Cleanup(r.Close)
 	for position := range rowCount {
@@ -29,16 +29,16 @@ func newSpilledReplica(t *testing.T, m *model, rowCount uint64, reportDamage fun
 	return r, new(replicatest.Allocator).SpillChunks(r, r.RetainFrozenChunks(1))
 }
 
-// A damaged row cannot be removed from the key index, which then names a position that the new segments lack.
-func TestRebuildReportsDamageOfACompactedRow(t *testing.T) {
+// A corrupt row cannot be removed from the key index, which then names a position that the new segments lack.
+func TestRebuildReportsCorruptionOfACompactedRow(t *testing.T) {
 	const keyCount = 4
 	for keptCount := range uint64(2) {
 		m := newModel(2, 0, 0)
 		for index := range 2 * keyCount {
 			m.log.Append(m.newInsert(index%keyCount, index, 0))
 		}
-		var damage error
-		r, data := newSpilledReplica(t, m, keyCount, func(err error) { damage = err })
+		var corruption error
+		r, data := newSpilledReplica(t, m, keyCount, func(err error) { corruption = err })
 		data[bytes.Index(data, formatKey(keyCount-1))] ^= 1
 		for position := keptCount + 1; position <= keyCount; position++ {
 			m.droppedPositions[position] = true
@@ -48,30 +48,30 @@ func TestRebuildReportsDamageOfACompactedRow(t *testing.T) {
 		segments, err := m.segments.LoadManifest(m.getLatestManifest(), func(id manifest.SegmentID) ([]byte, error) { return m.objects[id], nil })
 		require.NoError(t, err)
 		r.Rebuild(m.getLatestManifest(), segments)
-		require.ErrorIs(t, damage, replica.ErrDamaged)
+		require.ErrorIs(t, corruption, replica.ErrCorrupt)
 	}
 }
 
-func TestLookupFindsItsRowOrReportsDamage(t *testing.T) {
+func TestLookupFindsItsRowOrReportsCorruption(t *testing.T) {
 	const rowCount = 20
 	m := newModel(2, 0, 0)
 	for index := range rowCount {
 		m.log.Append(m.newInsert(index, index, index%3))
 	}
-	var damage error
-	r, data := newSpilledReplica(t, m, rowCount, func(err error) { damage = err })
+	var corruption error
+	r, data := newSpilledReplica(t, m, rowCount, func(err error) { corruption = err })
 	for offset := range data {
 		data[offset] ^= 0x10
 		for index := range rowCount {
-			if damage = nil; r.FindPosition(formatKey(index)) != uint64(index+1) {
-				require.ErrorIs(t, damage, replica.ErrDamaged, "offset %d", offset)
+			if corruption = nil; r.FindPosition(formatKey(index)) != uint64(index+1) {
+				require.ErrorIs(t, corruption, replica.ErrCorrupt, "offset %d", offset)
 			}
 		}
 		data[offset] ^= 0x10
 	}
 }
 
-func TestEveryDamagedByteOfASpilledRowIsDetected(t *testing.T) {
+func TestEveryCorruptByteOfASpilledRowIsDetected(t *testing.T) {
 	const rowCount = 20
 	m := newModel(2, 0, 0)
 	for index := range rowCount {
@@ -92,7 +92,7 @@ func TestEveryDamagedByteOfASpilledRowIsDetected(t *testing.T) {
 				verifiedCount++
 			}
 		}
-		require.Greater(t, verifiedCount, rowCount/2, "damage must affect only one block")
+		require.Greater(t, verifiedCount, rowCount/2, "corruption must affect only one block")
 		data[offset] ^= 0x10
 	}
 }
@@ -127,7 +127,7 @@ func BenchmarkVerifyRow(b *testing.B) {
 	}
 }
 
-func TestHandoffInsideASpilledChunkKeepsItsRowsOrReportsDamage(t *testing.T) {
+func TestHandoffInsideASpilledChunkKeepsItsRowsOrReportsCorruption(t *testing.T) {
 	const rowCount = 40
 	m := newModel(2, 0, 0)
 	for index := range rowCount {
@@ -139,14 +139,14 @@ func TestHandoffInsideASpilledChunkKeepsItsRowsOrReportsDamage(t *testing.T) {
 	}
 	m.sealRecords(t, rowCount/3)
 	for offset := range 9 * rowCount {
-		var damage error
-		r, data := newSpilledReplica(t, m, rowCount, func(err error) { damage = err })
+		var corruption error
+		r, data := newSpilledReplica(t, m, rowCount, func(err error) { corruption = err })
 		data[offset] ^= 0x10
 		require.NoError(t, r.Install(m.getLatestManifest(), m.loadSegments(t, m.getLatestManifest())))
 		data[offset] ^= 0x10
 		view := r.AcquireView()
 		if m.log.CheckView(view) != nil {
-			require.ErrorIs(t, damage, replica.ErrDamaged, "offset %d", offset)
+			require.ErrorIs(t, corruption, replica.ErrCorrupt, "offset %d", offset)
 		}
 		view.Release()
 	}

@@ -137,7 +137,7 @@ func (c *Chunk) getVectorBytes(row int) []byte {
 }
 
 // iterateWrites yields the inserts and deletes through lastPosition, which the chunk must hold. It ends early or
-// yields wrong keys if a spill file is damaged.
+// yields wrong keys if a spill file is corrupt.
 func (c *Chunk) iterateWrites(lastPosition uint64) iter.Seq2[uint64, record.Row] {
 	return func(yield func(uint64, record.Row) bool) {
 		row, rowCount, fieldsEnd := 0, c.getRowCount(), len(c.data)
@@ -186,7 +186,7 @@ func (c *Chunk) getFieldOffsets(row int) (keyStart, keyEnd, attributesEnd int) {
 	return keyStart, keyEnd, keyEnd + int(binary.LittleEndian.Uint16(slot[6:]))
 }
 
-// GetKey returns the key of the row at index row, or nil if a damaged slot points outside the buffer, which the result aliases.
+// GetKey returns the key of the row at index row, or nil if a corrupt slot points outside the buffer, which the result aliases.
 func (c *Chunk) GetKey(row int) []byte {
 	start, end, _ := c.getFieldOffsets(row)
 	if end > len(c.data) {
@@ -195,7 +195,7 @@ func (c *Chunk) GetKey(row int) []byte {
 	return c.data[start:end:end]
 }
 
-// GetAttributes returns the encoded attributes of the row at index row. Like GetKey, it accepts a damaged slot.
+// GetAttributes returns the encoded attributes of the row at index row. Like GetKey, it accepts a corrupt slot.
 func (c *Chunk) GetAttributes(row int) []byte {
 	_, start, end := c.getFieldOffsets(row)
 	if end > len(c.data) {
@@ -204,7 +204,7 @@ func (c *Chunk) GetAttributes(row int) []byte {
 	return c.data[start:end:end]
 }
 
-// ChecksumRows returns a checksum of the slots, keys and attributes of the rows [start, end). It accepts damaged slots.
+// ChecksumRows returns a checksum of the slots, keys and attributes of the rows [start, end). It accepts corrupt slots.
 func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
 	checksum := crc32.Checksum(c.data[start*slotSize:end*slotSize], table)
 	fieldsStart, _, _ := c.getFieldOffsets(end - 1)
@@ -214,7 +214,7 @@ func (c *Chunk) ChecksumRows(table *crc32.Table, start, end int) uint32 {
 	return checksum
 }
 
-// PrefetchRow implements rowFields. It accepts a damaged slot.
+// PrefetchRow implements rowFields. It accepts a corrupt slot.
 func (c *Chunk) PrefetchRow(row int) byte {
 	keyStart, _, _ := c.getFieldOffsets(row)
 	return c.data[min(keyStart, len(c.data)-1)]

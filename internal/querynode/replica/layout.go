@@ -120,7 +120,7 @@ func (l *layout) storesSealedPosition(position uint64) bool {
 	return isStored
 }
 
-// locateRow returns the location of an applied position. A live one is stored unless a file is damaged.
+// locateRow returns the location of an applied position. A live one is stored unless a file is corrupt.
 func (l *layout) locateRow(position uint64) (p *part, row int, isStored bool) {
 	if p = l.findPart(position); p == nil {
 		return nil, 0, false
@@ -140,16 +140,16 @@ func (l *layout) findRow(position uint64) (*part, int) {
 
 // verifyingKeyStore is the keyStore of a layout.
 type verifyingKeyStore struct {
-	layout       *layout
-	reportDamage func(error)
+	layout           *layout
+	reportCorruption func(error)
 }
 
-// hasKey verifies a row whose key differs. That is either a rare hash collision, or damage that would hide the row
+// hasKey verifies a row whose key differs. That is either a rare hash collision, or corruption that would hide the row
 // from a get and leave it live after an overwrite.
 func (s verifyingKeyStore) hasKey(position uint64, key []byte) bool {
 	if p, row, isStored := s.layout.locateRow(position); isStored && bytes.Equal(p.fields.GetKey(row), key) {
 		return true
 	}
-	_ = new(RowVerifier).verifyPosition(s.layout, position, s.reportDamage) // The report is the only handling.
+	_ = new(RowVerifier).verifyPosition(s.layout, position, s.reportCorruption) // The report is the only handling.
 	return false
 }

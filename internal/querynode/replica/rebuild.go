@@ -50,7 +50,7 @@ func (r *Replica) Rebuild(m manifest.Manifest, segments []*Segment) {
 // The writes that superseded them may have been compacted away too, as with a delete and its tombstone.
 func (r *Replica) unindexDroppedRows(previous *layout) {
 	var verifier RowVerifier
-	var previousKeys keyStore = verifyingKeyStore{previous, r.config.ReportDamage}
+	var previousKeys keyStore = verifyingKeyStore{previous, r.config.ReportCorruption}
 	for partIndex := range previous.parts {
 		p := &previous.parts[partIndex]
 		if current := r.layout.findPart(p.firstPosition); current != nil && current.block == p.block {
@@ -58,7 +58,7 @@ func (r *Replica) unindexDroppedRows(previous *layout) {
 		}
 		for row, endRow := p.startRow, p.getEndRow(r.applied); row < endRow; row++ {
 			if position := p.getPosition(row); !r.superseded.contains(position) && !r.layout.storesSealedPosition(position) {
-				if verifier.verifyPartRow(p, row, r.config.ReportDamage) != nil {
+				if verifier.verifyPartRow(p, row, r.config.ReportCorruption) != nil {
 					return
 				}
 				key := p.fields.GetKey(row)

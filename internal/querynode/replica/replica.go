@@ -32,9 +32,9 @@ type Config struct {
 	HashKey func(key []byte) uint64
 	// Chunk sizes adapt to the write rate between these bounds, rounded up to powers of two.
 	MinChunkSize, MaxChunkSize int
-	// ReportDamage is called, by any goroutine, when a row of a mapped file fails its checksum. The replica
+	// ReportCorruption is called, by any goroutine, when a row of a mapped file fails its checksum. The replica
 	// must then be discarded, and no view acquired afterwards may be served.
-	ReportDamage func(error)
+	ReportCorruption func(error)
 }
 
 // Replica is the mutable state of one shard. The caller serializes all method calls.
@@ -50,18 +50,18 @@ type Replica struct {
 	// activeChunk is nil or the last chunk of layout. All other chunks are frozen.
 	activeChunk   *Chunk
 	nextChunkSize int
-	// damage is the latest argument of config.ReportDamage. Views share it.
-	damage *atomic.Pointer[error]
+	// corruption is the latest argument of config.ReportCorruption. Views share it.
+	corruption *atomic.Pointer[error]
 }
 
 // New returns a replica of an empty log.
 func New(config Config) *Replica {
-	damage, reportDamage := new(atomic.Pointer[error]), config.ReportDamage
-	config.ReportDamage = func(err error) {
-		damage.Store(&err)
-		reportDamage(err)
+	corruption, reportCorruption := new(atomic.Pointer[error]), config.ReportCorruption
+	config.ReportCorruption = func(err error) {
+		corruption.Store(&err)
+		reportCorruption(err)
 	}
-	return &Replica{config: config, layout: newLayout(manifest.Manifest{}, nil, nil), nextChunkSize: config.MinChunkSize, damage: damage}
+	return &Replica{config: config, layout: newLayout(manifest.Manifest{}, nil, nil), nextChunkSize: config.MinChunkSize, corruption: corruption}
 }
 
 // Close releases the replica's references. Acquired views stay valid.
@@ -112,7 +112,7 @@ func (r *Replica) indexRow(key []byte, position uint64, isDeleted bool) {
 
 // hasKey makes r the keyStore of its current layout, without an allocation for each lookup.
 func (r *Replica) hasKey(position uint64, key []byte) bool {
-	return verifyingKeyStore{r.layout, r.config.ReportDamage}.hasKey(position, key)
+	return verifyingKeyStore{r.layout, r.config.ReportCorruption}.hasKey(position, key)
 }
 
 // startChunk starts a chunk with room for at least one row, whose key and attributes have fieldSize bytes.
@@ -138,7 +138,7 @@ func roundUpToPowerOfTwo(size int) int { return 1 << bits.Len(uint(size-1)) }
 func (r *Replica) replaceLayout(m manifest.Manifest, segments []*Segment, chunks []*Chunk) {
 	previous := r.layout
 	r.layout = newLayout(m, segments, chunks)
-	r.layout.verifyCheckpointRows(r.config.ReportDamage)
+	r.layout.verifyCheckpointRows(r.config.ReportCorruption)
 	previous.Release()
 }
 
@@ -146,13 +146,13 @@ func (r *Replica) replaceLayout(m manifest.Manifest, segments []*Segment, chunks
 func (r *Replica) AcquireView() View {
 	r.layout.Retain()
 	return View{
-		layout:       r.layout,
-		superseded:   r.superseded.snapshot(),
-		applied:      r.applied,
-		liveRowCount: r.index.keyCount,
-		space:        &r.config.Space,
-		reportDamage: r.config.ReportDamage,
-		damage:       r.damage,
+		layout:           r.layout,
+		superseded:       r.superseded.snapshot(),
+		applied:          r.applied,
+		liveRowCount:     r.index.keyCount,
+		space:            &r.config.Space,
+		reportCorruption: r.config.ReportCorruption,
+		corruption:       r.corruption,
 	}
 }
 

@@ -11,13 +11,13 @@ import (
 // View is an immutable snapshot of a shard that equals its log replayed through Applied.
 // It is safe for concurrent use. Everything read from it is valid until Release.
 type View struct {
-	layout       *layout
-	superseded   positionSet
-	applied      uint64
-	liveRowCount int64
-	space        *vector.Space
-	reportDamage func(error)
-	damage       *atomic.Pointer[error]
+	layout           *layout
+	superseded       positionSet
+	applied          uint64
+	liveRowCount     int64
+	space            *vector.Space
+	reportCorruption func(error)
+	corruption       *atomic.Pointer[error]
 }
 
 // Row is the content of one insert.
@@ -36,10 +36,10 @@ func (v View) Release() { v.layout.Release() }
 // Applied returns the position of the last write that the view includes.
 func (v View) Applied() uint64 { return v.applied }
 
-// GetDamage returns ErrDamaged once damage has been reported for the view's replica, by any reader.
-func (v View) GetDamage() error {
-	if damage := v.damage.Load(); damage != nil {
-		return *damage
+// GetCorruption returns ErrCorrupt once corruption has been reported for the view's replica, by any reader.
+func (v View) GetCorruption() error {
+	if corruption := v.corruption.Load(); corruption != nil {
+		return *corruption
 	}
 	return nil
 }

@@ -13,13 +13,13 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-func TestDecodeRejectsEveryDamagedByteAndTruncation(t *testing.T) {
+func TestDecodeRejectsEveryCorruptByteAndTruncation(t *testing.T) {
 	book := trainCodebook(t, vector.Cosine, generateRows(5, 0, 200), 30)
 	data := book.Encode()
 	for index := range data {
-		damaged := slices.Clone(data)
-		damaged[index] ^= 1 << (index % 8)
-		_, err := DecodeCodebook(damaged)
+		corrupted := slices.Clone(data)
+		corrupted[index] ^= 1 << (index % 8)
+		_, err := DecodeCodebook(corrupted)
 		require.Error(t, err, "byte %d", index)
 		_, err = DecodeCodebook(data[:index])
 		require.Error(t, err, "size %d", index)

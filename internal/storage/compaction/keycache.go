@@ -77,7 +77,7 @@ func (f *keyFile) remove() {
 }
 
 // KeyCache holds the key files of one shard's segments, so that a job finds the rows to keep without a request to the
-// object store. It is safe for concurrent use. A missing or damaged file only costs requests.
+// object store. It is safe for concurrent use. A missing or corrupt file only costs requests.
 type KeyCache struct {
 	disk  *KeyDisk
 	mutex sync.Mutex

@@ -34,17 +34,17 @@ type Store struct {
 // NewStore returns a store without a key cache that opens one segment at a time.
 func NewStore(objects bucket.Shard) Store { return Store{Objects: objects, Keys: NewKeyCache(nil)} }
 
-// DamagedSegmentError reports that a segment is absent or corrupt.
-type DamagedSegmentError struct {
+// CorruptSegmentError reports that a segment is absent or corrupt.
+type CorruptSegmentError struct {
 	Segment manifest.SegmentID
 	Err     error
 }
 
-func (e *DamagedSegmentError) Error() string {
+func (e *CorruptSegmentError) Error() string {
 	return fmt.Sprintf("%s: %v", e.Segment.GetName(), e.Err)
 }
 
-func (e *DamagedSegmentError) Unwrap() error { return e.Err }
+func (e *CorruptSegmentError) Unwrap() error { return e.Err }
 
 // CreateSegment is bucket.Shard.CreateSegment, and caches the segment's keys.
 func (s Store) CreateSegment(ctx context.Context, id manifest.SegmentID, appendRows func(*segment.Writer) error) (manifest.Segment, error) {
@@ -160,7 +160,7 @@ func visitGroup(ctx context.Context, segments []manifest.Segment, open openFunc,
 				err = visit(index, opened)
 			}
 			if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, objectstore.ErrNotFound) {
-				err = &DamagedSegmentError{segments[index].SegmentID, err}
+				err = &CorruptSegmentError{segments[index].SegmentID, err}
 			}
 		}
 		if opened.err == nil && opened.content != nil {

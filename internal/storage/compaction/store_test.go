@@ -134,7 +134,7 @@ func TestMergeContinuesAfterABrokenResponse(t *testing.T) {
 	require.NoError(t, s.mergeAll(t, m))
 }
 
-func TestDamagedKeyFileCostsAtMostOneAttempt(t *testing.T) {
+func TestCorruptKeyFileCostsAtMostOneAttempt(t *testing.T) {
 	for offset := 0; ; offset++ {
 		s := newCountingStore(1, 1<<30)
 		m := s.appendDistinctSeals(t, 1, 5)
@@ -143,14 +143,14 @@ func TestDamagedKeyFileCostsAtMostOneAttempt(t *testing.T) {
 		}
 		s.files[0].Bytes()[offset] ^= 0x10
 		if err := s.mergeAll(t, m); err != nil {
-			require.NotErrorAs(t, err, new(*DamagedSegmentError), "offset %d", offset)
+			require.NotErrorAs(t, err, new(*CorruptSegmentError), "offset %d", offset)
 			require.NoError(t, s.mergeAll(t, m), "offset %d", offset)
 		}
 	}
 }
 
-func TestDamagedObjectIsReportedDespiteItsKeyFile(t *testing.T) {
-	for name, damageObject := range map[string]func(data []byte) []byte{
+func TestCorruptObjectIsReportedDespiteItsKeyFile(t *testing.T) {
+	for name, corruptObject := range map[string]func(data []byte) []byte{
 		"missing":   func([]byte) []byte { return nil },
 		"truncated": func(data []byte) []byte { return data[:len(data)/2] },
 		"corrupt":   func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
@@ -160,12 +160,12 @@ func TestDamagedObjectIsReportedDespiteItsKeyFile(t *testing.T) {
 		key := m.Segments[1].GetObjectKey(s.Objects.ID)
 		data, err := objectstore.ReadAll(t.Context(), s.objects, key)
 		require.NoError(t, errors.Join(err, s.objects.Delete(t.Context(), key)))
-		if data = damageObject(data); data != nil {
+		if data = corruptObject(data); data != nil {
 			require.NoError(t, objectstore.CreateFromBytes(t.Context(), s.objects, key, data))
 		}
-		var damage *DamagedSegmentError
-		require.ErrorAs(t, s.mergeAll(t, m), &damage, name)
-		require.Equal(t, m.Segments[1].SegmentID, damage.Segment)
+		var corruption *CorruptSegmentError
+		require.ErrorAs(t, s.mergeAll(t, m), &corruption, name)
+		require.Equal(t, m.Segments[1].SegmentID, corruption.Segment)
 	}
 }
 
