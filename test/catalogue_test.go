@@ -388,7 +388,8 @@ func TestCatalogueLoadUnderFaults(t *testing.T) {
 	collection.InsertKeys(0, trainingRowCount+1000)
 	collection.WaitUntilIndexReady()
 	catalogue := cluster.CreateCollection(client.Collection{Name: "catalogue", Dimension: load.CatalogueDimension, ShardCount: 3})
-	background := collection.StartLoad(load.Config{KeyCount: 100, DeleteFraction: 0.2, CatalogueCollection: catalogue.Name})
+	declared := cluster.CreateCollection(load.NewDeclaredCollection("declared"))
+	background := collection.StartLoad(load.Config{KeyCount: 100, DeleteFraction: 0.2, CatalogueCollection: catalogue.Name, DeclaredCollection: declared.Name})
 	waitForProgress := func() {
 		start := background.GetStatistics()
 		harness.WaitUntil(t, "catalogue requests succeed", func() bool {

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
+	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
@@ -72,4 +74,14 @@ func TestDeclaredAttributes(t *testing.T) {
 		require.ErrorContains(t, err, typo)
 		require.Equal(t, []client.Hit{{Key: "a", Attributes: map[string]any{"licence": "editorial", "width": 7.0}}}, searchHits(t, cluster.Client, name, client.Query{Key: "a"}))
 	}
+}
+
+func TestCheckerDetectsIgnoredDeclarations(t *testing.T) {
+	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})
+	undeclared := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	background := undeclared.Session.Start(t.Context(), load.Config{WriterCount: -1, ReaderCount: -1, DeclaredCollection: undeclared.Name})
+	harness.WaitUntil(t, "a request ends", func() bool { return background.GetStatistics().UndeclaredRequestCount > 0 })
+	background.Stop()
+	violations, _ := undeclared.Session.GetViolations()
+	require.Contains(t, fmt.Sprint(violations), "violates the declarations")
 }

@@ -74,8 +74,13 @@ func runChaos(ctx context.Context, r *faultRunner) error {
 	if err != nil {
 		return fmt.Errorf("create the collection for conditional writes: %w", err)
 	}
+	declared, err := r.client.CreateCollection(ctx, load.NewDeclaredCollection("declared"))
+	if err != nil {
+		return fmt.Errorf("create the collection with declared attributes: %w", err)
+	}
 	background := r.session.Start(ctx, load.Config{
-		Seed: r.config.Seed, FirstKey: r.keys.probeKeyCount, DeleteFraction: 0.1, Interval: 20 * time.Millisecond, CatalogueCollection: catalogue.Name,
+		Seed: r.config.Seed, FirstKey: r.keys.probeKeyCount, DeleteFraction: 0.1, Interval: 20 * time.Millisecond,
+		CatalogueCollection: catalogue.Name, DeclaredCollection: declared.Name,
 	})
 	defer func() {
 		counts := background.Stop()

@@ -1,4 +1,4 @@
-"""Upload, search, updates and takedowns in an image marketplace. Start a cluster first with `make run`."""
+"""Uploads, result pages, takedowns and a model switch in an image marketplace. Start a cluster with `make run`."""
 
 import argparse
 import uuid
@@ -10,6 +10,7 @@ import veclog
 PHOTO_COUNT = 5000
 DIMENSION = 768
 NEAR_DUPLICATE_DISTANCE = 0.05
+ATTRIBUTE_TYPES = {"licence": "string", "contributor": "string", "revision": "integer", "shoot": "integer"}
 
 
 def run_example(client: veclog.Client, collection: str) -> None:
@@ -54,16 +55,59 @@ def run_example(client: veclog.Client, collection: str) -> None:
     print(f"The takedown of c-17 deleted {client.delete(collection, filter=by_contributor).deleted_count} photos.")
 
 
+def show_result_pages(client: veclog.Client, collection: str) -> None:
+    # Four shoots of 50 similar photos each, at increasing distances from the query.
+    query, direction = np.eye(2, DIMENSION)
+    keys = [f"shoot-{shoot}-{frame}" for shoot in range(4) for frame in range(50)]
+    embeddings = query + np.outer(np.arange(len(keys)) / 200, direction)
+    client.insert(collection, keys, embeddings, [{"shoot": index // 50} for index in range(len(keys))])
+
+    print("The nearest photos:", client.search(collection, query, top_k=3).keys)
+    for page_index in range(2):
+        page = client.search(
+            collection, query, top_k=2, offset=2 * page_index, group_by="shoot", output_attributes=["shoot"]
+        )
+        print(f"Page {page_index + 1}, with one photo of each shoot:", page.keys)
+    related = client.batch_search(collection, [{"key": key} for key in page.keys], top_k=2, group_by="shoot")
+    print("Related photos for each hit, in one call:", [result.keys[1] for result in related])
+
+    try:
+        client.search(collection, query, filter='attributes.license == "editorial"')
+    except veclog.InvalidArgumentError as error:
+        print("A typo:", error)
+
+
+def switch_model(client: veclog.Client, alias: str, successor: str) -> None:
+    """Copy an idle collection with new embeddings. reembed.py also handles concurrent writes."""
+    photos = client.scan(alias, include_vector=True)
+    assert photos.vectors is not None
+    # Truncated vectors stand in for the output of a smaller model.
+    client.insert(successor, photos.keys, photos.vectors[:, : DIMENSION // 2], photos.attributes)
+    client.set_alias(alias, successor)
+    dimension, row_count = client.describe_collection(alias).dimension, client.count(alias).row_count
+    print(f"After the switch, the alias has {row_count} photos of {dimension} dimensions.")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--address", default="127.0.0.1:7401", help="gRPC address of a gateway")
     with veclog.Client(parser.parse_args().address) as client:
-        collection = f"example-{uuid.uuid4().hex}"
-        client.create_collection(collection, dimension=DIMENSION, metric="cosine", shard_count=8)
+        alias = f"example-{uuid.uuid4().hex}"
+        dimensions = {f"{alias}-v1": DIMENSION, f"{alias}-v2": DIMENSION // 2}
+        for name, dimension in dimensions.items():
+            client.create_collection(
+                name, dimension=dimension, metric="cosine", shard_count=8, attribute_types=ATTRIBUTE_TYPES
+            )
         try:
-            run_example(client, collection)
+            # The application uses only the alias.
+            client.set_alias(alias, f"{alias}-v1")
+            run_example(client, alias)
+            show_result_pages(client, alias)
+            switch_model(client, alias, f"{alias}-v2")
         finally:
-            client.drop_collection(collection)
+            client.delete_alias(alias)
+            for name in dimensions:
+                client.drop_collection(name)
 
 
 if __name__ == "__main__":

@@ -190,6 +190,12 @@ def test_marketplace_example(cluster: Cluster) -> None:
         "Contributor c-17 has 100 photos.",
         "The first of them: photo-1017",
         "The takedown of c-17 deleted 100 photos.",
+        "The nearest photos: ['shoot-0-0', 'shoot-0-1', 'shoot-0-2']",
+        "Page 1, with one photo of each shoot: ['shoot-0-0', 'shoot-1-0']",
+        "Page 2, with one photo of each shoot: ['shoot-2-0', 'shoot-3-0']",
+        "Related photos for each hit, in one call: ['shoot-1-49', 'shoot-2-49']",
+        'A typo: filter: attribute "license" is not declared; the nearest declared name is "licence"',
+        "After the switch, the alias has 5100 photos of 384 dimensions.",
     ]
 
 

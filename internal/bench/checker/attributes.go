@@ -65,8 +65,12 @@ func (d *Dataset) computeAttributes(id versionID, vector []float32) map[string]a
 	hash := d.hashVersion(id.key, id.sequence)
 	return map[string]any{
 		rankAttribute: d.computeRank(id), projectionRankAttribute: d.getProjection().computeRank(vector),
-		"category": categories[hash>>1%uint64(len(categories))], "is_public": hash&1 == 1,
+		GroupAttribute: d.computeCategory(id), "is_public": hash&1 == 1,
 	}
+}
+
+func (d *Dataset) computeCategory(id versionID) string {
+	return categories[d.hashVersion(id.key, id.sequence)>>1%uint64(len(categories))]
 }
 
 func (d *Dataset) computeRank(id versionID) int {

@@ -59,6 +59,7 @@ const (
 	WrongCount    Kind = "wrong count"
 	WrongPosition Kind = "wrong position"
 	InexactResult Kind = "inexact result"
+	WrongPage     Kind = "wrong page"
 	WrongOutcome  Kind = "wrong outcome"
 )
 

@@ -19,6 +19,8 @@ type Query struct {
 	// Exact and TargetRecall are the request's fields of those names.
 	Exact        bool
 	TargetRecall float64
+	// GroupSize, unless 0, groups by GroupAttribute. It needs Config.HasAttributes.
+	GroupSize int
 	// ChecksAllKeys compares an exact result with every key, at a cost linear in the key count.
 	ChecksAllKeys bool
 	// IsSampled keeps the result for EvaluateSamples.
@@ -28,6 +30,8 @@ type Query struct {
 // Result is a search response.
 type Result struct {
 	Hits []Hit
+	// Groups holds the GroupAttribute of each hit of a grouped search.
+	Groups []string
 	// IsExact is the response's claim that no index was used.
 	IsExact bool
 }
@@ -94,15 +98,20 @@ type searchCheck struct {
 	cutoff     float64
 	vector     []float32
 	candidates []version
+	// The remaining fields belong to a grouped search.
+	groupsByKey  map[string]string
+	groupCutoffs map[string]float64
 }
 
 // CheckSearch checks the order, uniqueness, versions and completeness of a result. An approximate result may omit
-// a neighbor, unless it has fewer than query.TopK hits or the neighbor's vector is the query.
+// a neighbor, unless it is ungrouped and has fewer than query.TopK hits, or the neighbor's vector is the query.
 func (r *Read) CheckSearch(query Query, result Result) {
 	c, hits := r.checker, result.Hits
 	s := searchCheck{Read: r, query: query, hitKeys: make(map[uint64]bool, len(hits)), cutoff: math.Inf(1), vector: make([]float32, c.dimension)}
 	r.beginCheck()
-	c.checkHitList(query.TopK, hits)
+	if c.checkHitList(query.TopK, hits); query.GroupSize > 0 {
+		s.checkGroupSizes(result)
+	}
 	if query.Vector == nil && !s.resolveKeyVector(hits) {
 		return
 	}
@@ -116,7 +125,7 @@ func (r *Read) CheckSearch(query Query, result Result) {
 	if isApproximate && query.Exact {
 		c.ReportViolation(InexactResult, "a search with exact=true returned exact=false; %v", r)
 	}
-	s.isComplete = !isApproximate || len(hits) < query.TopK
+	s.isComplete = !isApproximate || len(hits) < query.TopK && query.GroupSize == 0
 	if s.isComplete && (query.ChecksAllKeys || isApproximate) {
 		s.checkAllAbsences()
 	} else {
@@ -187,7 +196,7 @@ func (s *searchCheck) checkHit(hit Hit) {
 
 func (s *searchCheck) matchesHit(v *version, hit Hit) bool {
 	distance, isEligible := s.computeDistance(v)
-	return isEligible && math.Abs(distance-float64(hit.Distance)) <= s.checker.GetTolerance()
+	return isEligible && s.matchesGroup(v, hit) && math.Abs(distance-float64(hit.Distance)) <= s.checker.GetTolerance()
 }
 
 // checkAbsence checks that key is a hit or has a permitted version that the result may omit, and returns the verdict.
@@ -205,7 +214,7 @@ func (s *searchCheck) checkAbsence(key uint64) bool {
 
 func (s *searchCheck) mayOmit(v *version) bool {
 	distance, isEligible := s.computeDistance(v)
-	return !isEligible || distance >= s.cutoff || !s.isComplete && !slices.Equal(s.vector, s.query.Vector)
+	return !isEligible || distance >= s.cutoff || s.isBeyondFullGroup(v, distance) || !s.isComplete && !slices.Equal(s.vector, s.query.Vector)
 }
 
 // checkAllAbsences checks the keys up to the first violation.

@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -30,8 +31,11 @@ type Config struct {
 	// Interval is the delay between two requests of one worker (10 ms).
 	Interval time.Duration
 	// CatalogueCollection, if set, names a second collection with CatalogueDimension, on which workers run conditional
-	// writes and deletes by filter. It also adds updates, scans and counts by filter to the session's collection.
+	// writes, deletes by filter and batch searches. It also adds updates, scans, counts by filter and grouped searches to
+	// the session's collection.
 	CatalogueCollection string
+	// DeclaredCollection, if set, names a collection from NewDeclaredCollection, which receives only invalid requests.
+	DeclaredCollection string
 	// WriteOptions apply to every write.
 	WriteOptions []client.WriteOption
 }
@@ -44,6 +48,8 @@ type Statistics struct {
 	ApproximateSearchCount int
 	// UpdateCount, ScanCount and CatalogueStepCount count what Config.CatalogueCollection adds.
 	UpdateCount, ScanCount, CatalogueStepCount int
+	// UndeclaredRequestCount counts the requests to Config.DeclaredCollection.
+	UndeclaredRequestCount int
 	// LastError is the most recent request error.
 	LastError error
 }
@@ -79,6 +85,9 @@ func (s *Session) Start(ctx context.Context, config Config) *Background {
 	}
 	if config.CatalogueCollection != "" {
 		b.startCatalogueWorkers(ctx)
+	}
+	if config.DeclaredCollection != "" {
+		b.workers.Go(func() { b.runWorker(ctx, math.MaxUint64, b.sendUndeclaredRequest) })
 	}
 	return b
 }
@@ -227,6 +236,9 @@ func (b *Background) newQuery(random *rand.Rand) checker.Query {
 	}
 	if b.session.HasAttributes() && random.IntN(2) == 0 {
 		query.Filter = checker.NewFilter(random, filterSelectivities[random.IntN(len(filterSelectivities))], random.IntN(2) == 0)
+	}
+	if b.config.CatalogueCollection != "" && b.session.HasAttributes() && random.IntN(4) == 0 {
+		query.GroupSize = 1 + random.IntN(3)
 	}
 	query.ChecksAllKeys = true
 	return query

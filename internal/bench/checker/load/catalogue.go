@@ -63,7 +63,7 @@ func repeatUntilDefinite[Result any](ctx context.Context, send func(context.Cont
 
 // runStep sends one random request. After an error, the model is invalid.
 func (w *catalogueWorker) runStep(ctx context.Context, random *mathrand.Rand) error {
-	switch w.stepCount++; random.IntN(10) {
+	switch w.stepCount++; random.IntN(11) {
 	case 0:
 		if err := w.takeDownBatch(ctx, random); err != nil {
 			return err
@@ -75,6 +75,8 @@ func (w *catalogueWorker) runStep(ctx context.Context, random *mathrand.Rand) er
 		return w.resendEarlierWrite(ctx)
 	case 3, 4, 5:
 		return w.incrementSharedCounter(ctx)
+	case 6:
+		return w.checkPages(ctx, random)
 	}
 	operation := []checker.CatalogueOperation{checker.InsertNewer, checker.InsertNewer, checker.ReplaceWithNewer, checker.UpdateToNewer, checker.DeleteOlder}[random.IntN(5)]
 	rows := make([]checker.CatalogueRow, 1+random.IntN(20))

@@ -152,6 +152,9 @@ func (s *Session) Search(ctx context.Context, query checker.Query, consistency C
 	if query.Vector == nil {
 		request.Key = s.FormatKey(query.TargetKey)
 	}
+	if query.GroupSize > 0 {
+		request.GroupBy, request.GroupSize, request.OutputAttributes = checker.GroupAttribute, query.GroupSize, []string{checker.GroupAttribute}
+	}
 	response, err := s.client.Search(ctx, s.collection, request, consistency.request...)
 	if request.Key != "" && errors.Is(err, client.ErrNotFound) {
 		read.CheckGet([]uint64{query.TargetKey}, nil)
@@ -161,6 +164,11 @@ func (s *Session) Search(ctx context.Context, query checker.Query, consistency C
 		return err
 	}
 	result := checker.Result{Hits: ConvertHits(response.Hits), IsExact: response.Exact}
+	if query.GroupSize > 0 {
+		for _, hit := range response.Hits {
+			result.Groups = append(result.Groups, fmt.Sprint(hit.Attributes[checker.GroupAttribute]))
+		}
+	}
 	if onResponse != nil {
 		onResponse(result)
 	}
