@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -27,27 +26,57 @@ type browser struct {
 	ctx context.Context
 }
 
-// startClusterAndBrowser skips the test unless VECLOG_TEST_CHROMIUM names a Chromium executable.
-func startClusterAndBrowser(t *testing.T, config devcluster.Config) (*harness.Cluster, browser) {
-	executable := os.Getenv("VECLOG_TEST_CHROMIUM")
-	if executable == "" {
-		t.Skip("VECLOG_TEST_CHROMIUM is not set")
+const chromiumVariable = "VECLOG_TEST_CHROMIUM"
+
+// prepareBrowserTest skips the test unless chromiumVariable names a Chromium executable, and otherwise makes it parallel.
+func prepareBrowserTest(t *testing.T) {
+	if os.Getenv(chromiumVariable) == "" {
+		t.Skip(chromiumVariable + " is not set")
 	}
 	t.Parallel()
-	cluster := harness.StartCluster(t, config)
+}
+
+func startClusterAndBrowser(t *testing.T, config devcluster.Config) (*harness.Cluster, browser) {
+	prepareBrowserTest(t)
+	return harness.StartCluster(t, config), startBrowser(t)
+}
+
+func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(executable), chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0),
+		chromedp.ExecPath(os.Getenv(chromiumVariable)), chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP "+reboundHost+" 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, stopProcess := chromedp.NewExecAllocator(harness.NewContext(t), options...)
+	ctx, stopProcess := chromedp.NewExecAllocator(harness.NewContext(t), append(options, extraOptions...)...)
 	t.Cleanup(stopProcess)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
-	return cluster, browser{t, ctx}
+	return browser{t, ctx}
 }
 
-func (b browser) openPage(pageURL string) {
-	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.Navigate(pageURL)))
+func (b browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
+}
+
+func (b browser) openPage(pageURL string) { b.runActions(chromedp.Navigate(pageURL)) }
+
+// typeInto replaces the value of a field, and presses Enter.
+func (b browser) typeInto(selector, text string) {
+	b.evaluateText(fmt.Sprintf("document.querySelector(%q).focus(); document.activeElement.select()", selector))
+	b.runActions(chromedp.KeyEvent(text + "\r"))
+}
+
+// evaluateText converts the result of a script to a string.
+func (b browser) evaluateText(script string) string {
+	b.t.Helper()
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](fmt.Sprintf("Promise.resolve(eval(%q)).then(String)", script), chromedp.EvalAwaitPromise))
+	require.NoError(b.t, err, script)
+	return result
+}
+
+// getText returns the rendered text of the first match of selector with single spaces, or "" if there is none.
+func (b browser) getText(selector string) string {
+	return strings.Join(strings.Fields(b.evaluateText(fmt.Sprintf(`document.querySelector(%q)?.innerText ?? ""`, selector))), " ")
 }
 
 func (b browser) evaluateCondition(expression string) bool {
@@ -61,37 +90,15 @@ func (b browser) waitForElements(selector string, expectedCount int) {
 	harness.WaitUntil(b.t, expression, func() bool { return b.evaluateCondition(expression) })
 }
 
-func (b browser) waitForText(selector, pattern string) {
-	expression := fmt.Sprintf("new RegExp(%q).test(document.querySelector(%q)?.textContent)", pattern, selector)
-	harness.WaitUntil(b.t, expression, func() bool { return b.evaluateCondition(expression) })
-}
-
-func TestBrowserShowsLiveStatus(t *testing.T) {
-	const markupZone = "<b>zone</b>"
-	cluster, page := startClusterAndBrowser(t, devcluster.Config{Zones: []string{markupZone}})
-	page.openPage("http://" + cluster.GetHTTPAddresses()[0])
-	page.waitForText("#collection-summary", "No collections")
-	page.waitForElements("#nodes .up", len(cluster.Nodes()))
-	page.waitForText("#nodes", markupZone)
-
-	background := cluster.CreateCollection(client.Collection{}).StartLoad(sparseLoad)
-	page.waitForElements(".shard-grid [class^=level]", 2*8)
-	page.waitForText("#plot-ingest .plot-value", "^[1-9]")
-	page.waitForText("#plot-latency .plot-value", "[0-9] m?s$")
-	page.waitForElements("#plot-memory path[d*=L]", 5)
-	page.waitForText("#health", "Healthy")
-	background.StopAndVerify()
-	require.True(t, page.evaluateCondition(`performance.getEntriesByType("resource").every((entry) => entry.name.startsWith(location.origin))`))
-
-	cluster.KillNodes("query")
-	page.waitForElements("#nodes .down", 2)
-	page.waitForElements(".shard-grid .unavailable", 8)
-	page.waitForText("#collection-summary", "^unknown rows")
-	page.waitForText("#shard-maps h3", "maximum unknown")
-	page.waitForText("#health", "Failing")
-	page.waitForText("#problems", "no fresh query replica")
-	cluster.KillNodes("gateway")
-	page.waitForText("#health", "Disconnected")
+// waitForText returns the first text that matches pattern.
+func (b browser) waitForText(selector, pattern string) (text string) {
+	b.t.Helper()
+	defer func() { b.t.Logf("%s: %s", selector, text) }()
+	harness.WaitUntil(b.t, selector+" matches "+pattern, func() bool {
+		text = b.getText(selector)
+		return regexp.MustCompile(pattern).MatchString(text)
+	})
+	return text
 }
 
 func TestBrowserWritesOnlyFromGatewayOrigin(t *testing.T) {
@@ -118,23 +125,4 @@ func TestBrowserWritesOnlyFromGatewayOrigin(t *testing.T) {
 			test.targetURL, test.expectedStatus)), test.pageURL)
 		require.Equal(t, test.expectedHead, collection.ListShards()[0].Head, test.pageURL)
 	}
-}
-
-// A proxy stands in for a secure gateway, so that the browser needs no certificate authority.
-func TestBrowserPromptsForAPIKey(t *testing.T) {
-	cluster, page := startClusterAndBrowser(t, devcluster.Config{})
-	gateway := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.GetHTTPAddresses()[0]})
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, "/v1/") && request.Header.Get("Authorization") != "Bearer test-key" {
-			http.Error(writer, `{"message": "an API key is required"}`, http.StatusUnauthorized)
-			return
-		}
-		gateway.ServeHTTP(writer, request)
-	}))
-	defer proxy.Close()
-	page.openPage(proxy.URL)
-	page.waitForElements("#login:not([hidden])", 1)
-	require.True(t, page.evaluateCondition(`document.getElementById("api-key").value = "test-key"; document.querySelector("#login button").click(); true`))
-	page.waitForText("#health", "Healthy")
-	page.waitForElements("#login[hidden]", 1)
 }

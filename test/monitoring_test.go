@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
 	"github.com/gunnarsen-visual/veclog/test/harness"
 )
@@ -30,7 +29,7 @@ func TestAlertRulesUseExportedMetricsAndHaveRunbooks(t *testing.T) {
 		require.Contains(t, string(manual), "### "+alert+"\n")
 	}
 
-	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, LogNodeCount: 1, QueryNodeCount: 1, FlushNodeCount: 1})
+	cluster := harness.StartCluster(t, singleNodeRoles)
 	// Counters with labels appear with their first increment.
 	_, err = cluster.Client.DescribeCollection(t.Context(), "missing")
 	require.ErrorIs(t, err, client.ErrNotFound)
@@ -56,4 +55,40 @@ func scrapeAllNodes(t *testing.T, cluster *harness.Cluster) string {
 		require.NoError(t, err)
 	}
 	return metrics.String()
+}
+
+func TestMetricsHaveVersionsAndOnlyExistingCollections(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, singleNodeRoles), harness.NewContext(t)
+	status, err := cluster.Client.GetStatus(ctx)
+	require.NoError(t, err)
+	version := status.Nodes[0].Version
+	require.NotEmpty(t, version)
+	require.Equal(t, len(status.Nodes), strings.Count(scrapeAllNodes(t, cluster), `veclog_build_info{version="`+version+`"} 1`))
+	waitForOutput(t, cluster, version+"\n", len(status.Nodes), "status")
+
+	createSmallCollection(t, cluster.Client, "photos", 1)
+	setAlias(t, cluster.Client, "current", "photos")
+	insertRows(t, cluster.Client, "current", client.Row{Key: "a", Vector: []float32{1}}, client.Row{Key: "b", Vector: []float32{2}})
+	_, err = cluster.Client.Delete(ctx, "photos", []string{"a"})
+	require.NoError(t, err)
+	_, err = cluster.Client.Insert(ctx, "photos", []client.Row{{Key: "c", Vector: []float32{1, 2}}})
+	require.Error(t, err)
+	_, err = cluster.Client.Count(ctx, "missing")
+	require.ErrorIs(t, err, client.ErrNotFound)
+	metrics := scrapeAllNodes(t, cluster)
+	for _, series := range []string{
+		`rows_total{collection="photos",method="Insert",outcome="acknowledged"} 2`,
+		`rows_total{collection="photos",method="Delete",outcome="acknowledged"} 1`,
+		`request_duration_seconds_count{collection="photos",method="Delete"} 1`,
+		`request_errors_total{code="InvalidArgument",collection="photos",method="Insert"} 1`,
+		`request_errors_total{code="NotFound",collection="",method="Count"} 1`,
+	} {
+		require.Contains(t, metrics, "\nveclog_gateway_"+series+"\n")
+	}
+	require.NotRegexp(t, `collection="(current|missing)"`, metrics)
+
+	require.NoError(t, cluster.Client.DeleteAlias(ctx, "current"))
+	require.NoError(t, cluster.Client.DropCollection(ctx, "photos"))
+	require.NotRegexp(t, `veclog_gateway_.*photos`, scrapeAllNodes(t, cluster))
 }

@@ -5052,8 +5052,8 @@ func (x *GetStatusRequest) GetSelection() *StatusSelection {
 // StatusSelection selects the details of a status response. A collection or shard that does not exist selects none.
 type StatusSelection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The name of the collection that gets a shard_map.
-	Collection string `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
+	// The collection that gets a shard_map. An alias selects none.
+	CollectionName string `protobuf:"bytes,1,opt,name=collection_name,json=collectionName,proto3" json:"collection_name,omitempty"`
 	// The shard of that collection that is returned as selected_shard.
 	Shard         *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5090,9 +5090,9 @@ func (*StatusSelection) Descriptor() ([]byte, []int) {
 	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
-func (x *StatusSelection) GetCollection() string {
+func (x *StatusSelection) GetCollectionName() string {
 	if x != nil {
-		return x.Collection
+		return x.CollectionName
 	}
 	return ""
 }
@@ -6827,11 +6827,9 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\x04copy\x18\x06 \x01(\tR\x04copy\x12\x18\n" +
 	"\asegment\x18\a \x01(\tR\asegment\"L\n" +
 	"\x10GetStatusRequest\x128\n" +
-	"\tselection\x18\x01 \x01(\v2\x1a.veclog.v1.StatusSelectionR\tselection\"V\n" +
-	"\x0fStatusSelection\x12\x1e\n" +
-	"\n" +
-	"collection\x18\x01 \x01(\tR\n" +
-	"collection\x12\x19\n" +
+	"\tselection\x18\x01 \x01(\v2\x1a.veclog.v1.StatusSelectionR\tselection\"_\n" +
+	"\x0fStatusSelection\x12'\n" +
+	"\x0fcollection_name\x18\x01 \x01(\tR\x0ecollectionName\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
 	"\x06_shard\"\xa0\x02\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +

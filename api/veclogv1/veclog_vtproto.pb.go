@@ -1818,7 +1818,7 @@ func (m *StatusSelection) CloneVT() *StatusSelection {
 		return (*StatusSelection)(nil)
 	}
 	r := new(StatusSelection)
-	r.Collection = m.Collection
+	r.CollectionName = m.CollectionName
 	if rhs := m.Shard; rhs != nil {
 		tmpVal := *rhs
 		r.Shard = &tmpVal
@@ -4627,7 +4627,7 @@ func (this *StatusSelection) EqualVT(that *StatusSelection) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Collection != that.Collection {
+	if this.CollectionName != that.CollectionName {
 		return false
 	}
 	if p, q := this.Shard, that.Shard; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -9934,10 +9934,10 @@ func (m *StatusSelection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Collection) > 0 {
-		i -= len(m.Collection)
-		copy(dAtA[i:], m.Collection)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Collection)))
+	if len(m.CollectionName) > 0 {
+		i -= len(m.CollectionName)
+		copy(dAtA[i:], m.CollectionName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CollectionName)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -12902,7 +12902,7 @@ func (m *StatusSelection) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Collection)
+	l = len(m.CollectionName)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -25017,7 +25017,7 @@ func (m *StatusSelection) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Collection", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectionName", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -25045,7 +25045,7 @@ func (m *StatusSelection) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Collection = string(dAtA[iNdEx:postIndex])
+			m.CollectionName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -40452,7 +40452,7 @@ func (m *StatusSelection) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Collection", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CollectionName", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -40484,7 +40484,7 @@ func (m *StatusSelection) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Collection = stringValue
+			m.CollectionName = stringValue
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {

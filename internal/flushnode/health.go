@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
@@ -16,6 +17,16 @@ func (n *flushNode) registerHealthReporters() {
 	n.runtime.ReportUnreachableNodes(metapb.RoleLog)
 	n.runtime.ReportObjectStore(func(ctx context.Context) error { return bucket.ProbeWrite(ctx, n.storage.store) })
 	n.runtime.AddHealthReporter(func(context.Context) *nodepb.NodeHealth {
-		return &nodepb.NodeHealth{Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}}
+		return &nodepb.NodeHealth{Outcomes: []*nodepb.Outcomes{n.failures.GetOutcomes(time.Now(), "flush")}, NewFlushShards: n.listNewShards()}
 	})
+}
+
+// listNewShards returns the shards whose overdue checkpoint would be due to their previous owner.
+func (n *flushNode) listNewShards() (shards []*nodepb.ShardID) {
+	for _, worker := range n.listWorkers() {
+		if time.Since(worker.startTime) <= time.Duration(worker.collection.schema.SealIntervalNs)+health.CheckpointGracePeriod {
+			shards = append(shards, &nodepb.ShardID{CollectionId: worker.id.Collection, Shard: worker.id.Index})
+		}
+	}
+	return shards
 }

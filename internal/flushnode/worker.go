@@ -24,6 +24,7 @@ type shardWorker struct {
 	id         shard.ID
 	cancel     context.CancelFunc
 	canceled   <-chan struct{}
+	startTime  time.Time
 	// pollNeeded wakes the current epoch's loop.
 	pollNeeded wait.Signal
 
@@ -40,7 +41,7 @@ type shardWorker struct {
 func (n *flushNode) startWorker(ctx context.Context, collection *ownedCollection, id shard.ID) *shardWorker {
 	ctx, cancel := context.WithCancel(ctx)
 	w := &shardWorker{
-		node: n, collection: collection, id: id, cancel: cancel, canceled: ctx.Done(),
+		node: n, collection: collection, id: id, cancel: cancel, canceled: ctx.Done(), startTime: time.Now(),
 		pollNeeded: wait.NewSignal(), flushAdvanced: make(chan struct{}),
 	}
 	collection.writers.Go(func() { w.runEpochs(ctx) })

@@ -103,7 +103,10 @@ func (d *diagnosis) addShardImpact(findings []*finding, added impact, collection
 		v.Severity, v.Consequences = max(v.Severity, added.severity, Warning), append(v.Consequences, added.description)
 		v.FailsWrites, v.FailsReads = v.FailsWrites || added.failingClass == writes, v.FailsReads || added.failingClass == reads
 	}
-	for _, f := range findings {
+	for index, f := range findings {
+		if slices.Contains(findings[:index], f) {
+			continue
+		}
 		scoped := f.addImpact(added)
 		scoped.shardCount, scoped.collections = scoped.shardCount+1, slices.Compact(append(scoped.collections, collectionName))
 	}

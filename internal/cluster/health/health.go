@@ -56,8 +56,10 @@ type Shard struct {
 	LogNodes, SyncedLogNodes    []string
 	QueryNodes, FreshQueryNodes []string
 	FlushNode                   string
-	IsCheckpointOverdue         bool
-	InsertRefusal               string
+	// IsFlushNodeNew means that FlushNode has owned the shard for less than the time after which a checkpoint is overdue.
+	IsFlushNodeNew      bool
+	IsCheckpointOverdue bool
+	InsertRefusal       string
 }
 
 // Severity orders problems.

@@ -125,6 +125,27 @@ func TestSingleProblems(t *testing.T) {
 		{"stale replica", "^node query-0 has query replicas.*1 of 2 replicas", Warning,
 			func(c *testCluster) { c.Collections[0].Shards[1].FreshQueryNodes = []string{"query-1"} }},
 		{"overdue checkpoint", "^node flush-0 does not seal", Critical, func(c *testCluster) { c.Collections[0].Shards[0].IsCheckpointOverdue = true }},
+		{"failover of a flush node", "^node flush-1 does not answer.*4 shards of 2 collections, sealing is late", Warning, func(c *testCluster) {
+			c.stopNodes("flush-1")
+			c.updateShards(func(shard *Shard) { shard.IsCheckpointOverdue, shard.IsFlushNodeNew = true, true })
+		}},
+		{"restart of a flush node", "^shards have a new or restarted flush node", Warning, func(c *testCluster) {
+			c.updateShards(func(shard *Shard) { shard.IsCheckpointOverdue, shard.IsFlushNodeNew = true, true })
+		}},
+		{"calls during a failover", "^node log-1 does not answer.*5 of 100 Insert calls.*overloaded$", Warning, func(c *testCluster) {
+			c.stopNodes("log-1")
+			c.setOutcomes("Insert", 95, 5)
+		}},
+		{"refusal for a stale replica", "^node query-0 has query replicas.*for 4 shards of 2 collections, inserts are refused.*: query lag$", Critical, func(c *testCluster) {
+			c.updateShards(func(shard *Shard) {
+				shard.QueryNodes, shard.FreshQueryNodes, shard.InsertRefusal = []string{"query-0"}, nil, "query lag"
+			})
+		}},
+		{"failures of several methods", "^calls fail on gateway-0: first.*1 of 1 Get calls.*2 of 2 Insert calls.*second$", Critical, func(c *testCluster) {
+			c.getNode(c.Gateway).Report.Outcomes = []*nodepb.Outcomes{
+				{Operation: "Get", FailureCount: 1, LastError: "first"}, {Operation: "Insert", FailureCount: 2, LastError: "second"},
+			}
+		}},
 		{"refusal", "^inserts are refused: disk full.*9 of 10 Insert calls", Critical, func(c *testCluster) {
 			c.updateShards(func(shard *Shard) { shard.InsertRefusal = "disk full" })
 			c.setOutcomes("Insert", 1, 9)
@@ -163,4 +184,19 @@ func TestSingleProblems(t *testing.T) {
 			require.Equal(t, test.severity, problems[0].Severity)
 		})
 	}
+}
+
+func TestVerdictsDistinguishShards(t *testing.T) {
+	c := newTestCluster()
+	c.Collections[0].Shards[1].FreshQueryNodes = []string{"query-1"}
+	c.Collections[1].Shards[0].InsertRefusal = "disk full"
+	c.Collections[1].Shards[1].FreshQueryNodes = nil
+	_, verdicts := Diagnose(c.Observations)
+	require.Equal(t, map[string][]ShardVerdict{
+		"a": {{}, {Severity: Warning, Consequences: []string{"reads continue on 1 of 2 replicas; do not stop another query node"}}},
+		"b": {
+			{Severity: Critical, Consequences: []string{"inserts are refused, and clients retry them"}, FailsWrites: true},
+			{Severity: Critical, Consequences: []string{"reads fail: there is no fresh query replica"}, FailsReads: true},
+		},
+	}, verdicts)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 const (
@@ -23,6 +25,8 @@ func ListMethods() []string { return slices.Sorted(maps.Keys(methodClasses)) }
 
 // addRequestImpacts runs after the other impacts are known, because they may explain the failures.
 func (d *diagnosis) addRequestImpacts() {
+	// unexplainedCause is that of the first method without an explanation. One problem lists all such methods.
+	var unexplainedCause string
 	for _, method := range ListMethods() {
 		var callCount, failureCount uint64
 		var gateways []string
@@ -46,11 +50,33 @@ func (d *diagnosis) addRequestImpacts() {
 			observed.severity = Critical
 		}
 		explanations := d.listFindingsThatFail(methodClasses[method])
-		if len(explanations) == 0 && len(d.listFaults(gateways...)) == len(gateways) {
-			explanations = d.listFaults(gateways...)
+		if len(explanations) > 0 {
+			addImpact(explanations, observed)
+			continue
 		}
-		addImpact(d.explainBy(explanations, fmt.Sprintf("calls fail on %s: %s", strings.Join(gateways, ", "), lastError), gateways...), observed)
+		explanations = d.listFaultsOnPath(methodClasses[method], gateways)
+		if len(explanations) == 0 && unexplainedCause == "" {
+			unexplainedCause = fmt.Sprintf("calls fail on %s: %s", strings.Join(gateways, ", "), lastError)
+		} else {
+			observed.description += ", most recently with: " + lastError
+		}
+		addImpact(d.explainBy(explanations, unexplainedCause, gateways...), observed)
 	}
+}
+
+// listFaultsOnPath returns the faults of gateways if each has one. Otherwise it returns those of the nodes that serve
+// class and still hold shards, because calls can fail until a failover is complete.
+func (d *diagnosis) listFaultsOnPath(class requestClass, gateways []string) []*finding {
+	if faults := d.listFaults(gateways...); len(faults) == len(gateways) {
+		return faults
+	}
+	names := d.listNodeNames(metapb.RoleLog)
+	if class == reads {
+		names = append(names, d.listNodeNames(metapb.RoleQuery)...)
+	}
+	return slices.DeleteFunc(d.listFaults(names...), func(f *finding) bool {
+		return !slices.ContainsFunc(f.impacts, func(scoped *scopedImpact) bool { return scoped.shardCount > 0 })
+	})
 }
 
 func (d *diagnosis) listFindingsThatFail(class requestClass) []*finding {

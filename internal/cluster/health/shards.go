@@ -3,7 +3,13 @@ package health
 import (
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
+
+// CheckpointGracePeriod is how long after its seal interval a checkpoint is overdue.
+const CheckpointGracePeriod = 5 * time.Second
 
 // addShardImpacts also sets d.verdict.
 func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
@@ -19,11 +25,14 @@ func (d *diagnosis) addShardImpacts(collection Collection, shard Shard) {
 		return
 	}
 	logCauses := d.addLogImpacts(collection.Name, shard)
-	d.addQueryImpacts(collection.Name, shard, logCauses)
+	queryCauses := d.addQueryImpacts(collection.Name, shard, logCauses)
 	sealingCauses := d.addSealingImpacts(collection.Name, shard, logCauses)
 	if shard.InsertRefusal != "" {
-		causes := d.explainBy(sealingCauses, "inserts are refused: "+shard.InsertRefusal, shard.LogLeader)
-		d.addShardImpact(causes, impact{Critical, "inserts are refused, and clients retry them", writes}, collection.Name)
+		causes, description := slices.Concat(sealingCauses, queryCauses), "inserts are refused, and clients retry them"
+		if len(causes) > 0 {
+			description += ": " + shard.InsertRefusal
+		}
+		d.addShardImpact(d.explainBy(causes, "inserts are refused: "+shard.InsertRefusal, shard.LogLeader), impact{Critical, description, writes}, collection.Name)
 	}
 }
 
@@ -55,10 +64,11 @@ func (d *diagnosis) addLogImpacts(collectionName string, shard Shard) []*finding
 	return nil
 }
 
-func (d *diagnosis) addQueryImpacts(collectionName string, shard Shard, logCauses []*finding) {
+// addQueryImpacts returns why the shard has no fresh replica, or nil if it has one.
+func (d *diagnosis) addQueryImpacts(collectionName string, shard Shard, logCauses []*finding) []*finding {
 	staleNodes := subtractNames(shard.QueryNodes, shard.FreshQueryNodes)
 	if len(staleNodes) == 0 && len(shard.QueryNodes) > 0 {
-		return
+		return nil
 	}
 	// Without its log, no replica can prove that it is fresh.
 	if logCauses == nil {
@@ -69,10 +79,11 @@ func (d *diagnosis) addQueryImpacts(collectionName string, shard Shard, logCause
 	causes := d.explainBy(append(d.listFaults(staleNodes...), logCauses...), "no query node is assigned")
 	if len(shard.FreshQueryNodes) == 0 {
 		d.addShardImpact(causes, impact{Critical, "reads fail: there is no fresh query replica", reads}, collectionName)
-		return
+		return causes
 	}
 	description := fmt.Sprintf("reads continue on %d of %d replicas; do not stop another query node", len(shard.FreshQueryNodes), len(shard.QueryNodes))
 	d.addShardImpact(causes, impact{description: description}, collectionName)
+	return nil
 }
 
 // addSealingImpacts returns why the shard's checkpoint does not advance, or nil if it does.
@@ -84,6 +95,11 @@ func (d *diagnosis) addSealingImpacts(collectionName string, shard Shard, logCau
 	}
 	if causes == nil {
 		causes = slices.Concat(d.metadataCauses, logCauses)
+	}
+	if len(causes) == 0 && shard.IsFlushNodeNew {
+		causes = d.explainBy(d.listFaults(d.listNodeNames(metapb.RoleFlush)...), "shards have a new or restarted flush node")
+		d.addShardImpact(causes, impact{description: "sealing is late, and their new flush node is catching up"}, collectionName)
+		return causes
 	}
 	if len(causes) == 0 && shard.FlushNode != "" {
 		causes = []*finding{d.addFault(shard.FlushNode, "does not seal its shards within their seal interval")}

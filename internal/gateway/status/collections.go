@@ -48,7 +48,7 @@ func (r *collectionReport) describe(snapshot *metastore.Snapshot, selection *vec
 	switch {
 	case selection == nil:
 		result.Shards = shards
-	case selection.Collection == r.schema.Name:
+	case selection.CollectionName == r.schema.Name:
 		result.ShardMap = r.buildShardMap()
 		if selection.Shard != nil && *selection.Shard < r.schema.ShardCount {
 			result.SelectedShard = r.shards[*selection.Shard].describeDetail(r.verdicts[*selection.Shard], r.nodes)

@@ -39,11 +39,16 @@ type nodeReport struct {
 	observed *nodepb.NodeHealth
 }
 
-// addToShards merges what the node reports as a query replica or as a log leader.
+// addToShards merges what the node reports as a query replica, a flush node or a log leader.
 func (r *nodeReport) addToShards(shardsByCollection map[uint64][]shardReport) {
 	for _, replica := range r.query.GetShards() {
 		if shards := shardsByCollection[replica.CollectionId]; int(replica.Shard) < len(shards) {
 			shards[replica.Shard].addReplica(r.Name, replica)
+		}
+	}
+	for _, id := range r.observed.GetNewFlushShards() {
+		if shards := shardsByCollection[id.CollectionId]; int(id.Shard) < len(shards) && shards[id.Shard].status.FlushNode == r.Name {
+			shards[id.Shard].observation.IsFlushNodeNew = true
 		}
 	}
 	for _, group := range r.observed.GetLogGroups() {

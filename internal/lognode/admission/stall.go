@@ -1,9 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
 
-// stallGracePeriod is how long after its seal interval a checkpoint is overdue.
-const stallGracePeriod = 5 * time.Second
+	"github.com/gunnarsen-visual/veclog/internal/cluster/health"
+)
 
 // StallDetector notices that a shard's checkpoint has stopped advancing.
 type StallDetector struct {
@@ -20,7 +21,7 @@ func (d *StallDetector) RecordCheckpoint(now time.Time, checkpoint, head uint64,
 		d.checkpoint, d.progressTime = checkpoint, now
 	}
 	d.hasBacklog = checkpoint < head
-	d.isStalled = now.Sub(d.progressTime) > sealInterval+stallGracePeriod
+	d.isStalled = now.Sub(d.progressTime) > sealInterval+health.CheckpointGracePeriod
 }
 
 // IsStalled reports whether the checkpoint was overdue at the last RecordCheckpoint.

@@ -841,12 +841,12 @@ class GetStatusRequest(_message.Message):
     def __init__(self, selection: _Optional[_Union[StatusSelection, _Mapping]] = ...) -> None: ...
 
 class StatusSelection(_message.Message):
-    __slots__ = ("collection", "shard")
-    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    __slots__ = ("collection_name", "shard")
+    COLLECTION_NAME_FIELD_NUMBER: _ClassVar[int]
     SHARD_FIELD_NUMBER: _ClassVar[int]
-    collection: str
+    collection_name: str
     shard: int
-    def __init__(self, collection: _Optional[str] = ..., shard: _Optional[int] = ...) -> None: ...
+    def __init__(self, collection_name: _Optional[str] = ..., shard: _Optional[int] = ...) -> None: ...
 
 class GetStatusResponse(_message.Message):
     __slots__ = ("cluster_id", "problems", "nodes", "collections", "feature_version", "problem_details")

@@ -174,9 +174,11 @@ type NodeHealth struct {
 	// A gateway's public calls, or a flush node's failed operations.
 	Outcomes []*Outcomes `protobuf:"bytes,8,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The log groups that the node leads.
-	LogGroups     []*LogGroupHealth `protobuf:"bytes,9,rep,name=log_groups,json=logGroups,proto3" json:"log_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogGroups []*LogGroupHealth `protobuf:"bytes,9,rep,name=log_groups,json=logGroups,proto3" json:"log_groups,omitempty"`
+	// The shards that a flush node has not owned for long enough to have sealed them.
+	NewFlushShards []*ShardID `protobuf:"bytes,10,rep,name=new_flush_shards,json=newFlushShards,proto3" json:"new_flush_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -272,6 +274,65 @@ func (x *NodeHealth) GetLogGroups() []*LogGroupHealth {
 	return nil
 }
 
+func (x *NodeHealth) GetNewFlushShards() []*ShardID {
+	if x != nil {
+		return x.NewFlushShards
+	}
+	return nil
+}
+
+type ShardID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId  uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardID) Reset() {
+	*x = ShardID{}
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardID) ProtoMessage() {}
+
+func (x *ShardID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardID.ProtoReflect.Descriptor instead.
+func (*ShardID) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardID) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ShardID) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 type ProbeResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The longer of the last completed operation and the one in progress.
@@ -283,7 +344,7 @@ type ProbeResult struct {
 
 func (x *ProbeResult) Reset() {
 	*x = ProbeResult{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +356,7 @@ func (x *ProbeResult) String() string {
 func (*ProbeResult) ProtoMessage() {}
 
 func (x *ProbeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +369,7 @@ func (x *ProbeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResult.ProtoReflect.Descriptor instead.
 func (*ProbeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProbeResult) GetDurationNs() int64 {
@@ -338,7 +399,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +411,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +424,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcomes) GetOperation() string {
@@ -406,7 +467,7 @@ type LogGroupHealth struct {
 
 func (x *LogGroupHealth) Reset() {
 	*x = LogGroupHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +479,7 @@ func (x *LogGroupHealth) String() string {
 func (*LogGroupHealth) ProtoMessage() {}
 
 func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +492,7 @@ func (x *LogGroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGroupHealth.ProtoReflect.Descriptor instead.
 func (*LogGroupHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogGroupHealth) GetCollectionId() uint64 {
@@ -469,7 +530,7 @@ type LogShardHealth struct {
 
 func (x *LogShardHealth) Reset() {
 	*x = LogShardHealth{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +542,7 @@ func (x *LogShardHealth) String() string {
 func (*LogShardHealth) ProtoMessage() {}
 
 func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +555,7 @@ func (x *LogShardHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogShardHealth.ProtoReflect.Descriptor instead.
 func (*LogShardHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogShardHealth) GetShard() uint32 {
@@ -535,7 +596,7 @@ type CheckAddressRequest struct {
 
 func (x *CheckAddressRequest) Reset() {
 	*x = CheckAddressRequest{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +608,7 @@ func (x *CheckAddressRequest) String() string {
 func (*CheckAddressRequest) ProtoMessage() {}
 
 func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +621,7 @@ func (x *CheckAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressRequest.ProtoReflect.Descriptor instead.
 func (*CheckAddressRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckAddressRequest) GetNodeName() string {
@@ -586,7 +647,7 @@ type CheckAddressResponse struct {
 
 func (x *CheckAddressResponse) Reset() {
 	*x = CheckAddressResponse{}
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +659,7 @@ func (x *CheckAddressResponse) String() string {
 func (*CheckAddressResponse) ProtoMessage() {}
 
 func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +672,7 @@ func (x *CheckAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckAddressResponse.ProtoReflect.Descriptor instead.
 func (*CheckAddressResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckAddressResponse) GetIsReachable() bool {
@@ -631,7 +692,7 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\x12GetMetricsResponse\x12\x1a\n" +
 	"\bfamilies\x18\x01 \x03(\fR\bfamilies\x124\n" +
 	"\x16anonymous_memory_bytes\x18\x02 \x01(\x04R\x14anonymousMemoryBytes\"\x12\n" +
-	"\x10GetHealthRequest\"\xc8\x03\n" +
+	"\x10GetHealthRequest\"\x88\x04\n" +
 	"\n" +
 	"NodeHealth\x12\x1d\n" +
 	"\n" +
@@ -644,7 +705,12 @@ const file_internal_cluster_rpc_nodepb_node_proto_rawDesc = "" +
 	"\fobject_store\x18\a \x01(\v2\x18.veclog.node.ProbeResultR\vobjectStore\x121\n" +
 	"\boutcomes\x18\b \x03(\v2\x15.veclog.node.OutcomesR\boutcomes\x12:\n" +
 	"\n" +
-	"log_groups\x18\t \x03(\v2\x1b.veclog.node.LogGroupHealthR\tlogGroups\"D\n" +
+	"log_groups\x18\t \x03(\v2\x1b.veclog.node.LogGroupHealthR\tlogGroups\x12>\n" +
+	"\x10new_flush_shards\x18\n" +
+	" \x03(\v2\x14.veclog.node.ShardIDR\x0enewFlushShards\"D\n" +
+	"\aShardID\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"D\n" +
 	"\vProbeResult\x12\x1f\n" +
 	"\vduration_ns\x18\x01 \x01(\x03R\n" +
 	"durationNs\x12\x14\n" +
@@ -687,36 +753,38 @@ func file_internal_cluster_rpc_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_nodepb_node_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_rpc_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_rpc_nodepb_node_proto_goTypes = []any{
 	(*GetMetricsRequest)(nil),    // 0: veclog.node.GetMetricsRequest
 	(*GetMetricsResponse)(nil),   // 1: veclog.node.GetMetricsResponse
 	(*GetHealthRequest)(nil),     // 2: veclog.node.GetHealthRequest
 	(*NodeHealth)(nil),           // 3: veclog.node.NodeHealth
-	(*ProbeResult)(nil),          // 4: veclog.node.ProbeResult
-	(*Outcomes)(nil),             // 5: veclog.node.Outcomes
-	(*LogGroupHealth)(nil),       // 6: veclog.node.LogGroupHealth
-	(*LogShardHealth)(nil),       // 7: veclog.node.LogShardHealth
-	(*CheckAddressRequest)(nil),  // 8: veclog.node.CheckAddressRequest
-	(*CheckAddressResponse)(nil), // 9: veclog.node.CheckAddressResponse
+	(*ShardID)(nil),              // 4: veclog.node.ShardID
+	(*ProbeResult)(nil),          // 5: veclog.node.ProbeResult
+	(*Outcomes)(nil),             // 6: veclog.node.Outcomes
+	(*LogGroupHealth)(nil),       // 7: veclog.node.LogGroupHealth
+	(*LogShardHealth)(nil),       // 8: veclog.node.LogShardHealth
+	(*CheckAddressRequest)(nil),  // 9: veclog.node.CheckAddressRequest
+	(*CheckAddressResponse)(nil), // 10: veclog.node.CheckAddressResponse
 }
 var file_internal_cluster_rpc_nodepb_node_proto_depIdxs = []int32{
-	4, // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
-	4, // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
-	5, // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
-	6, // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
-	7, // 4: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
-	0, // 5: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
-	2, // 6: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
-	8, // 7: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
-	1, // 8: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
-	3, // 9: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
-	9, // 10: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5,  // 0: veclog.node.NodeHealth.disk:type_name -> veclog.node.ProbeResult
+	5,  // 1: veclog.node.NodeHealth.object_store:type_name -> veclog.node.ProbeResult
+	6,  // 2: veclog.node.NodeHealth.outcomes:type_name -> veclog.node.Outcomes
+	7,  // 3: veclog.node.NodeHealth.log_groups:type_name -> veclog.node.LogGroupHealth
+	4,  // 4: veclog.node.NodeHealth.new_flush_shards:type_name -> veclog.node.ShardID
+	8,  // 5: veclog.node.LogGroupHealth.shards:type_name -> veclog.node.LogShardHealth
+	0,  // 6: veclog.node.Monitor.GetMetrics:input_type -> veclog.node.GetMetricsRequest
+	2,  // 7: veclog.node.Monitor.GetHealth:input_type -> veclog.node.GetHealthRequest
+	9,  // 8: veclog.node.Monitor.CheckAddress:input_type -> veclog.node.CheckAddressRequest
+	1,  // 9: veclog.node.Monitor.GetMetrics:output_type -> veclog.node.GetMetricsResponse
+	3,  // 10: veclog.node.Monitor.GetHealth:output_type -> veclog.node.NodeHealth
+	10, // 11: veclog.node.Monitor.CheckAddress:output_type -> veclog.node.CheckAddressResponse
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_nodepb_node_proto_init() }
@@ -730,7 +798,7 @@ func file_internal_cluster_rpc_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_nodepb_node_proto_rawDesc), len(file_internal_cluster_rpc_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

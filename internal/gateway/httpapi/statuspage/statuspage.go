@@ -1,10 +1,12 @@
-// Package statuspage embeds the live status page, which polls GET /v1/status.
+// Package statuspage embeds the live status page, which polls /v1/status.
 package statuspage
 
 import (
 	"cmp"
 	"embed"
 	"net/http"
+
+	"github.com/klauspost/compress/gzhttp"
 )
 
 const contentSecurityPolicy = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
@@ -14,8 +16,9 @@ var assets embed.FS
 
 // RegisterRoutes serves the page at / and its files below /assets/.
 func RegisterRoutes(routes *http.ServeMux) {
-	routes.HandleFunc("GET /{$}", serveAsset)
-	routes.HandleFunc("GET /assets/{name}", serveAsset)
+	handler := gzhttp.GzipHandler(http.HandlerFunc(serveAsset))
+	routes.Handle("GET /{$}", handler)
+	routes.Handle("GET /assets/{name}", handler)
 }
 
 func serveAsset(writer http.ResponseWriter, request *http.Request) {

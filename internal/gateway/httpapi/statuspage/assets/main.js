@@ -1,111 +1,219 @@
-import { createElement } from "./dom.js";
-import { formatBytes, formatCount } from "./format.js";
-import { renderPlots } from "./plots.js";
-import { buildSample, sumValues } from "./samples.js";
-import { createShardMaps, describeShard, getShardValue } from "./shards.js";
+import { callAPI, hasAPIKey, removeAPIKey, storeAPIKey } from "./api.js";
+import { createElement, createParagraph, getElement, updateChildren } from "./dom.js";
+import { STATE_LABELS, formatQuantity } from "./format.js";
+import { createErrorList, createIndicators } from "./indicators.js";
+import { createLookupError, createLookupResult } from "./lookup.js";
+import { HISTORY_SECONDS, MAX_POLL_GAP_SECONDS, buildSample, createPlots } from "./plots.js";
+import { Rates } from "./rates.js";
+import { buildFragment, getSelection } from "./selection.js";
+import { createShardDetail, createShardMaps, findClickedShard } from "./shards.js";
+import { createCollectionTable, createNodeTable, sortWorstFirst } from "./tables.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
-const MAX_SAMPLE_COUNT = 300;
-const HEALTH_LABELS = { warning: "Degraded", critical: "Failing" };
-const API_KEY_STORAGE_NAME = "veclog-api-key";
+const MIN_SAMPLE_INTERVAL_SECONDS = 0.7;
+// The rates in figures are averages over this time. Those in plots cover one poll.
+const RATE_WINDOW_SECONDS = 5;
+// An older poll is no baseline for a rate: the tab was suspended, or the link was down.
+const MAX_BASELINE_AGE_SECONDS = 30;
 
-const getElement = (id) => document.getElementById(id);
 const content = document.querySelector("main");
+const getTime = () => Date.now() / 1000;
 
-let latest = null; // {time, status} of the last successful poll
+// The latest successful poll as {time, status, selection}, and the recent ones from which rates are derived, oldest first.
+let latest = null;
+let polls = [];
 let samples = [];
-let selectedShardIndex = null;
+// pollError is null unless the latest poll has failed.
+let pollError = null;
+let pollController = new AbortController();
+let lookupController = new AbortController();
+// The collection and key of the lookup that is shown.
+let lookupSelection = {};
 
-const getSelectedCollection = () => latest.status.collections.find(({ collection }) => collection.name === getElement("collection").value);
-
-function renderHealth(label, problems) {
-  getElement("health").textContent = label;
-  getElement("health").className = problems[0]?.severity ?? "healthy";
-  getElement("problems").replaceChildren(...problems.map(({ severity, cause, consequence }) =>
-    createElement("li", { class: severity }, createElement("b", {}, `${severity}: `), cause, createElement("p", {}, consequence))));
+function renderHealth(severity, label, problems) {
+  updateChildren(getElement("health"), label);
+  getElement("health").className = `badge ${severity}`;
+  document.title = `${label} · veclog status`;
+  updateChildren(getElement("problems"), problems.map(({ severity, cause, consequence }) =>
+    createElement("li", { class: severity },
+      createParagraph(createElement("b", {}, `${severity}: `), cause),
+      createElement("p", { class: "muted" }, consequence))));
 }
 
-function renderNodes(nodes) {
-  getElement("nodes").replaceChildren(...nodes.map((node) => {
-    const state = node.state;
-    const memory = node.error ? "" : `${formatBytes(node.memory_bytes)} (${Math.round((100 * node.memory_bytes) / node.memory_limit_bytes)}%)`;
-    const cells = [node.name, node.role, node.zone, node.address, state, memory, node.search_kernel];
-    return createElement("tr", { class: state }, ...cells.map((text) => createElement("td", {}, text || "–")));
-  }));
+// Updates what depends on the time, also while no poll succeeds.
+function renderClock() {
+  if (!getElement("login").hidden) return;
+  const age = getTime() - latest?.time;
+  const isOutdated = pollError !== null || age > MAX_POLL_GAP_SECONDS;
+  content.classList.toggle("outdated", isOutdated);
+  if (isOutdated) {
+    renderHealth("warning", pollError ? "Disconnected" : "Waiting", [{
+      severity: "warning",
+      cause: pollError ? `this page gets no status from its gateway: ${pollError.message}` : "this page is waiting for its gateway",
+      consequence: `${latest ? `the values below are ${Math.round(age)} s old` : "the state of the cluster is unknown"}; check your link, or open another gateway`,
+    }]);
+  } else if (latest) {
+    const severity = latest.status.problem_details[0]?.severity ?? "healthy";
+    renderHealth(severity, STATE_LABELS[severity], latest.status.problem_details);
+  }
+  if (latest) updateChildren(getElement("plots"), createPlots(samples, getTime()));
 }
 
-// Replacing the options would close an open menu, so they change only with the names.
-function renderCollectionOptions(names) {
+function renderSelection() {
+  const { status, selection: polledSelection } = latest;
+  const { collection: name, shard } = getSelection();
+  const names = [...new Set([...status.collections.map(({ collection }) => collection.name), name].filter(Boolean))];
   const select = getElement("collection");
-  const selectedName = select.value;
-  select.hidden = names.length === 0;
-  if (names.join() !== [...select.options].map((option) => option.value).join()) {
-    select.replaceChildren(...names.map((name) => new Option(name, name, false, name === selectedName)));
+  if (names.join() !== [...select.options].map(({ value }) => value).join()) {
+    select.replaceChildren(...names.map((optionName) => new Option(optionName, optionName, false, optionName === name)));
+  }
+  getElement("details").hidden = getElement("find-key").hidden = name === undefined;
+  updateChildren(getElement("lookup-collection"), `in ${name}`);
+
+  const selected = status.collections.find(({ collection }) => collection.name === name);
+  updateChildren(getElement("shard-maps"), selected?.shard_map ? createShardMaps(selected, shard) : []);
+  if (!selected) {
+    updateChildren(getElement("shard-detail"), createParagraph(`There is no collection ${JSON.stringify(name)}.`));
+  } else if (polledSelection.collection !== name || polledSelection.shard !== shard) {
+    updateChildren(getElement("shard-detail"), createParagraph("Loading"));
+  } else {
+    updateChildren(getElement("shard-detail"), createShardDetail(selected, shard));
   }
 }
 
-function renderShardDetail() {
-  const selected = getSelectedCollection();
-  const shard = selected?.shards[selectedShardIndex];
-  const hint = "Point at a shard for its details.";
-  getElement("shard-detail").textContent = shard ? describeShard(shard) : selected ? hint : "";
+function renderStatus() {
+  const { status, time } = latest;
+  const rates = new Rates(polls.map((poll) => poll.status));
+  const selectedName = getSelection().collection;
+  const versions = [...new Set(status.nodes.filter(({ state }) => state !== "drained").map(({ version }) => version || "unknown"))];
+  updateChildren(getElement("summary"), [
+    `Cluster ${status.cluster_id}`, formatQuantity(status.nodes.length, "node"), versions.length === 1 ? `version ${versions[0]}` : `${versions.length} versions`,
+    `updated ${new Date(1000 * time).toLocaleTimeString()}`,
+  ].join(" · "));
+  updateChildren(getElement("indicators"), createIndicators(status, rates));
+  updateChildren(getElement("errors"), createErrorList(status, rates));
+  updateChildren(getElement("collections"), createCollectionTable(status.collections, rates, selectedName));
+  updateChildren(getElement("nodes"), createNodeTable(status));
+  renderSelection();
+  content.classList.remove("empty");
+  getElement("sign-out").hidden = !hasAPIKey();
+  // Without a selection, the worst collection becomes the selection, which then stays.
+  if (selectedName === undefined && status.collections.length > 0) {
+    location.replace(buildFragment({ collection: sortWorstFirst(status.collections, rates)[0].collection.name }));
+  }
 }
 
-function describeCollection({ collection, shards }) {
-  const rowCount = formatCount(sumValues(shards, (shard) => getShardValue(shard, "live_row_count")));
-  return `${rowCount} rows, ${collection.dimension} dimensions, ${collection.metric}, ${shards.length} shards`;
+function recordPoll(poll) {
+  const elapsedSeconds = poll.time - polls.at(-1)?.time;
+  const followsGap = pollError !== null || elapsedSeconds > MAX_POLL_GAP_SECONDS;
+  [latest, pollError] = [poll, null];
+  // A change of the selection causes an early poll, whose rates would be noise.
+  if (Math.abs(elapsedSeconds) < MIN_SAMPLE_INTERVAL_SECONDS && !followsGap) return;
+  const isBaseline = ({ time }, index) => poll.time - time < (index === polls.length - 1 ? MAX_BASELINE_AGE_SECONDS : RATE_WINDOW_SECONDS);
+  polls = [...polls.filter(isBaseline), poll];
+  const sample = buildSample(poll.time, followsGap, poll.status, new Rates(polls.slice(-2).map(({ status }) => status)));
+  samples = [...samples.filter(({ time }) => poll.time - time < HISTORY_SECONDS), sample];
 }
 
-function renderCollection() {
-  const selected = getSelectedCollection();
-  getElement("collection-summary").textContent = selected ? describeCollection(selected) : "No collections";
-  getElement("shard-maps").replaceChildren(...(selected ? createShardMaps(selected) : []));
-  renderShardDetail();
+// Stops polling, and removes all that the previous key has read from view.
+function showSignIn(message) {
+  pollController.abort();
+  removeAPIKey();
+  [latest, polls, samples, pollError, lookupSelection] = [null, [], [], null, {}];
+  renderHealth("idle", "Signed out", []);
+  updateChildren(getElement("summary"));
+  updateChildren(getElement("login-error"), message);
+  content.classList.add("empty");
+  getElement("sign-out").hidden = getElement("find-key").hidden = true;
+  getElement("login").hidden = false;
+  getElement("api-key").focus();
 }
 
-function renderStatus(status) {
-  renderHealth(HEALTH_LABELS[status.problem_details[0]?.severity] ?? "Healthy", status.problem_details);
-  getElement("summary").textContent = `Cluster ${status.cluster_id}, ${status.nodes.length} nodes, updated ${new Date().toLocaleTimeString()}`;
-  renderPlots(getElement("plots"), samples);
-  renderNodes(status.nodes);
-  renderCollectionOptions(status.collections.map(({ collection }) => collection.name));
-  renderCollection();
-  content.hidden = false;
+async function pollStatus(signal) {
+  while (!signal.aborted) {
+    const intervalElapsed = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    const { collection, shard } = getSelection();
+    try {
+      const status = await callAPI("status", { selection: { collection_name: collection, shard } }, signal);
+      recordPoll({ time: getTime(), status, selection: { collection, shard } });
+      renderStatus();
+    } catch (error) {
+      if (signal.aborted) return;
+      if (error.httpStatus === 401) return showSignIn(hasAPIKey() ? "The API key is not valid." : "");
+      if (error.httpStatus === 403 && hasAPIKey()) {
+        return showSignIn(`This key cannot read the status: ${error.message}. Use a key that is not limited to collections.`);
+      }
+      pollError = error;
+    }
+    renderClock();
+    await intervalElapsed;
+  }
 }
 
-async function fetchStatus() {
-  const apiKey = sessionStorage.getItem(API_KEY_STORAGE_NAME);
-  const headers = apiKey ? { Authorization: `Bearer ${apiKey}` } : {};
-  const response = await fetch("v1/status", { headers, cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  getElement("login").hidden = response.status !== 401 && response.status !== 403;
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
-}
-
-async function pollStatus() {
+async function lookUpKey(selection) {
+  lookupController.abort();
+  const { signal } = (lookupController = new AbortController());
+  lookupSelection = selection;
+  getElement("key").value = selection.key ?? "";
+  const isComplete = selection.collection !== undefined && selection.key !== undefined;
+  updateChildren(getElement("lookup"), createElement("p", { class: "muted" }, isComplete ? "Loading" : "Shows whether a row exists, and which replicas hold it."));
+  if (!isComplete) return;
   try {
-    const current = { status: await fetchStatus(), time: performance.now() / 1000 };
-    samples = [...samples, buildSample(latest, current)].slice(-MAX_SAMPLE_COUNT);
-    latest = current;
-    renderStatus(current.status);
-    content.classList.remove("outdated");
+    const response = await callAPI(`collections/${encodeURIComponent(selection.collection)}/explain`, { key: selection.key }, signal);
+    updateChildren(getElement("lookup"), createLookupResult(selection, response));
   } catch (error) {
-    renderHealth("Disconnected", [{ severity: "critical", cause: `the status request failed: ${error.message}`, consequence: "the values below are outdated" }]);
-    content.classList.add("outdated");
+    if (!signal.aborted) updateChildren(getElement("lookup"), createLookupError(selection, error));
   }
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-getElement("collection").addEventListener("change", renderCollection);
-getElement("shard-maps").addEventListener("pointerover", (event) => {
-  selectedShardIndex = event.target.dataset.shard ?? selectedShardIndex;
-  renderShardDetail();
+// Makes the page follow the URL, and starts a poll for it at once.
+function applySelection() {
+  if (!getElement("login").hidden) return;
+  const selection = getSelection();
+  pollController.abort();
+  pollController = new AbortController();
+  pollStatus(pollController.signal);
+  if (latest) renderStatus();
+  getElement("collection").value = selection.collection;
+  getElement("shard").value = selection.shard ?? "";
+  if (selection.collection !== lookupSelection.collection || selection.key !== lookupSelection.key) lookUpKey(selection);
+}
+
+function changeSelection(changes) {
+  location.hash = buildFragment(changes);
+}
+
+function handleSubmit(formID, handle) {
+  getElement(formID).addEventListener("submit", (event) => {
+    event.preventDefault();
+    handle();
+  });
+}
+
+handleSubmit("login", () => {
+  storeAPIKey(getElement("api-key").value.trim());
+  getElement("login").reset();
+  getElement("login").hidden = true;
+  renderHealth("idle", "Connecting", []);
+  applySelection();
 });
-getElement("login").addEventListener("submit", (event) => {
-  event.preventDefault();
-  sessionStorage.setItem(API_KEY_STORAGE_NAME, getElement("api-key").value.trim());
-  event.target.reset();
+handleSubmit("shard-form", () => changeSelection({ shard: getElement("shard").value === "" ? undefined : getElement("shard").valueAsNumber }));
+handleSubmit("lookup-form", () => {
+  const key = getElement("key").value;
+  changeSelection({ key });
+  lookUpKey(getSelection());
 });
-pollStatus();
+getElement("collection").addEventListener("change", (event) => changeSelection({ collection: event.target.value, shard: undefined }));
+getElement("shard-maps").addEventListener("click", (event) => {
+  const shard = findClickedShard(event);
+  if (shard !== undefined) changeSelection({ shard });
+});
+getElement("find-key").addEventListener("click", () => getElement("key").focus());
+getElement("sign-out").addEventListener("click", () => showSignIn(""));
+// Every link changes the selection, whose details may be outside the viewport.
+content.addEventListener("click", (event) => {
+  if (event.target.matches("a")) getElement("shard-form").scrollIntoView();
+});
+addEventListener("hashchange", applySelection);
+setInterval(renderClock, POLL_INTERVAL_MS);
+applySelection();

@@ -1,38 +1,74 @@
-import { createElement, createLegend } from "./dom.js";
-import { formatCompact, formatCount, formatSeconds } from "./format.js";
+// The maps of the selected collection's shards, and the replicas of the selected shard.
 
-// Returns NaN, which is formatted as "unknown", if no node supplied the field.
-export const getShardValue = (shard, field) => (shard.unknown_values.includes(field) ? NaN : Number(shard[field]));
+import { createBadge, createElement, createLegend, createParagraph, createSVGElement, createTable, createText } from "./dom.js";
+import { STATE_LABELS, formatCount, formatQuantity, formatSeconds, getKnownValue } from "./format.js";
+import { MAX_STALENESS_SECONDS, getMaxCheckpointAge } from "./indicators.js";
 
-function createMap(shards, { title, thresholds, formatValue, getValue, isAvailable, unavailableLabel }) {
-  const getLevel = (shard) => thresholds.filter((threshold) => getValue(shard) > threshold).length;
-  const grid = createElement("div", { class: "shard-grid" },
-    ...shards.map((shard) => createElement("div", { "data-shard": shard.shard, class: isAvailable(shard) && !Number.isNaN(getValue(shard)) ? `level-${getLevel(shard)}` : "unavailable" })));
-  grid.style.gridTemplateColumns = `repeat(${Math.max(16, Math.ceil(Math.sqrt(shards.length)))}, 1fr)`;
-  const legend = createLegend([
-    ...thresholds.map((threshold, level) => [`level-${level}`, `≤ ${formatValue(threshold)}`]),
-    [`level-${thresholds.length}`, "more"],
-    ["unavailable", unavailableLabel],
-  ]);
-  return createElement("div", {}, createElement("h3", {}, `${title}, maximum ${formatValue(Math.max(...shards.map(getValue)))}`), grid, legend);
+const MIN_COLUMN_COUNT = 16;
+const CELL_SIZE = 0.9;
+const REPLICA_SEVERITIES = { down: "critical", overdue: "critical", stale: "warning", behind: "warning", loading: "warning", unknown: "idle" };
+
+const getColumnCount = (shardCount) => Math.max(MIN_COLUMN_COUNT, 2 ** Math.ceil(Math.log2(shardCount) / 2 + 0.5));
+
+// levels holds [color, label, highest value] in ascending order. A negative value is unknown.
+// One path for each level keeps a map of thousands of shards cheap to redraw.
+function createMap(id, title, values, levels, selectedShard) {
+  const columnCount = getColumnCount(values.length);
+  const drawCell = (shard) => `M${shard % columnCount},${Math.floor(shard / columnCount)}h${CELL_SIZE}v${CELL_SIZE}h-${CELL_SIZE}z`;
+  const allLevels = [["gray", "unknown", -1], ...levels];
+  const shardsByLevel = Map.groupBy(values.keys(), (shard) => allLevels.find(([, , highest]) => values[shard] <= highest));
+  const usedLevels = allLevels.filter((level) => shardsByLevel.has(level));
+  return createElement("div", { id },
+    createElement("h3", {}, title),
+    createSVGElement("svg", { viewBox: `0 0 ${columnCount} ${Math.ceil(values.length / columnCount)}`, role: "img", "aria-label": `${title} of each shard` },
+      usedLevels.map((level) => createSVGElement("path", { class: `cells ${level[0]}`, d: shardsByLevel.get(level).map(drawCell).join("") })),
+      createSVGElement("path", { class: "selected", d: selectedShard < values.length ? drawCell(selectedShard) : "" })),
+    createLegend(usedLevels.map((level) => [level[0], `${level[1]}: ${formatCount(shardsByLevel.get(level).length)}`])));
 }
 
-export function createShardMaps({ collection, shards }) {
+// Returns the shard under a click, or undefined.
+export function findClickedShard({ target, clientX, clientY }) {
+  if (!target.matches(".cells")) return undefined;
+  const map = target.ownerSVGElement;
+  const { x, y } = new DOMPoint(clientX, clientY).matrixTransform(map.getScreenCTM().inverse());
+  return Math.max(Math.floor(y), 0) * map.viewBox.baseVal.width + Math.max(Math.floor(x), 0);
+}
+
+function buildAgeLevels(limit) {
+  const createLevel = (color, highest) => [color, `≤ ${formatSeconds(highest)}`, highest];
+  return [createLevel("pale", limit / 2), createLevel("blue", limit), createLevel("orange", 10 * limit), ["red", `> ${formatSeconds(10 * limit)}`, Infinity]];
+}
+
+export const createShardMaps = ({ collection, shard_map: map }, selectedShard) => [
+  createMap("map-state", "State", map.states, Object.values(STATE_LABELS).map((label, state) => [["pale", "orange", "red"][state], label, state]), selectedShard),
+  createMap("map-staleness", "Staleness", map.staleness_seconds, buildAgeLevels(MAX_STALENESS_SECONDS), selectedShard),
+  createMap("map-checkpoint", "Checkpoint age", map.checkpoint_age_seconds, buildAgeLevels(getMaxCheckpointAge(collection)), selectedShard),
+];
+
+function describeReplica({ applied, staleness_seconds: staleness, error }, head) {
+  const parts = [
+    applied !== undefined && `applied ${formatCount(Number(applied))}`,
+    head > applied && `${formatQuantity(head - applied, "write")} behind`,
+    staleness !== undefined && `staleness ${formatSeconds(staleness)}`,
+    error,
+  ];
+  return createText("message", parts.filter(Boolean).join(", "));
+}
+
+export function createShardDetail({ collection, selected_shard: detail }, selectedShard) {
+  const { shard_count: shardCount, dimension, vector_type: vectorType, metric } = collection;
+  if (selectedShard === undefined) {
+    return [createParagraph(createText("muted", `${dimension} × ${vectorType}, ${metric}. Enter a shard's number, or select it on a map, to see its replicas.`))];
+  }
+  if (!detail) return [createParagraph(`There is no shard ${selectedShard}: the shards of ${collection.name} are 0 to ${shardCount - 1}.`)];
+  const getValue = (field) => getKnownValue(detail.status, field);
   return [
-    createMap(shards, {
-      title: "Query lag in rows", thresholds: [0, 100, 1000, 10000], formatValue: formatCompact,
-      getValue: (shard) => getShardValue(shard, "lag_row_count"),
-      isAvailable: (shard) => shard.fresh_replica_count > 0, unavailableLabel: "no fresh replica, or unknown",
-    }),
-    createMap(shards, {
-      title: "Checkpoint age", thresholds: [0.3, 0.6, 1.5, 6].map((factor) => factor * parseFloat(collection.seal_interval)), formatValue: formatSeconds,
-      getValue: (shard) => getShardValue(shard, "checkpoint_age_seconds"),
-      isAvailable: (shard) => shard.log_leader !== "", unavailableLabel: "unknown",
-    }),
+    createElement("div", { class: "heading" }, createElement("h2", {}, `Shard ${detail.status.shard} of ${collection.name}`), createBadge(detail.state, STATE_LABELS[detail.state])),
+    createElement("ul", {}, detail.consequences.map((text) => createElement("li", {}, text))),
+    createParagraph(`Rows ${formatCount(getValue("live_row_count"))} · head ${formatCount(getValue("head"))} · `,
+      `checkpoint ${formatCount(getValue("checkpoint"))} · checkpoint age ${formatSeconds(getValue("checkpoint_age_seconds"))}`),
+    createTable(["Node", "State", "Role", "Detail"], detail.replicas.map((replica) => ({
+      cells: [replica.node, createBadge(REPLICA_SEVERITIES[replica.state] ?? "healthy", replica.state), replica.role, describeReplica(replica, getValue("head"))],
+    }))),
   ];
 }
-
-export const describeShard = (shard) =>
-  `Shard ${shard.shard}: head ${formatCount(getShardValue(shard, "head"))} on ${shard.log_leader || "no leader"}; ` +
-  `checkpoint ${formatCount(getShardValue(shard, "checkpoint"))} on ${shard.flush_node || "no node"}, age ${formatSeconds(getShardValue(shard, "checkpoint_age_seconds"))}; ` +
-  `lag ${formatCount(getShardValue(shard, "lag_row_count"))} rows on ${shard.query_nodes.join(", ")} (${shard.fresh_replica_count} fresh).`;
