@@ -74,6 +74,7 @@ func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
 	if m.routes[message.GetFrom()] == nil {
 		m.routes[message.GetFrom()] = sender
 	}
+	g.election.applyCommitHint(message)
 	if !g.election.admitAfterLeadership(message) {
 		return
 	}
@@ -160,6 +161,7 @@ func (m *messenger) sendMessage(message *raftpb.Message) {
 		// The next append follows the snapshot on the same stream, and is rejected if the snapshot was lost.
 		g.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
+	g.election.addCommitHint(message)
 	if !m.holdCommitNotice(message) {
 		m.transmitMessage(message)
 	}
