@@ -72,6 +72,14 @@ func (f *rowFilter) stopEvaluation() {
 	}
 }
 
+// getSelector may be called on a nil filter.
+func (f *rowFilter) getSelector() *attributeindex.Selector {
+	if f == nil {
+		return nil
+	}
+	return f.compiled.GetSelector()
+}
+
 // isExpensive may be called on a nil filter.
 func (f *rowFilter) isExpensive() bool { return f != nil && f.compiled.IsExpensive() }
 

@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	// The first round of a grouped search fetches firstFetchFactor times top_k rows, and each further one
-	// fetchGrowth times as many, up to maxFetchCount.
+	// The first round of a grouped search fetches firstFetchFactor times top_k rows. A further one fetches
+	// fetchMargin times the rows that the missing hits need at the previous round's rate.
 	firstFetchFactor = 4
-	fetchGrowth      = 4
+	fetchMargin      = 1.5
+	maxFetchGrowth   = 4
 	maxFetchCount    = 2 * limits.MaxTopK
 )
 
@@ -58,6 +59,17 @@ func (g *grouping) appendGroup(buffer, encodedAttributes []byte) []byte {
 	return attributeindex.AppendScalarTerm(buffer, value)
 }
 
+// selectOtherGroups returns a selector of the rows that are in none of groups.
+func (g *grouping) selectOtherGroups(groups ...attributeindex.Term) *attributeindex.Selector {
+	otherTerms := attributeindex.AllRows.Xor(attributeindex.NewTermSet(groups...))
+	selector := attributeindex.SelectTerms(g.name, otherTerms)
+	if g.nestedPath == nil {
+		return selector
+	}
+	return attributeindex.Intersect(selector, attributeindex.Union(
+		attributeindex.SelectTerms(g.name, attributeindex.AllValues), attributeindex.SelectTerms(attributeindex.GetColumnName(g.nestedPath), otherTerms)))
+}
+
 // groupCollector finds the hits of a grouped search in rounds, which must all read the same views. A round is an
 // ordinary search of the rows outside the full groups. It completes the result or fills another group, whatever the
 // size of the groups. journal/grouped-search.md has the alternatives.
@@ -81,13 +93,7 @@ func (c *groupCollector[Hit]) isExcluded(encodedAttributes []byte) bool {
 
 // buildSelector returns a selector of the rows that are not excluded.
 func (c *groupCollector[Hit]) buildSelector() *attributeindex.Selector {
-	otherTerms := attributeindex.AllRows.Xor(attributeindex.NewTermSet(slices.Collect(maps.Keys(c.fullGroups))...))
-	selector := attributeindex.SelectTerms(c.name, otherTerms)
-	if c.nestedPath == nil {
-		return selector
-	}
-	return attributeindex.Intersect(selector, attributeindex.Union(
-		attributeindex.SelectTerms(c.name, attributeindex.AllValues), attributeindex.SelectTerms(attributeindex.GetColumnName(c.nestedPath), otherTerms)))
+	return c.selectOtherGroups(slices.Collect(maps.Keys(c.fullGroups))...)
 }
 
 // addRound takes the ordered result of a search for fetchCount rows. If isComplete, hits is the grouped result.
@@ -110,12 +116,15 @@ func (c *groupCollector[Hit]) addRound(candidates []Hit, getAttributes func(Hit)
 		slices.SortFunc(hits, compare)
 		return hits[:min(len(hits), c.topK)], true
 	}
+	rowsPerHit := float64(c.fetchCount) / float64(len(hits)-len(c.finalHits))
 	for group, members := range hitsByGroup {
 		if len(members) == c.size {
 			c.finalHits, c.fullGroups[group] = append(c.finalHits, members...), true
 		}
 	}
-	c.fetchCount = min(fetchGrowth*c.fetchCount, maxFetchCount)
+	// With at least topK rows, the next round reaches beyond every final hit.
+	neededCount := max(int(fetchMargin*rowsPerHit*float64(c.topK-len(c.finalHits))), c.topK)
+	c.fetchCount = min(neededCount, maxFetchGrowth*c.fetchCount, maxFetchCount)
 	return nil, false
 }
 
@@ -175,8 +184,15 @@ func buildRoundQuery(query vector.Query, collector *groupCollector[vector.Hit], 
 	return round
 }
 
-// findListHits is search.FindHits with a grouping, which may be nil.
-func findListHits(ctx context.Context, search *liveindex.Search, query postings.Query, g *grouping) (postings.Result, error) {
+// requestGroupSummaries makes listQuery name the summary columns of all its rounds, which depend on no particular group.
+func (q *searchQuery) requestGroupSummaries(listQuery *postings.Query) {
+	if q.grouping != nil {
+		listQuery.Summaries = attributeindex.Intersect(q.filter.getSelector(), q.grouping.selectOtherGroups(attributeindex.EncodeBool(true))).NewSummaryFilter()
+	}
+}
+
+// findListHits is search.FindHits with a grouping, which may be nil. filterSelector belongs to query.Accept.
+func findListHits(ctx context.Context, search *liveindex.Search, query postings.Query, g *grouping, filterSelector *attributeindex.Selector) (postings.Result, error) {
 	if g == nil {
 		return search.FindHits(ctx, query)
 	}
@@ -184,7 +200,7 @@ func findListHits(ctx context.Context, search *liveindex.Search, query postings.
 		return cmp.Or(cmp.Compare(left.Distance, right.Distance), bytes.Compare(left.GetKey(), right.GetKey()))
 	}
 	collector, round, isExact := newGroupCollector[replica.Hit](g, query.TopK), query, true
-	for {
+	for round.Summaries = filterSelector.NewSummaryFilter(); ; {
 		round.TopK = collector.fetchCount
 		result, err := search.FindHits(ctx, round)
 		if err == nil {
@@ -198,6 +214,7 @@ func findListHits(ctx context.Context, search *liveindex.Search, query postings.
 		if hits, isComplete := collector.addRound(result.Hits, replica.Hit.GetAttributes, compare); isComplete {
 			return postings.Result{Hits: hits, IsExact: isExact}, nil
 		}
+		round.Summaries = attributeindex.Intersect(filterSelector, collector.buildSelector()).NewSummaryFilter()
 		round.Accept = func(row replica.StoredRow) bool {
 			return !collector.isExcluded(row.GetAttributes()) && (query.Accept == nil || query.Accept(row))
 		}

@@ -42,6 +42,7 @@ func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query 
 	if query.filter != nil {
 		query.filter.attachToListQuery(ctx, &listQuery)
 	}
+	query.requestGroupSummaries(&listQuery)
 	var response *querypb.SearchResponse
 	err := s.index.RunWithSummaries(ctx, listQuery, func(listQuery postings.Query) (err error) {
 		searchLists := func() { response, err = s.searchLists(ctx, shards, query, listQuery) }
@@ -74,7 +75,7 @@ func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, q
 		*views = append(*views, view)
 	})
 
-	result, err := findListHits(ctx, search, listQuery, query.grouping)
+	result, err := findListHits(ctx, search, listQuery, query.grouping, query.filter.getSelector())
 	switch {
 	case ctx.Err() != nil:
 		return nil, status.FromContextError(ctx.Err()).Err()

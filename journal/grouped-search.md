@@ -1,0 +1,56 @@
+# Grouped searches and batches
+
+A results page shows at most a few photos of each shoot, and one shoot can hold thousands of the nearest rows. An exact search must
+still give the exact page, and an index must keep its recall.
+
+## Grouping on a query node
+
+| Option | Verdict |
+|---|---|
+| Fetch a fixed multiple of `top_k`, and group on the gateway | Not built. It gives a short or wrong page once a group exceeds the multiple |
+| Repeat from the gateway with a growing filter | Not built. The rounds would read different views, so a key could appear twice |
+| A heap with a limit per group, inside the scan and inside the lists' searcher | Not built. It needs one pass, but is a second top-k in two engines, and the lists choose their probes from the ungrouped matches |
+| Rounds of ordinary searches on the same views, each without the full groups | Chosen. One collector serves both engines, and neither changed |
+
+A round of at least `top_k` rows either completes the page or fills a group. A row that the whole collection keeps is also kept by
+its node, and is among that node's first `top_k`, so the gateway can merge. It must ask each node for all `top_k`, not for its share.
+
+## What the exclusion costs
+
+200,000 rows of 128 dimensions in shoots of 20 and one of 5,000; 256 shards, two query nodes. Medians of 15 searches over HTTP, in ms.
+The machine was shared, with a load average of 35 to 170 on 32 cores, so only large differences mean anything.
+
+| Indexed search | Exclusion checked row by row | Also by summaries (two runs) |
+|---|---|---|
+| Top 10, ungrouped | 2.5 | 1.7, 1.8 |
+| Top 10 by shoot | 3.9 | 3.3, 3.8 |
+| The same, inside the shoot of 5,000 | 14.6 | 3.5, 4.4 |
+| Top 10 by an attribute with three values | 110 | 2.6, 6.7 |
+| Top 1,000, ungrouped | 10.7 | 8.3, 8.5 |
+| Top 1,000 by shoot | 126 | 104, 129 |
+
+The first version assumed that few rows would be rejected. With three values all are, and the lists evaluated some 35,000 before they fell
+back to a scan, which took 11 ms with its attribute index. The exclusion is now a selector, like a filter's. A lower limit on rejected rows
+would have sent a large shoot to a scan of the whole collection, and sampling rows would have made the plan depend on the stored layout.
+
+Top 1,000 by shoot remains slow, because it ranks about 20,000 rows. The second run sizes each round from the previous one's rate, instead of
+always fetching four times as many. That fetches 15 rows instead of 160 in the second round of a top 10 over shoots of 5; it made no measurable difference above.
+
+Recall of 300 grouped top-10 searches in `TestResultPages` was 0.996 and 0.997, at a target of 0.95.
+
+## Batches
+
+A batch is 64 concurrent searches on the gateway with one plan. The search stream already packs them into few messages, and a query
+node already shares its scans among concurrent searches, so a batch call to query nodes was not built.
+
+| 1,000 searches, in ms | Batch | One after another | 64 concurrent calls |
+|---|---|---|---|
+| Go, indexed | 86 to 104 | 1,590 to 1,970 | 96 to 130 |
+| Go, indexed, under more load | 296 to 317 | 2,470 to 2,900 | 410 to 505 |
+| Go, exact | 257 to 281 | 3,670 to 4,200 | 279 to 482 |
+| Go, exact, under more load | 282 to 1,105 | 9,500 to 15,600 | 378 to 1,574 |
+| Python, indexed | 214 to 326 | 3,480 to 4,930 | |
+| HTTP, indexed | 76 to 240 | | |
+| Command, indexed | 227 to 504 | | |
+
+A batch is far faster than sequential calls, and only a little faster than a Go client that keeps 64 in flight.
