@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 )
@@ -27,8 +29,8 @@ type collectionPositions struct {
 	id              uint64
 	formattedID     string
 	hasSeveralNames bool
-	// positions is indexed by shard. Under the read lock, its elements are accessed atomically.
-	positions []uint64
+	// positions is indexed by shard. Only the holder of the write lock resizes it or reads it as a whole.
+	positions []atomic.Uint64
 	// encoded is the token of positions, unless isChanged is set.
 	encoded   string
 	isChanged atomic.Bool
@@ -47,7 +49,7 @@ func (s *session) addPosition(name, position string) {
 	defer s.mutex.Unlock()
 	collection := s.findOrAddCollection(name, decoded.CollectionID)
 	for !collection.advancePositions(decoded.Entries) {
-		collection.positions = append(collection.positions, 0)
+		collection.positions = append(collection.positions, atomic.Uint64{})
 	}
 }
 
@@ -66,11 +68,8 @@ func (c *collectionPositions) advancePositions(entries []token.Entry) bool {
 		return false
 	}
 	for _, entry := range entries {
-		target := &c.positions[entry.Shard]
-		for current := atomic.LoadUint64(target); current < entry.Position; current = atomic.LoadUint64(target) {
-			if atomic.CompareAndSwapUint64(target, current, entry.Position) && !c.isChanged.Load() {
-				c.isChanged.Store(true)
-			}
+		if parallel.StoreMaximum(&c.positions[entry.Shard], entry.Position) && !c.isChanged.Load() {
+			c.isChanged.Store(true)
 		}
 	}
 	return true
@@ -105,7 +104,7 @@ func (s *session) getPositions(name string) (collectionIDs, positions []string) 
 	defer s.mutex.Unlock()
 	for _, collection := range s.positionsByName[name] {
 		if collection.isChanged.Swap(false) || collection.encoded == "" {
-			collection.encoded = token.FromPositions(collection.id, collection.positions).Encode()
+			collection.encoded = token.FromPositions(collection.id, cast.Slice[uint64](collection.positions)).Encode()
 		}
 		collectionIDs, positions = append(collectionIDs, collection.formattedID), append(positions, collection.encoded)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
-const schemaWriteStagger = 150 * time.Millisecond
+const sharedWriteStagger = 150 * time.Millisecond
 
 // followPlacement runs one worker for each shard that is assigned to this node, until ctx ends.
 func (n *flushNode) followPlacement(ctx context.Context) {
@@ -74,7 +74,7 @@ func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collectio
 	ctx, cancel := context.WithCancel(ctx)
 	collection := &ownedCollection{schema: schema, index: n.indexer.NewCollection(schema), schemaStored: make(chan struct{}), cancel: cancel}
 	collection.writers.Go(func() {
-		if wait.Sleep(ctx, getSchemaWriteDelay(snapshot, n.runtime.Name)) != nil {
+		if n.staggerSharedWrite(ctx, snapshot) != nil {
 			return
 		}
 		err := n.retryOperation(ctx, "write_schema", schema.Name, func(ctx context.Context) error {
@@ -88,16 +88,16 @@ func (n *flushNode) openCollection(ctx context.Context, schema *metapb.Collectio
 	return collection
 }
 
-// getSchemaWriteDelay lets the first live flush node store a new schema before the others look for it. A store
-// can take seconds to settle concurrent conditional writes of one key (journal/scale-out.md).
-func getSchemaWriteDelay(snapshot *metastore.Snapshot, nodeName string) time.Duration {
+// staggerSharedWrite precedes the creation of an object that all flush nodes write, so that the first live one stores it
+// before the others look for it. A store can take seconds to settle concurrent conditional writes of one key (journal/scale-out.md).
+func (n *flushNode) staggerSharedWrite(ctx context.Context, snapshot *metastore.Snapshot) error {
 	var rank uint
 	for name, registration := range snapshot.Nodes {
-		if registration.Role == metapb.RoleFlush && snapshot.LiveNodes[name] && name < nodeName {
+		if registration.Role == metapb.RoleFlush && snapshot.LiveNodes[name] && name < n.runtime.Name {
 			rank++
 		}
 	}
-	return time.Duration(bits.Len(rank)) * schemaWriteStagger
+	return wait.Sleep(ctx, time.Duration(bits.Len(rank))*sharedWriteStagger)
 }
 
 func (n *flushNode) reconcileWorkers(ctx context.Context, snapshot *metastore.Snapshot, collections map[uint64]*ownedCollection) {

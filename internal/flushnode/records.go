@@ -188,7 +188,7 @@ func (k *recordKeeper) unlistDroppedCollections(ctx context.Context, snapshot *m
 	if snapshot.FeatureVersion < feature.Version2 {
 		return nil
 	}
-	if err := wait.Sleep(ctx, getSchemaWriteDelay(snapshot, k.node.runtime.Name)); err != nil {
+	if err := k.node.staggerSharedWrite(ctx, snapshot); err != nil {
 		return err
 	}
 	return k.writer.WriteCatalog(ctx, snapshot)

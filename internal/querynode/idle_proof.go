@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -24,18 +25,11 @@ const (
 // acknowledged before its time. A revoked proof stays true, but is not renewed.
 type idleProof struct {
 	versions  logclient.HeadVersions
-	time      atomic.Int64
+	time      atomic.Uint64
 	isRevoked atomic.Bool
 }
 
 func (p *idleProof) getTime() time.Duration { return time.Duration(p.time.Load()) }
-
-// advanceTime ignores the result of a call that a later one has overtaken.
-func (p *idleProof) advanceTime(requestTime time.Duration) {
-	for current := p.time.Load(); current < int64(requestTime); current = p.time.Load() {
-		p.time.CompareAndSwap(current, int64(requestTime))
-	}
-}
 
 // getFreshTime returns a time before which every acknowledged write is applied, or replica.NeverFresh.
 func (s *servedShard) getFreshTime() time.Duration {
@@ -84,7 +78,7 @@ func (t *idleTracker) recordAppliedRound(collection *assignedCollection, version
 	}
 	if t.proof == nil {
 		t.proof = &idleProof{versions: versions}
-		t.proof.time.Store(int64(requestTime))
+		t.proof.time.Store(uint64(requestTime))
 		for _, shardIndex := range collection.shardIndexes {
 			collection.loaders[shardIndex].shard.idleProof.Store(t.proof)
 		}
@@ -101,7 +95,8 @@ func (n *queryNode) renewIdleProofs(ctx context.Context, proofs []*idleProof) {
 	requestTime := n.readClock()
 	for index, isConfirmed := range n.log.ConfirmHeads(ctx, versions) {
 		if isConfirmed {
-			proofs[index].advanceTime(requestTime)
+			// Calls can finish out of order.
+			parallel.StoreMaximum(&proofs[index].time, uint64(requestTime))
 		} else {
 			proofs[index].isRevoked.Store(true)
 		}

@@ -1,4 +1,4 @@
-// Package parallel distributes indexed work over a bounded number of goroutines.
+// Package parallel distributes indexed work over a bounded number of goroutines, and keeps a maximum that several update.
 package parallel
 
 import (

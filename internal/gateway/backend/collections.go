@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -67,10 +68,7 @@ func (c *Collection) MatchesID(expectedID string) bool {
 
 // AdvanceServedPosition raises ServedPositions[shardIndex] to position.
 func (c *Collection) AdvanceServedPosition(shardIndex uint32, position uint64) {
-	served := &c.ServedPositions[shardIndex]
-	for current := served.Load(); current < position && !served.CompareAndSwap(current, position); {
-		current = served.Load()
-	}
+	parallel.StoreMaximum(&c.ServedPositions[shardIndex], position)
 }
 
 // CollectionCache resolves the names of collections and aliases. It contacts the meta nodes only for a name that it does not know.
