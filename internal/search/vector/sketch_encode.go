@@ -2,6 +2,7 @@ package vector
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
@@ -11,17 +12,24 @@ type sketchEncoder struct {
 	Space
 	centerIndex      int
 	center, residual []componentGroup
-	// The masks exclude the padding.
-	fullMask, prefixMask, suffixMask []componentGroup
-	levels                           []uint8
+	*sketchMasks
+	levels []uint8
 }
 
-func (s Space) newSketchEncoder(centerIndex int) *sketchEncoder {
-	groupCount := (s.Dimension + componentGroupSize - 1) / componentGroupSize
-	newVector := func() []componentGroup { return make([]componentGroup, groupCount) }
+// sketchMasks are immutable, and exclude the padding.
+type sketchMasks struct{ fullMask, prefixMask, suffixMask []componentGroup }
+
+// sketchMasksByShape holds the *sketchMasks of each dimension and kernel in use, because a growing block creates an encoder for every panel.
+var sketchMasksByShape sync.Map
+
+func (s Space) getSketchMasks(groupCount int) *sketchMasks {
 	stepCount, prefixStepCount := s.getSketchStepCount(), s.getPrefixStepCount()
+	shape := [...]int{s.Dimension, stepCount, prefixStepCount}
+	if masks, isCached := sketchMasksByShape.Load(shape); isCached {
+		return masks.(*sketchMasks)
+	}
 	newMask := func(startStep, endStep int) []componentGroup {
-		mask := cast.Slice[float32](newVector())
+		mask := cast.Slice[float32](make([]componentGroup, groupCount))
 		for offset := 0; offset < s.Dimension; offset += stepCount {
 			for index := offset + startStep; index < min(offset+endStep, s.Dimension); index++ {
 				mask[index] = 1
@@ -29,11 +37,17 @@ func (s Space) newSketchEncoder(centerIndex int) *sketchEncoder {
 		}
 		return cast.Slice[componentGroup](mask)
 	}
+	masks := &sketchMasks{newMask(0, stepCount), newMask(0, prefixStepCount), newMask(prefixStepCount, stepCount)}
+	sketchMasksByShape.Store(shape, masks)
+	return masks
+}
+
+func (s Space) newSketchEncoder(centerIndex int) *sketchEncoder {
+	groupCount := (s.Dimension + componentGroupSize - 1) / componentGroupSize
 	return &sketchEncoder{
-		Space: s, centerIndex: centerIndex, residual: newVector(),
-		center:   cast.Slice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, groupCount*componentGroupSize)),
-		fullMask: newMask(0, stepCount), prefixMask: newMask(0, prefixStepCount), suffixMask: newMask(prefixStepCount, stepCount),
-		levels: make([]uint8, stepCount*maxSketchStepSize+componentGroupSize),
+		Space: s, centerIndex: centerIndex, residual: make([]componentGroup, groupCount), sketchMasks: s.getSketchMasks(groupCount),
+		center: cast.Slice[componentGroup](s.Centers.getCenters().copyCenter(centerIndex, groupCount*componentGroupSize)),
+		levels: make([]uint8, s.getSketchStepCount()*maxSketchStepSize+componentGroupSize),
 	}
 }
 
