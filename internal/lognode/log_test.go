@@ -21,7 +21,7 @@ func disableRetention(config *Config) { config.RetentionTime = 0 }
 func (c *testCluster) sendRecord(n *testNode, collection *metapb.Collection, writes ...record.Write) logpb.Log_AppendClient {
 	call, err := c.connect(n).Append(c.newContext())
 	require.NoError(c.t, err)
-	records := [][]byte{record.Build(testDimension, writes).Bytes()}
+	records := [][]byte{record.Format{Dimension: testDimension}.Build(writes).Bytes()}
 	require.NoError(c.t, call.Send(&logpb.AppendRequest{CollectionId: collection.Id, Shards: []uint32{0}, Records: records}))
 	return call
 }

@@ -62,7 +62,7 @@ func buildBenchmarkSources(b *testing.B, random *rand.Rand, chunkSize int) *repl
 			rows[index] = drawBenchmarkRow(b, random)
 		}
 		shardReplica := replica.New(config)
-		require.NoError(b, shardReplica.Apply(1, record.Build(config.Space.Dimension, []record.Write{{Rows: rows}})))
+		require.NoError(b, shardReplica.Apply(1, record.Format{Dimension: config.Space.Dimension}.Build([]record.Write{{Rows: rows}})))
 		if chunkSize == largeChunkSize {
 			shardReplica.FreezeActiveChunk()
 			new(replicatest.Allocator).SpillChunks(shardReplica, shardReplica.RetainFrozenChunks(math.MaxInt))

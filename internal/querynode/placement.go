@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
@@ -72,7 +72,7 @@ func TestPublishedViewsLastExactlyAsLongAsTheirReads(t *testing.T) {
 			"apply": func(t *rapid.T) {
 				served.accessReplica(func(r *replica.Replica) {
 					row := record.Row{Key: []byte("key"), Vector: vector.AsBytes([]float32{float32(r.Applied() + 1)})}
-					require.NoError(t, r.Apply(r.Applied()+1, record.Build(1, []record.Write{{Rows: []record.Row{row}}})))
+					require.NoError(t, r.Apply(r.Applied()+1, record.Format{Dimension: 1}.Build([]record.Write{{Rows: []record.Row{row}}})))
 				})
 			},
 			"begin": func(*rapid.T) { reads = append(reads, &read{epoch: served.readers.BeginRead()}) },

@@ -102,7 +102,7 @@ func (f *fakeLog) sendRecords(start *logpb.SubscriptionStart, positions ...uint6
 		f.subscribeResponses <- &logpb.SubscribeResponse{
 			SubscriptionIds: []uint64{start.SubscriptionId},
 			FirstPositions:  []uint64{position},
-			Records:         [][]byte{record.Build(1, []record.Write{newDelete("a")}).Bytes()},
+			Records:         [][]byte{record.Format{Dimension: 1}.Build([]record.Write{newDelete("a")}).Bytes()},
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (c *slowConsumer) Fail(err error) { c.t.Error(err) }
 func TestSlowConsumersOfOneResponseRunConcurrentlyAndInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shardCount, recordCount = 32, 3
-		data := record.Build(1, []record.Write{{Rows: []record.Row{{Key: []byte("key"), Deleted: true}}}}).Bytes()
+		data := record.Format{Dimension: 1}.Build([]record.Write{{Rows: []record.Row{{Key: []byte("key"), Deleted: true}}}}).Bytes()
 		shards, response := make([]Subscription, shardCount), &logpb.SubscribeResponse{}
 		for index := range shards {
 			shards[index].client, shards[index].consumer = &Client{}, &slowConsumer{t: t}

@@ -81,7 +81,7 @@ func (f *fixture) writeKeys(keys ...string) {
 		}
 		f.rows = append(f.rows, row)
 	}
-	f.records[uint64(start)] = record.Build(f.config.Dimension, []record.Write{{Rows: f.rows[start:]}})
+	f.records[uint64(start)] = record.Format{Dimension: f.config.Dimension}.Build([]record.Write{{Rows: f.rows[start:]}})
 }
 
 func (f *fixture) deliverRecord(m *Machine) bool {

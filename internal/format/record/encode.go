@@ -90,9 +90,6 @@ func (r Record) SelectWrites(writeIndexes []int) Record {
 	return r.Format().Build(selected)
 }
 
-// Build is Format.Build for float32 vectors.
-func Build(dimension int, writes []Write) Record { return Format{Dimension: dimension}.Build(writes) }
-
 // Build encodes writes, which must not be empty, into a new record.
 func (f Format) Build(writes []Write) Record {
 	result, err := Decode(f.Append(nil, writes))

@@ -15,7 +15,7 @@ func buildTestRecords() []Record {
 		for _, key := range keys {
 			write.Rows = append(write.Rows, record.Row{Key: []byte(key), Vector: make([]byte, 16)})
 		}
-		return record.Build(4, []record.Write{write})
+		return record.Format{Dimension: 4}.Build([]record.Write{write})
 	}
 	return []Record{{Record: buildRecord("a", "b"), ShardIndex: 7, FirstPosition: 1 << 40}, {Record: buildRecord("c"), ShardIndex: 19, FirstPosition: 1}}
 }

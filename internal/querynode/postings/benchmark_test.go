@@ -79,7 +79,7 @@ func (c *corpus) loadShard(slot postings.Slot, firstRow, rowCount int) replica.V
 		position := target.Applied() + 1
 		c.lists.Add(slot, &postings.Row{Position: position, List: encoder.EncodeRow(values, entry), Entry: entry, Key: key, Attributes: encoded})
 		rows := []record.Row{{Key: key, Vector: vector.AsBytes(values), Attributes: encoded}}
-		if err := target.Apply(position, record.Build(c.space.Dimension, []record.Write{{Rows: rows}})); err != nil {
+		if err := target.Apply(position, record.Format{Dimension: c.space.Dimension}.Build([]record.Write{{Rows: rows}})); err != nil {
 			panic(err)
 		}
 	}

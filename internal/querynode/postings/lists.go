@@ -12,7 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/epoch"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )

@@ -21,7 +21,7 @@ func TestApplyRejectsGapRepeatAndWrongDimension(t *testing.T) {
 	m.applyRecords(t, 1)
 	require.ErrorContains(t, m.replica.Apply(1, m.log.GetRecordAfter(0)), "position 1, expected 2")
 	require.ErrorContains(t, m.replica.Apply(3, m.log.GetRecordAfter(0)), "position 3, expected 2")
-	other := record.Build(3, []record.Write{{Rows: []record.Row{{Key: formatKey(0), Deleted: true}}}})
+	other := record.Format{Dimension: 3}.Build([]record.Write{{Rows: []record.Row{{Key: formatKey(0), Deleted: true}}}})
 	require.ErrorContains(t, m.replica.Apply(2, other), "dimension 3 and vector type float32, expected 2")
 	m.checkReplica(t)
 }

@@ -115,7 +115,7 @@ func (g *gateway) sendWrites(leader *machine, s *shardModel, writes []*write) {
 		w.nextAttemptTime = g.Now + g.DrawDuration(maxAttemptTimeout)
 		g.TraceEvent("gateway: send write %d of shard %d to %s", w.id, s.index, leader.name)
 	}
-	request := &logpb.AppendRequest{CollectionId: collectionID, Shards: []uint32{s.index}, Records: [][]byte{record.Build(space.Dimension, encoded).Bytes()}}
+	request := &logpb.AppendRequest{CollectionId: collectionID, Shards: []uint32{s.index}, Records: [][]byte{record.Format{Dimension: space.Dimension}.Build(encoded).Bytes()}}
 	c, unansweredCount := g.connect(leader, func() {}), len(writes)
 	handleResponse := func(response *logpb.AppendResponse) {
 		if unansweredCount -= g.handleResponse(writes, response); unansweredCount == 0 {
