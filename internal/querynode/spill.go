@@ -21,21 +21,27 @@ const (
 
 var spillBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// spiller moves growing chunks from memory to mapped files.
+type spiller struct {
+	*dependencies
+	getAssignment func() assignment
+}
+
 // spillExcessChunks keeps growing memory at the spill threshold until ctx ends.
-func (n *queryNode) spillExcessChunks(ctx context.Context) {
+func (s spiller) spillExcessChunks(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, memoryPollInterval) {
-		excessBytes := n.memory.getGrowingBytes() - n.memory.spillThreshold
+		excessBytes := s.memory.getGrowingBytes() - s.memory.spillThreshold
 		if excessBytes <= 0 {
-			n.memory.isSpillFailing.Store(false)
-			_ = n.memory.spillNeeded.Wait(ctx) // The loop ends with ctx.
+			s.memory.isSpillFailing.Store(false)
+			_ = s.memory.spillNeeded.Wait(ctx) // The loop ends with ctx.
 			continue
 		}
-		err := n.spillShards(ctx, excessBytes)
-		wasFailing := n.memory.isSpillFailing.Swap(err != nil)
+		err := s.spillShards(ctx, excessBytes)
+		wasFailing := s.memory.isSpillFailing.Swap(err != nil)
 		if err != nil && ctx.Err() == nil {
-			n.metrics.spillFailures.Inc()
+			s.metrics.spillFailures.Inc()
 			if !wasFailing {
-				n.logger.Error("cannot spill growing rows; subscriptions pause at the memory limit", "error", err)
+				s.logger.Error("cannot spill growing rows; subscriptions pause at the memory limit", "error", err)
 			}
 			wait.Sleep(ctx, spillRetryDelay)
 		}
@@ -60,28 +66,28 @@ func sortSpillCandidates(sizes []shardSize, isStalled bool) {
 	})
 }
 
-func (n *queryNode) spillShards(ctx context.Context, excessBytes int64) error {
+func (s spiller) spillShards(ctx context.Context, excessBytes int64) error {
 	var sizes []shardSize
 	var residentBytes, spilledBytes int64
-	for loader := range n.getAssignment().iterateLoaders() {
+	for loader := range s.getAssignment().iterateLoaders() {
 		statistics := loader.shard.getStatistics()
 		sizes = append(sizes, shardSize{loader.shard, statistics.ResidentBytes, statistics.SpilledBytes})
 		residentBytes += statistics.ResidentBytes
 		spilledBytes += statistics.SpilledBytes
 	}
-	sortSpillCandidates(sizes, spilledBytes > n.memory.spillThreshold/2)
+	sortSpillCandidates(sizes, spilledBytes > s.memory.spillThreshold/2)
 
 	for _, freezesActiveChunks := range []bool{false, true} {
 		writers, passContext := errgroup.WithContext(ctx)
 		writers.SetLimit(spillWriterCount)
 		for _, size := range sizes {
 			// If the excess is only what running scans hold, freezing active chunks would just fragment them.
-			if excessBytes <= 0 || freezesActiveChunks && residentBytes <= n.memory.spillThreshold || passContext.Err() != nil {
+			if excessBytes <= 0 || freezesActiveChunks && residentBytes <= s.memory.spillThreshold || passContext.Err() != nil {
 				break
 			}
 			for chunks := size.shard.retainChunksToSpill(freezesActiveChunks); len(chunks) > 0; {
-				fileChunks, fileSize := selectFileChunks(chunks, n.memory.getSpillFileSize())
-				writers.Go(func() error { return n.spillChunks(ctx, size.shard, fileChunks) })
+				fileChunks, fileSize := selectFileChunks(chunks, s.memory.getSpillFileSize())
+				writers.Go(func() error { return s.spillChunks(ctx, size.shard, fileChunks) })
 				chunks, excessBytes, residentBytes = chunks[len(fileChunks):], excessBytes-fileSize, residentBytes-fileSize
 			}
 		}
@@ -113,18 +119,18 @@ func selectFileChunks(chunks []*replica.Chunk, targetSize int64) (prefix []*repl
 }
 
 // spillChunks replaces chunks with one mapped file, and releases them.
-func (n *queryNode) spillChunks(ctx context.Context, served *servedShard, chunks []*replica.Chunk) error {
+func (s spiller) spillChunks(ctx context.Context, served *servedShard, chunks []*replica.Chunk) error {
 	defer replica.ReleaseAll(chunks)
 	scratch := spillBuffers.Get().(*[]byte)
 	defer spillBuffers.Put(scratch)
 	spilled, err := replica.SpillChunks(chunks, scratch, func(data []byte) ([]byte, func(), error) {
-		return n.cache.SpillBuffer(ctx, served.id, data)
+		return s.cache.SpillBuffer(ctx, served.id, data)
 	})
 	if err != nil {
 		return err
 	}
 	defer spilled.Release()
-	n.metrics.spillWrittenBytes.Add(float64(spilled.GetSize()))
+	s.metrics.spillWrittenBytes.Add(float64(spilled.GetSize()))
 	served.accessReplica(func(r *replica.Replica) { r.ReplaceChunks(spilled) })
 	return nil
 }

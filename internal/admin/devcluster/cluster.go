@@ -98,7 +98,7 @@ func lockDirectory(ctx context.Context, directory string) (*flock.Flock, error) 
 func (c *Cluster) startAllNodes(ctx context.Context) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := errors.Join(os.MkdirAll(c.getPath(logDirectoryName), 0o700), os.RemoveAll(c.getPath(clusterFileName))); err != nil {
+	if err := errors.Join(os.MkdirAll(c.config.getPath(logDirectoryName), 0o700), os.RemoveAll(c.config.getPath(clusterFileName))); err != nil {
 		return err
 	}
 	if c.layout, err = readLayout(c.config.DataDirectory); err != nil {
@@ -133,23 +133,11 @@ func (c *Cluster) startAllNodes(ctx context.Context) (err error) {
 
 // extendLayout adds a node of role to c.layout. The caller holds c.mutex.
 func (c *Cluster) extendLayout(role string) (nodeLayout, error) {
-	added, err := c.allocateNode(role, len(c.layout.listNodes(role)), c.layout.listPorts())
+	added, err := c.ports.allocateNode(role, len(c.layout.listNodes(role)), c.layout.listPorts())
 	if err == nil {
 		c.layout.Nodes = append(c.layout.Nodes, added)
 	}
 	return added, err
-}
-
-func (c *Cluster) allocateNode(role string, index int, usedPorts []int) (nodeLayout, error) {
-	portCount := 2
-	if role == metapb.RoleMeta || role == metapb.RoleGateway {
-		portCount += 2
-	}
-	ports, err := c.ports.allocatePorts(portCount, usedPorts)
-	if err != nil {
-		return nodeLayout{}, err
-	}
-	return nodeLayout{Role: role, Index: index, InternalPort: ports[0], AdminPort: ports[1], RolePorts: ports[2:]}, nil
 }
 
 // AddNode starts one more node of role and waits until it is ready.
@@ -196,7 +184,7 @@ func (c *Cluster) Stop() {
 			stops.Wait()
 		}
 		c.supervisors.Wait()
-		os.Remove(c.getPath(clusterFileName))
+		os.Remove(c.config.getPath(clusterFileName))
 		c.ports.releaseBlocks()
 		c.lock.Close()
 	})
@@ -257,18 +245,14 @@ func (c *Cluster) GetObjectStoreURL() string {
 	return cmp.Or(c.layout.ObjectStore, c.config.getDefaultObjectStore())
 }
 
-func (c *Cluster) getPath(fileName string) string {
-	return filepath.Join(c.config.DataDirectory, fileName)
-}
-
 // writeLayout and writeClusterFile require c.mutex.
 func (c *Cluster) writeLayout() error {
-	return writeJSONFile(c.getPath(layoutFileName), c.layout)
+	return writeJSONFile(c.config.getPath(layoutFileName), c.layout)
 }
 
 func (c *Cluster) writeClusterFile() error {
 	gateway := c.listNodes(metapb.RoleGateway)[0]
-	return writeJSONFile(c.getPath(clusterFileName), struct {
+	return writeJSONFile(c.config.getPath(clusterFileName), struct {
 		HTTPAddress   string   `json:"http_address"`
 		GRPCAddress   string   `json:"grpc_address"`
 		MetaEndpoints []string `json:"meta_endpoints"`

@@ -106,3 +106,7 @@ func (c *Config) resolveNodeCount(role string, existingCount int) (int, error) {
 func (c *Config) getDefaultObjectStore() string {
 	return (&url.URL{Scheme: "file", Path: filepath.Join(c.DataDirectory, "objects")}).String()
 }
+
+func (c *Config) getPath(fileName string) string {
+	return filepath.Join(c.DataDirectory, fileName)
+}

@@ -59,7 +59,7 @@ func (c *Cluster) describeNode(layout nodeLayout) Node {
 		"--listen-address", node.Address,
 		"--admin-address", node.AdminAddress,
 		"--meta-endpoints", strings.Join(c.layout.listMetaEndpoints(), ","),
-		"--memory-limit", fmt.Sprintf("%dMiB", c.getMemoryLimit(node.Role)>>20),
+		"--memory-limit", fmt.Sprintf("%dMiB", c.layout.getMemoryShare(int64(c.config.MemoryLimit), node.Role)>>20),
 	}
 	if zones := c.config.Zones; len(zones) > 0 {
 		command = append(command, "--zone", zones[layout.Index%len(zones)])
@@ -91,12 +91,12 @@ func (c *Cluster) describeNode(layout nodeLayout) Node {
 	return node
 }
 
-func (c *Cluster) getMemoryLimit(role string) int64 {
+func (l *layout) getMemoryShare(totalBytes int64, role string) int64 {
 	var totalWeight int64
-	for _, node := range c.layout.Nodes {
+	for _, node := range l.Nodes {
 		totalWeight += memoryWeights[node.Role]
 	}
-	return max(minNodeMemory, int64(c.config.MemoryLimit)/totalWeight*memoryWeights[role])
+	return max(minNodeMemory, totalBytes/totalWeight*memoryWeights[role])
 }
 
 func (l *layout) listMetaEndpoints() []string {

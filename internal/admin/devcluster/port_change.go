@@ -36,7 +36,7 @@ func (c *Cluster) acquireStoredPorts(ctx context.Context) error {
 func (c *Cluster) checkPortsCanChange(ctx context.Context) error {
 	for _, node := range c.layout.Nodes {
 		// The port's user may be this node itself, started from its command.
-		lock, err := lockDirectory(ctx, c.getPath(node.getName()))
+		lock, err := lockDirectory(ctx, c.config.getPath(node.getName()))
 		if err != nil {
 			return err
 		}
@@ -48,7 +48,7 @@ func (c *Cluster) checkPortsCanChange(ctx context.Context) error {
 func (c *Cluster) replacePorts() error {
 	usedPorts := c.layout.listPorts()
 	for index, node := range c.layout.Nodes {
-		replacement, err := c.allocateNode(node.Role, node.Index, slices.Concat(usedPorts, c.layout.listPorts()))
+		replacement, err := c.ports.allocateNode(node.Role, node.Index, slices.Concat(usedPorts, c.layout.listPorts()))
 		if err != nil {
 			return err
 		}
@@ -65,7 +65,7 @@ func (c *Cluster) storeMetaAddresses() error {
 		addressesByName[node.getName()] = etcdserver.MemberAddresses{Client: formatAddress(node.RolePorts[0]), Peer: formatAddress(node.RolePorts[1])}
 	}
 	for name := range addressesByName {
-		if err := membership.SetAddresses(filepath.Join(c.getPath(name), etcdserver.DirectoryName), name, addressesByName); err != nil {
+		if err := membership.SetAddresses(filepath.Join(c.config.getPath(name), etcdserver.DirectoryName), name, addressesByName); err != nil {
 			return fmt.Errorf("change the ports of %s: %w", name, err)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // Ports come from below the ephemeral range (by default 32768 and up on Linux, 49152 on macOS). Otherwise any
@@ -134,4 +136,16 @@ func hasListener(port int) bool {
 
 func formatAddress(port int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+}
+
+func (a *portAllocator) allocateNode(role string, index int, usedPorts []int) (nodeLayout, error) {
+	portCount := 2
+	if role == metapb.RoleMeta || role == metapb.RoleGateway {
+		portCount += 2
+	}
+	ports, err := a.allocatePorts(portCount, usedPorts)
+	if err != nil {
+		return nodeLayout{}, err
+	}
+	return nodeLayout{Role: role, Index: index, InternalPort: ports[0], AdminPort: ports[1], RolePorts: ports[2:]}, nil
 }

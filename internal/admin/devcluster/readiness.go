@@ -32,7 +32,7 @@ func (c *Cluster) completeStart(ctx context.Context) error {
 		names = append(names, node.Name)
 	}
 	defer time.AfterFunc(slowStartDelay, func() {
-		c.config.Logger.Warn("the nodes are still starting", "log_directory", c.getPath(logDirectoryName))
+		c.config.Logger.Warn("the nodes are still starting", "log_directory", c.config.getPath(logDirectoryName))
 	}).Stop()
 	err := c.runUntilExit(ctx, names, func(ctx context.Context) error {
 		if err := c.bootstrapOnce(ctx); err != nil {

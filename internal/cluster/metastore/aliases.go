@@ -64,7 +64,7 @@ func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string
 			return nil, err
 		}
 		key := aliasPrefix + aliasName
-		response, err := c.store.commitTransaction(ctx, transaction{
+		response, err := c.store.etcd.commitTransaction(ctx, transaction{
 			conditions: []clientv3.Cmp{
 				requireNoWriteAfter(key, snapshot.Revision), requireNoWriteAfter(collectionPrefix+aliasName, snapshot.Revision),
 				requireNotDropped(target.Id), requireNotClosed(target),
@@ -84,7 +84,7 @@ func (c *Catalog) DeleteAlias(ctx context.Context, name string) error {
 		if err != nil || snapshot.Aliases[name] == nil {
 			return err
 		}
-		if _, err := c.store.commitTransaction(ctx, transaction{
+		if _, err := c.store.etcd.commitTransaction(ctx, transaction{
 			conditions: []clientv3.Cmp{requireNoWriteAfter(aliasPrefix+name, snapshot.Revision)},
 			onSuccess:  []clientv3.Op{clientv3.OpDelete(aliasPrefix + name)},
 		}); err != nil {

@@ -7,7 +7,7 @@ const bucketKey = "/veclog/bucket"
 
 // GetBucketID reads the ID of the cluster's object store linearizably. It returns "" if none is registered.
 func (s *Store) GetBucketID(ctx context.Context) (string, error) {
-	stored, err := s.readRange(ctx, bucketKey)
+	stored, err := s.etcd.readRange(ctx, bucketKey)
 	if err != nil || stored.Count == 0 {
 		return "", err
 	}
@@ -16,7 +16,7 @@ func (s *Store) GetBucketID(ctx context.Context) (string, error) {
 
 // RegisterBucketID stores bucketID unless an object store is registered, and returns the stored ID.
 func (s *Store) RegisterBucketID(ctx context.Context, bucketID string) (string, error) {
-	response, err := s.commitTransaction(ctx, buildPutIfAbsent(bucketKey, []byte(bucketID)))
+	response, err := s.etcd.commitTransaction(ctx, buildPutIfAbsent(bucketKey, []byte(bucketID)))
 	if err != nil {
 		return "", err
 	}

@@ -35,7 +35,7 @@ type syncRead struct {
 func (s *Store) OpenCatalog(ctx context.Context) (*Catalog, error) {
 	catalog := &Catalog{store: s, syncLock: semaphore.NewWeighted(1)}
 	catalog.current.Store(buildSnapshot(nil, 0))
-	s.background.Go(func() { s.followPrefix(s.lifetime, catalogPrefix, catalog) })
+	s.etcd.background.Go(func() { s.etcd.followPrefix(s.etcd.lifetime, catalogPrefix, catalog) })
 	snapshot, err := catalog.WaitUntil(ctx, func(snapshot *Snapshot) bool { return snapshot.ClusterID != "" })
 	if err != nil {
 		return nil, fmt.Errorf("wait for a bootstrapped cluster: %w", err)
@@ -79,7 +79,7 @@ func (c *Catalog) shareSyncRead(ctx context.Context) (syncRead, error) {
 	number := c.syncReadCount.Add(1)
 	// etcd filters before it sorts. Count includes the keys that it filters out.
 	options := append(clientv3.WithLastRev(), clientv3.WithKeysOnly(), clientv3.WithMinModRev(c.Snapshot().Revision+1))
-	newest, err := c.store.readRange(ctx, catalogPrefix, options...)
+	newest, err := c.store.etcd.readRange(ctx, catalogPrefix, options...)
 	if err != nil {
 		return syncRead{}, err
 	}
@@ -104,7 +104,7 @@ func (c *Catalog) WaitUntil(ctx context.Context, condition func(*Snapshot) bool)
 		case <-snapshot.Changed():
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case <-c.store.lifetime.Done():
+		case <-c.store.etcd.lifetime.Done():
 			return nil, ErrClosed
 		}
 	}
@@ -133,13 +133,13 @@ func (c *Catalog) putEntry(pair *mvccpb.KeyValue) {
 	key := string(pair.Key)
 	entry, err := decodeCatalogEntry(key, pair.Value, pair.ModRevision)
 	if err != nil {
-		c.store.logger.Error("ignoring an undecodable catalog key", "key", key, "error", err)
+		c.store.etcd.logger.Error("ignoring an undecodable catalog key", "key", key, "error", err)
 		entry = ignoreEntry
 	}
 	c.entries[key] = entry
 }
 
 func (c *Catalog) publishSnapshot(revision int64) {
-	c.store.endpoints.membersMayDiffer.Store(true)
+	c.store.etcd.endpoints.membersMayDiffer.Store(true)
 	close(c.current.Swap(buildSnapshot(c.entries, revision)).changed)
 }

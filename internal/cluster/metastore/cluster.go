@@ -15,7 +15,7 @@ import (
 // step of bootstrap: OpenCatalog waits for it. A new cluster gets the given feature version.
 func (s *Store) InitializeCluster(ctx context.Context, version feature.Version) (string, error) {
 	clusterID := strings.ToLower(rand.Text())
-	response, err := s.commitTransaction(ctx, buildPutIfAbsent(clusterKey, []byte(encodeCluster(clusterID, version))))
+	response, err := s.etcd.commitTransaction(ctx, buildPutIfAbsent(clusterKey, []byte(encodeCluster(clusterID, version))))
 	if err != nil {
 		return "", err
 	}

@@ -28,7 +28,7 @@ func (s *Store) CreateCollection(ctx context.Context, schema *metapb.Collection)
 		if err != nil || stored.Id == collection.Id {
 			return stored, err
 		}
-		dropCheck, err := s.commitTransaction(ctx, transaction{conditions: []clientv3.Cmp{requireNotDropped(stored.Id), requireNotClosed(stored)}})
+		dropCheck, err := s.etcd.commitTransaction(ctx, transaction{conditions: []clientv3.Cmp{requireNotDropped(stored.Id), requireNotClosed(stored)}})
 		if err != nil {
 			return nil, err
 		}
@@ -53,7 +53,7 @@ func (s *Store) putCollectionIfAbsent(ctx context.Context, collection *metapb.Co
 	txn := buildPutIfAbsent(collectionPrefix+collection.Name, value)
 	// A repeated attempt must not store an ID again that was dropped in between.
 	txn.conditions = append(txn.conditions, requireNotDropped(collection.Id))
-	response, err := s.commitTransaction(ctx, txn)
+	response, err := s.etcd.commitTransaction(ctx, txn)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ const AnyCollectionID uint64 = 0
 // coordinator calls CompleteDrop.
 func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint64) error {
 	notFound := fmt.Errorf("collection %q: %w", name, ErrNotFound)
-	stored, err := s.readRange(ctx, collectionPrefix+name)
+	stored, err := s.etcd.readRange(ctx, collectionPrefix+name)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (s *Store) DropCollection(ctx context.Context, name string, expectedID uint
 		return err
 	}
 	// No key below contains the name, so the transaction cannot affect a successor, however late it commits.
-	response, err := s.commitTransaction(ctx, transaction{
+	response, err := s.etcd.commitTransaction(ctx, transaction{
 		conditions: []clientv3.Cmp{requireNotDropped(collection.Id)},
 		onSuccess:  append(abandonment, buildDropOperations(collection.Id)...),
 		onFailure:  []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, collection.Id))},

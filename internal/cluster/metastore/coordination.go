@@ -16,7 +16,7 @@ const maxTombstoneCount = 10_000
 // condition fails or if an election or a drain followed basis. A deposed coordinator therefore changes
 // nothing, and a node that was reported as drained receives nothing.
 func (s *Store) commitDecision(ctx context.Context, basis *Snapshot, conditions []clientv3.Cmp, writes ...clientv3.Op) error {
-	response, err := s.commitTransaction(ctx, transaction{
+	response, err := s.etcd.commitTransaction(ctx, transaction{
 		conditions: append(conditions,
 			requireNoWriteAfter(coordinatorKey, basis.Revision), requireNoWriteAfter(drainPrefix, basis.Revision).WithPrefix()),
 		onSuccess: writes,

@@ -44,7 +44,7 @@ func (c *Catalog) CancelDrain(ctx context.Context, name string) error {
 	if snapshot.Nodes[name] == nil && !snapshot.Draining[name] {
 		return newNodeNotFoundError(name)
 	}
-	_, err = c.store.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{clientv3.OpDelete(drainPrefix + name)}})
+	_, err = c.store.etcd.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{clientv3.OpDelete(drainPrefix + name)}})
 	return err
 }
 
@@ -90,7 +90,7 @@ func checkDrainable(snapshot *Snapshot, name string) error {
 
 // removeEtcdMember does nothing if no member has the given name.
 func (s *Store) removeEtcdMember(ctx context.Context, name string) error {
-	return s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
+	return s.etcd.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
 		list, err := client.MemberList(ctx)
 		if err != nil {
 			return err

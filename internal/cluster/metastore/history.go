@@ -70,7 +70,7 @@ type Health struct {
 
 // GetHealth returns the current Health.
 func (s *Store) GetHealth() Health {
-	s.history.mutex.Lock()
-	defer s.history.mutex.Unlock()
-	return Health{s.endpoints.reachable.Load(), s.history.foreign, s.history.regression != nil}
+	s.etcd.history.mutex.Lock()
+	defer s.etcd.history.mutex.Unlock()
+	return Health{s.etcd.endpoints.reachable.Load(), s.etcd.history.foreign, s.etcd.history.regression != nil}
 }

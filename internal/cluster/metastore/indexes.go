@@ -58,7 +58,7 @@ func (s *Store) replaceIndex(ctx context.Context, collectionID uint64, replace f
 				return err
 			}
 		}
-		response, err := s.commitTransaction(ctx, transaction{
+		response, err := s.etcd.commitTransaction(ctx, transaction{
 			conditions: []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", revision), requireNotDropped(collectionID)},
 			onSuccess:  []clientv3.Op{write},
 			onFailure:  []clientv3.Op{clientv3.OpGet(formatCollectionKey(tombstonePrefix, collectionID))},
@@ -74,7 +74,7 @@ func (s *Store) replaceIndex(ctx context.Context, collectionID uint64, replace f
 
 // readIndex returns nil and revision 0 if the collection has no index.
 func (s *Store) readIndex(ctx context.Context, collectionID uint64) (index *metapb.Index, revision int64, err error) {
-	stored, err := s.readRange(ctx, formatCollectionKey(indexPrefix, collectionID))
+	stored, err := s.etcd.readRange(ctx, formatCollectionKey(indexPrefix, collectionID))
 	if err != nil || stored.Count == 0 {
 		return nil, 0, err
 	}

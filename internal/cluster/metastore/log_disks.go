@@ -18,7 +18,7 @@ const (
 
 // GetLogDisk returns a log node's registered disk, or nil, and the highest sync counter recorded for it.
 func (s *Store) GetLogDisk(ctx context.Context, nodeName string) (disk *metapb.LogDisk, syncCounter uint64, err error) {
-	response, err := s.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{
+	response, err := s.etcd.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{
 		clientv3.OpGet(logDiskPrefix + nodeName), clientv3.OpGet(syncCounterPrefix + nodeName),
 	}})
 	if err != nil || getFirstValue(response) == nil {
@@ -49,7 +49,7 @@ func (s *Store) RegisterLogDisk(ctx context.Context, nodeName string, previous, 
 		}
 		txn.conditions = []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", string(previousValue))}
 	}
-	response, err := s.commitTransaction(ctx, txn)
+	response, err := s.etcd.commitTransaction(ctx, txn)
 	if err == nil && !response.Succeeded && string(getFirstValue(response)) != string(value) {
 		return fmt.Errorf("%w: another process registered a disk for log node %q", ErrConflict, nodeName)
 	}
@@ -59,7 +59,7 @@ func (s *Store) RegisterLogDisk(ctx context.Context, nodeName string, previous, 
 // RaiseSyncCounter records syncCounter if storeID is the node's registered disk and the stored counter is lower.
 func (s *Store) RaiseSyncCounter(ctx context.Context, nodeName string, storeID, syncCounter uint64) error {
 	key, value := syncCounterPrefix+nodeName, fmt.Sprintf(syncCounterFormat, storeID, syncCounter)
-	_, err := s.commitTransaction(ctx, transaction{
+	_, err := s.etcd.commitTransaction(ctx, transaction{
 		conditions: []clientv3.Cmp{
 			clientv3.Compare(clientv3.Value(key), ">", fmt.Sprintf("%016x", storeID)),
 			clientv3.Compare(clientv3.Value(key), "<", value),

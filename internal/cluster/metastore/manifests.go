@@ -22,7 +22,7 @@ const fenceFormat = "%d/%d"
 func (s *Store) FenceShard(ctx context.Context, id shard.ID, owner string) (manifest.Manifest, error) {
 	fenceKey := fencePrefix + id.String()
 	for {
-		fence, err := s.readRange(ctx, fenceKey)
+		fence, err := s.etcd.readRange(ctx, fenceKey)
 		if err != nil {
 			return manifest.Manifest{}, err
 		}
@@ -32,7 +32,7 @@ func (s *Store) FenceShard(ctx context.Context, id shard.ID, owner string) (mani
 				return manifest.Manifest{}, fmt.Errorf("decode fence of shard %s: %w", id, err)
 			}
 		}
-		response, err := s.commitTransaction(ctx, transaction{
+		response, err := s.etcd.commitTransaction(ctx, transaction{
 			conditions: []clientv3.Cmp{requireNoWriteAfter(fenceKey, fence.Header.Revision), requireNotDropped(id.Collection)},
 			onSuccess: []clientv3.Op{
 				clientv3.OpGet(manifestPrefix + id.String()),
@@ -67,7 +67,7 @@ func (s *Store) CommitManifest(ctx context.Context, id shard.ID, next manifest.M
 	value := next.Encode()
 	fenceKey, manifestKey := fencePrefix+id.String(), manifestPrefix+id.String()
 	expectedFence := fmt.Sprintf(fenceFormat, next.Epoch, next.Version-1)
-	response, err := s.commitTransaction(ctx, transaction{
+	response, err := s.etcd.commitTransaction(ctx, transaction{
 		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.Value(fenceKey), "=", expectedFence)},
 		onSuccess: []clientv3.Op{
 			clientv3.OpPut(manifestKey, string(value)),
@@ -86,7 +86,7 @@ func (s *Store) CommitManifest(ctx context.Context, id shard.ID, next manifest.M
 
 // GetManifest reads the last committed manifest linearizably. It returns the zero value if there is none.
 func (s *Store) GetManifest(ctx context.Context, id shard.ID) (manifest.Manifest, error) {
-	stored, err := s.readRange(ctx, manifestPrefix+id.String())
+	stored, err := s.etcd.readRange(ctx, manifestPrefix+id.String())
 	if err != nil || stored.Count == 0 {
 		return manifest.Manifest{}, err
 	}
@@ -95,7 +95,7 @@ func (s *Store) GetManifest(ctx context.Context, id shard.ID) (manifest.Manifest
 
 // ListManifests reads a collection's committed manifests linearizably, by shard index.
 func (s *Store) ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error) {
-	listing, err := s.readRange(ctx, formatCollectionKey(manifestPrefix, collectionID), clientv3.WithPrefix())
+	listing, err := s.etcd.readRange(ctx, formatCollectionKey(manifestPrefix, collectionID), clientv3.WithPrefix())
 	if err != nil {
 		return nil, err
 	}
@@ -113,12 +113,12 @@ func (s *Store) ListManifests(ctx context.Context, collectionID uint64) (map[uin
 // WatchManifests calls onManifest serially with every current manifest and then with each commit, until
 // ctx ends or the Store is closed. After a reconnection it may skip versions and repeat the latest.
 func (s *Store) WatchManifests(ctx context.Context, onManifest func(shard.ID, manifest.Manifest)) {
-	s.followPrefix(ctx, manifestPrefix, manifestObserver{store: s, onManifest: onManifest})
+	s.etcd.followPrefix(ctx, manifestPrefix, manifestObserver{store: s, onManifest: onManifest})
 }
 
 // WatchCollectionManifests is WatchManifests for one collection.
 func (s *Store) WatchCollectionManifests(ctx context.Context, collectionID uint64, onManifest func(shard.ID, manifest.Manifest)) {
-	s.followPrefix(ctx, formatCollectionKey(manifestPrefix, collectionID), manifestObserver{store: s, onManifest: onManifest})
+	s.etcd.followPrefix(ctx, formatCollectionKey(manifestPrefix, collectionID), manifestObserver{store: s, onManifest: onManifest})
 }
 
 type manifestObserver struct {
@@ -143,7 +143,7 @@ func (o manifestObserver) applyEvents(events []*clientv3.Event, _ int64) {
 func (o manifestObserver) deliverManifest(pair *mvccpb.KeyValue) {
 	id, decoded, err := decodeManifestPair(pair)
 	if err != nil {
-		o.store.logger.Error("ignoring an undecodable manifest", "key", string(pair.Key), "error", err)
+		o.store.etcd.logger.Error("ignoring an undecodable manifest", "key", string(pair.Key), "error", err)
 		return
 	}
 	o.onManifest(id, decoded)

@@ -24,8 +24,9 @@ const (
 	leaseRevokeTimeout = 500 * time.Millisecond
 )
 
-// Registration holds the record of a registered node.
+// Registration holds the record of a registered node, and renews its lease.
 type Registration struct {
+	etcd   *etcdConnection
 	record atomic.Pointer[metapb.Node]
 }
 
@@ -41,60 +42,60 @@ func (r *Registration) SetStorageUnreachable(isUnreachable bool) {
 // RegisterNode returns at once. In the background it stores the node's record and keeps the node in
 // Snapshot.LiveNodes, with a new lease whenever one expires, until ctx ends or the Store is closed.
 func (s *Store) RegisterNode(ctx context.Context, node *metapb.Node) *Registration {
-	registration := &Registration{}
+	registration := &Registration{etcd: &s.etcd}
 	registration.record.Store(node)
-	s.background.Go(func() {
-		ctx, cancel := wait.JoinContexts(ctx, s.lifetime)
+	s.etcd.background.Go(func() {
+		ctx, cancel := wait.JoinContexts(ctx, s.etcd.lifetime)
 		defer cancel()
 		for {
-			err := s.holdLease(ctx, registration)
+			err := registration.holdLease(ctx)
 			if wait.Sleep(ctx, retryDelay) != nil {
 				return
 			}
-			s.logger.Warn("lost the liveness lease; registering again", "error", err)
+			s.etcd.logger.Warn("lost the liveness lease; registering again", "error", err)
 		}
 	})
 	return registration
 }
 
 // holdLease registers a node under one lease and renews it until it expires or ctx ends.
-func (s *Store) holdLease(ctx context.Context, registration *Registration) error {
+func (r *Registration) holdLease(ctx context.Context) error {
 	var lease *clientv3.LeaseGrantResponse
-	err := s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+	err := r.etcd.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
 		lease, err = client.Grant(ctx, int64(LeaseTTL/time.Second))
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	defer s.revokeLease(lease.ID)
-	stored := registration.record.Load()
-	err = s.putNode(ctx, stored, lease.ID)
+	defer r.revokeLease(lease.ID)
+	stored := r.record.Load()
+	err = r.putNode(ctx, stored, lease.ID)
 	keyCheck := rate.Sometimes{Interval: keyCheckInterval}
 	for err == nil && wait.Sleep(ctx, leaseRenewInterval) == nil {
-		if err := s.renewLease(ctx, lease.ID); err != nil {
+		if err := r.renewLease(ctx, lease.ID); err != nil {
 			return err
 		}
-		if current := registration.record.Load(); current != stored {
-			stored, err = current, s.putNode(ctx, current, lease.ID)
+		if current := r.record.Load(); current != stored {
+			stored, err = current, r.putNode(ctx, current, lease.ID)
 		} else {
-			keyCheck.Do(func() { err = s.checkLivenessKey(ctx, stored.Name) })
+			keyCheck.Do(func() { err = r.checkLivenessKey(ctx, stored.Name) })
 		}
 	}
 	return err
 }
 
-func (s *Store) putNode(ctx context.Context, node *metapb.Node, lease clientv3.LeaseID) error {
+func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease clientv3.LeaseID) error {
 	record, err := node.MarshalVT()
 	if err != nil {
 		return err
 	}
-	seen, err := s.history.getHistory()
+	seen, err := r.etcd.history.getHistory()
 	if err != nil {
 		return err
 	}
 	// The coordinator can raise the version between a node's OpenCatalog and its first registration.
-	response, err := s.commitTransaction(ctx, transaction{
+	response, err := r.etcd.commitTransaction(ctx, transaction{
 		conditions: requireCluster(seen.clusterID, feature.Latest+1),
 		onSuccess: []clientv3.Op{
 			clientv3.OpPut(nodePrefix+node.Name, string(record)),
@@ -107,14 +108,14 @@ func (s *Store) putNode(ctx context.Context, node *metapb.Node, lease clientv3.L
 	return err
 }
 
-func (s *Store) renewLease(ctx context.Context, lease clientv3.LeaseID) error {
-	return s.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
+func (r *Registration) renewLease(ctx context.Context, lease clientv3.LeaseID) error {
+	return r.etcd.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) error {
 		// A member forwards renewals to the leader. Retry before the lease ends if that one is paused.
 		ctx, cancel := context.WithTimeout(ctx, LeaseTTL/3)
 		defer cancel()
 		_, err := client.KeepAliveOnce(ctx, lease)
 		if err == nil {
-			s.endpoints.postponeProbe(leaseRenewInterval + probeHedgeDelay)
+			r.etcd.endpoints.postponeProbe(leaseRenewInterval + probeHedgeDelay)
 		}
 		return err
 	})
@@ -122,22 +123,22 @@ func (s *Store) renewLease(ctx context.Context, lease clientv3.LeaseID) error {
 
 // checkLivenessKey fails if the key is gone although its lease is valid, which happens when a second
 // process has registered under the same name and exited. It never delays a renewal for long.
-func (s *Store) checkLivenessKey(ctx context.Context, nodeName string) error {
+func (r *Registration) checkLivenessKey(ctx context.Context, nodeName string) error {
 	ctx, cancel := context.WithTimeout(ctx, leaseRenewInterval/4)
 	defer cancel()
-	if liveness, err := s.readRange(ctx, livenessPrefix+nodeName); err == nil && liveness.Count == 0 {
+	if liveness, err := r.etcd.readRange(ctx, livenessPrefix+nodeName); err == nil && liveness.Count == 0 {
 		return fmt.Errorf("another process used the node name %q", nodeName)
 	}
 	return nil
 }
 
 // revokeLease makes one attempt: a lease that is not revoked expires.
-func (s *Store) revokeLease(lease clientv3.LeaseID) {
+func (r *Registration) revokeLease(lease clientv3.LeaseID) {
 	ctx, cancel := context.WithTimeout(context.Background(), leaseRevokeTimeout)
 	defer cancel()
-	ctx, client, release := s.endpoints.acquireClient(ctx)
+	ctx, client, release := r.etcd.endpoints.acquireClient(ctx)
 	defer release()
 	if _, err := client.Revoke(ctx, lease); err != nil {
-		s.logger.Debug("could not revoke the liveness lease", "error", err)
+		r.etcd.logger.Debug("could not revoke the liveness lease", "error", err)
 	}
 }

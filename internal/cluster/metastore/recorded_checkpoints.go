@@ -14,7 +14,7 @@ func (s *Store) PutRecordedCheckpoints(ctx context.Context, collectionID uint64,
 	if err != nil {
 		return err
 	}
-	_, err = s.commitTransaction(ctx, transaction{
+	_, err = s.etcd.commitTransaction(ctx, transaction{
 		conditions: []clientv3.Cmp{requireNotDropped(collectionID)},
 		onSuccess:  []clientv3.Op{clientv3.OpPut(formatCollectionKey(recordedPrefix, collectionID), string(value))},
 	})
@@ -24,13 +24,13 @@ func (s *Store) PutRecordedCheckpoints(ctx context.Context, collectionID uint64,
 // GetRecordedCheckpoints returns the last value of PutRecordedCheckpoints, or nil.
 func (s *Store) GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error) {
 	recorded := &metapb.RecordedCheckpoints{}
-	err := s.readMessage(ctx, formatCollectionKey(recordedPrefix, collectionID), recorded)
+	err := s.etcd.readMessage(ctx, formatCollectionKey(recordedPrefix, collectionID), recorded)
 	return recorded.Checkpoints, err
 }
 
 // readMessage leaves message unchanged if key is absent.
-func (s *Store) readMessage(ctx context.Context, key string, message interface{ UnmarshalVT([]byte) error }) error {
-	stored, err := s.readRange(ctx, key)
+func (c *etcdConnection) readMessage(ctx context.Context, key string, message interface{ UnmarshalVT([]byte) error }) error {
+	stored, err := c.readRange(ctx, key)
 	if err != nil || stored.Count == 0 {
 		return err
 	}

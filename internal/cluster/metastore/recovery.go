@@ -61,7 +61,7 @@ func (r Recovery) applyChange(ctx context.Context, decide func(*change) error) e
 		for _, prefix := range []string{collectionPrefix, aliasPrefix, tombstonePrefix, freezePrefix} {
 			conditions = append(conditions, requireNoWriteAfter(prefix, basis.Revision).WithPrefix())
 		}
-		response, err := r.store.commitTransaction(ctx, transaction{conditions: conditions, onSuccess: append(next.writes, clientv3.OpPut(recoveryKey, ""))})
+		response, err := r.store.etcd.commitTransaction(ctx, transaction{conditions: conditions, onSuccess: append(next.writes, clientv3.OpPut(recoveryKey, ""))})
 		if err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ func (s *Store) FreezeCollection(ctx context.Context, collectionID, replacementI
 	if err != nil {
 		return err
 	}
-	response, err := s.commitTransaction(ctx, transaction{
+	response, err := s.etcd.commitTransaction(ctx, transaction{
 		conditions: []clientv3.Cmp{requireNoWriteAfter(key, revision), requireNotDropped(collectionID)},
 		onSuccess:  append(abandonment, clientv3.OpPut(key, value)),
 		onFailure:  []clientv3.Op{clientv3.OpGet(key)},
@@ -40,7 +40,7 @@ func (s *Store) FreezeCollection(ctx context.Context, collectionID, replacementI
 // buildAbandonment returns the operations that drop the unpublished replacement, if any, that a collection has at revision.
 // Flush nodes then delete its objects.
 func (s *Store) buildAbandonment(ctx context.Context, collectionID uint64) (operations []clientv3.Op, revision int64, err error) {
-	stored, err := s.readRange(ctx, formatCollectionKey(freezePrefix, collectionID))
+	stored, err := s.etcd.readRange(ctx, formatCollectionKey(freezePrefix, collectionID))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -97,14 +97,14 @@ func (s *Store) publishCollection(ctx context.Context, collection, replaced *met
 		}
 		txn.onSuccess = append(txn.onSuccess, put)
 	}
-	schedule, err := s.readRange(ctx, formatCollectionKey(schedulePrefix, replaced.Id))
+	schedule, err := s.etcd.readRange(ctx, formatCollectionKey(schedulePrefix, replaced.Id))
 	if err != nil {
 		return err
 	}
 	for _, pair := range schedule.Kvs {
 		txn.onSuccess = append(txn.onSuccess, clientv3.OpPut(formatCollectionKey(schedulePrefix, collection.Id), string(pair.Value)))
 	}
-	response, err := s.commitTransaction(ctx, txn)
+	response, err := s.etcd.commitTransaction(ctx, txn)
 	if err == nil && !response.Succeeded && !bytes.Equal(getFirstValue(response), value) {
 		return fmt.Errorf("%w: collection %q was dropped or replaced by another call", ErrConflict, collection.Name)
 	}

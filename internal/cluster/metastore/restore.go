@@ -100,7 +100,7 @@ func (r Recovery) BeginRestore(ctx context.Context, requested *metapb.Restore) (
 // the restore is abandoned, and also if it is published.
 func (r Recovery) CommitRestoredShard(ctx context.Context, id shard.ID, first manifest.Manifest) error {
 	restoreKey, fenceKey := formatCollectionKey(restorePrefix, id.Collection), fencePrefix+id.String()
-	response, err := r.store.commitTransaction(ctx, transaction{
+	response, err := r.store.etcd.commitTransaction(ctx, transaction{
 		conditions: []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(restoreKey), ">", 0), requireAbsent(fenceKey)},
 		onSuccess: []clientv3.Op{
 			clientv3.OpPut(manifestPrefix+id.String(), string(first.Encode())),
@@ -180,7 +180,7 @@ func (r Recovery) PublishRestore(ctx context.Context, settings *metapb.Collectio
 
 // GetRestoreSource returns the Source of the restore that created a live collection, or "" if none did.
 func (r Recovery) GetRestoreSource(ctx context.Context, collectionID uint64) (string, error) {
-	stored, err := r.store.readRange(ctx, formatCollectionKey(restoreSourcePrefix, collectionID))
+	stored, err := r.store.etcd.readRange(ctx, formatCollectionKey(restoreSourcePrefix, collectionID))
 	if err != nil || stored.Count == 0 {
 		return "", err
 	}

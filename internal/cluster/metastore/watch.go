@@ -20,13 +20,13 @@ type prefixObserver interface {
 
 // followPrefix lists and then watches prefix until ctx ends or the Store is closed. It lists again
 // whenever the watch breaks, which covers compaction and a change of endpoint alike.
-func (s *Store) followPrefix(ctx context.Context, prefix string, observer prefixObserver) {
-	ctx, cancel := wait.JoinContexts(ctx, s.lifetime)
+func (c *etcdConnection) followPrefix(ctx context.Context, prefix string, observer prefixObserver) {
+	ctx, cancel := wait.JoinContexts(ctx, c.lifetime)
 	defer cancel()
 	for {
-		if listing, err := s.readRange(ctx, prefix, clientv3.WithPrefix()); err == nil {
+		if listing, err := c.readRange(ctx, prefix, clientv3.WithPrefix()); err == nil {
 			observer.applyListing(listing.Kvs, listing.Header.Revision)
-			s.watchPrefix(ctx, prefix, listing.Header, observer)
+			c.watchPrefix(ctx, prefix, listing.Header, observer)
 		}
 		if wait.Sleep(ctx, retryDelay) != nil {
 			return
@@ -34,12 +34,12 @@ func (s *Store) followPrefix(ctx context.Context, prefix string, observer prefix
 	}
 }
 
-func (s *Store) watchPrefix(ctx context.Context, prefix string, listing *etcdserverpb.ResponseHeader, observer prefixObserver) {
-	ctx, client, release := s.endpoints.acquireClient(ctx)
+func (c *etcdConnection) watchPrefix(ctx context.Context, prefix string, listing *etcdserverpb.ResponseHeader, observer prefixObserver) {
+	ctx, client, release := c.endpoints.acquireClient(ctx)
 	defer release()
 	for response := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(listing.Revision+1)) {
 		if err := response.Err(); err != nil || response.Header.GetClusterId() != listing.ClusterId {
-			s.logger.Debug("metadata watch ended", "prefix", prefix, "error", err)
+			c.logger.Debug("metadata watch ended", "prefix", prefix, "error", err)
 			return
 		}
 		// The header's revision can be ahead of the events while a watch catches up.

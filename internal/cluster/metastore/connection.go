@@ -1,0 +1,129 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+)
+
+const (
+	// The timeout of an attempt doubles on each expiry, so that a large listing can finish.
+	attemptTimeout    = 5 * time.Second
+	maxAttemptTimeout = time.Minute
+	retryDelay        = 50 * time.Millisecond
+)
+
+// etcdConnection runs transactions and watches on whichever meta node answers. It knows no key but the cluster's.
+type etcdConnection struct {
+	logger    *slog.Logger
+	endpoints *endpointSelector
+	history   historyGuard
+
+	// lifetime ends when Store.Close is called, which then waits for background.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+}
+
+// callWithRetry repeats call, on the endpoint selected at the time, until it succeeds.
+func (c *etcdConnection) callWithRetry(ctx context.Context, call func(context.Context, *clientv3.Client) error) error {
+	for timeout := attemptTimeout; ; {
+		selectionCtx, client, release := c.endpoints.acquireClient(ctx)
+		attemptCtx, cancel := context.WithTimeout(selectionCtx, timeout)
+		err := call(attemptCtx, client)
+		cancel()
+		release()
+		if err == nil || isPermanent(err) {
+			return err
+		}
+		if errors.Is(attemptCtx.Err(), context.DeadlineExceeded) {
+			timeout = min(2*timeout, maxAttemptTimeout)
+		}
+		if c.lifetime.Err() != nil {
+			return ErrClosed
+		}
+		if wait.Sleep(ctx, retryDelay) != nil {
+			return fmt.Errorf("meta nodes did not answer (last error: %s): %w", err.Error(), ctx.Err())
+		}
+	}
+}
+
+func isPermanent(err error) bool {
+	etcdError, ok := errors.AsType[rpctypes.EtcdError](err)
+	return ok && (etcdError.Code() == codes.InvalidArgument || etcdError.Code() == codes.NotFound)
+}
+
+// transaction runs onSuccess if all conditions hold, and onFailure otherwise.
+type transaction struct {
+	conditions           []clientv3.Cmp
+	onSuccess, onFailure []clientv3.Op
+}
+
+// commitTransaction is linearizable. An abandoned attempt can be applied at any later time, so the
+// conditions must make a repetition harmless, and they may fail because an earlier attempt succeeded.
+func (c *etcdConnection) commitTransaction(ctx context.Context, txn transaction) (*clientv3.TxnResponse, error) {
+	var response *clientv3.TxnResponse
+	err := c.callWithRetry(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+		response, err = c.attemptTransaction(ctx, client, txn)
+		return err
+	})
+	return response, err
+}
+
+// attemptTransaction adds a check of the cluster ID to txn, so that it has no effect on another cluster.
+func (c *etcdConnection) attemptTransaction(ctx context.Context, client *clientv3.Client, txn transaction) (*clientv3.TxnResponse, error) {
+	before, err := c.history.getHistory()
+	if err != nil {
+		return nil, err
+	}
+	if before.clusterID != "" {
+		txn.conditions = slices.Concat(txn.conditions, requireCluster(before.clusterID, maxFeatureVersion))
+	}
+	getCluster := []clientv3.Op{clientv3.OpGet(clusterKey)}
+	response, err := client.Txn(ctx).If(txn.conditions...).
+		Then(slices.Concat(getCluster, txn.onSuccess)...).Else(slices.Concat(getCluster, txn.onFailure)...).Commit()
+	if err != nil {
+		return nil, err
+	}
+	clusterID, err := decodeClusterID(getFirstValue(response))
+	if err != nil {
+		return nil, fmt.Errorf("decode %s: %w", clusterKey, err)
+	}
+	if err := c.history.checkAnswer(before, history{clusterID, response.Header.Revision}); err != nil {
+		// etcd's client resumes a watch on whichever server answers at the address. The answer to a request
+		// from before the cluster ID was known may only be late, which is no reason to end other calls.
+		if before.clusterID != "" {
+			c.endpoints.cancelCalls(client)
+		}
+		return nil, err
+	}
+	response.Responses = response.Responses[1:]
+	return response, nil
+}
+
+func (c *etcdConnection) probeClient(ctx context.Context, client *clientv3.Client) error {
+	_, err := c.attemptTransaction(clientv3.WithRequireLeader(ctx), client, transaction{})
+	return err
+}
+
+// readRange is a linearizable read.
+func (c *etcdConnection) readRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	response, err := c.commitTransaction(ctx, transaction{onSuccess: []clientv3.Op{clientv3.OpGet(key, options...)}})
+	if err != nil {
+		return nil, err
+	}
+	result := response.Responses[0].GetResponseRange()
+	// The header of a nested response lacks the cluster ID.
+	result.Header = response.Header
+	return (*clientv3.GetResponse)(result), nil
+}
