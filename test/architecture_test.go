@@ -13,11 +13,13 @@ const modulePrefix = "github.com/gunnarsen-visual/veclog/"
 
 var roleComponents = []string{"gateway", "lognode", "querynode", "flushnode", "metanode"}
 
-// toolImports are the packages of a role that a tool may import: the launcher bootstraps the meta nodes, and
-// the benchmark names the WAL's fault points.
+// toolImports are the packages of a role that a tool may import: the launcher bootstraps the meta nodes,
+// the benchmark names the WAL's fault points, and metatest starts an etcd member. A key is a component or a package.
 var toolImports = map[string][]string{
-	"admin": {"metanode/membership"},
-	"bench": {"metanode/membership", "lognode/wal"},
+	"admin": {"metanode/membership", "metanode/etcdserver"},
+	"bench": {"metanode/membership", "metanode/etcdserver", "lognode/wal"},
+
+	"cluster/metastore/metatest": {"metanode/etcdserver"},
 }
 
 // getComponent returns the name of the top-level package under internal/ that path belongs to, or "".
@@ -44,8 +46,9 @@ func listDependencies(t *testing.T) map[string][]string {
 func TestOnlyTheCommandLineImportsRoles(t *testing.T) {
 	t.Parallel()
 	for importer, paths := range listDependencies(t) {
+		permitted := slices.Concat(toolImports[getComponent(importer)], toolImports[strings.TrimPrefix(importer, modulePrefix+"internal/")])
 		for _, path := range paths {
-			if slices.Contains(toolImports[getComponent(importer)], strings.TrimPrefix(path, modulePrefix+"internal/")) {
+			if slices.Contains(permitted, strings.TrimPrefix(path, modulePrefix+"internal/")) {
 				continue
 			}
 			if role := getComponent(path); slices.Contains(roleComponents, role) {

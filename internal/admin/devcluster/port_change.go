@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/metanode/membership"
 )
 

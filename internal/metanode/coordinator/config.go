@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 // Config holds the settings of a meta node. The Policy of whichever node is the coordinator applies.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/etcdserver"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 // SetAddresses stores new addresses of all meta nodes in the etcd directory of the stopped node named nodeName.

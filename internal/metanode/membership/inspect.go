@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 const (

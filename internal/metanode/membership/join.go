@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/etcdserver"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/metanode/etcdserver"
 )
 
 const (
