@@ -49,8 +49,11 @@ func (c *Config) validateScenario() error {
 	if c.scenario == nil {
 		return nil
 	}
-	if len(c.Cluster.Addresses) > 0 || c.Cluster.Secure {
-		return errors.New("--address or --secure is set, but this workload injects faults only into its own temporary cluster without TLS")
+	if len(c.Cluster.Addresses) > 0 {
+		return errors.New("--address is set, but this workload injects faults only into its own temporary cluster")
+	}
+	if c.Cluster.Secure {
+		return errors.New("--secure is set, but this workload injects faults only into a cluster without TLS")
 	}
 	for _, kind := range c.FaultKinds {
 		if _, ok := faultKinds[kind]; !ok {

@@ -143,11 +143,19 @@ func parseQuery(line []byte) (client.Query, error) {
 		return client.Query{}, err
 	}
 	switch {
-	case len(request.Positions) > 0 || request.Consistency != "" || request.ExpectedId != "":
-		return client.Query{}, errors.New("positions, consistency or expected_id is set, expected none: use --position and --consistency")
+	case len(request.Positions) > 0:
+		return client.Query{}, errors.New("positions is set, expected none: use --position")
+	case request.Consistency != "":
+		return client.Query{}, fmt.Errorf("consistency is %.64q, expected none: use --consistency", request.Consistency)
+	case request.ExpectedId != "":
+		return client.Query{}, fmt.Errorf("expected_id is %.64q, expected none", request.ExpectedId)
 	// The client library would replace an explicit zero with the default.
-	case request.TopK != nil && *request.TopK == 0, request.GroupSize != nil && *request.GroupSize == 0, request.TargetRecall != nil && *request.TargetRecall == 0:
-		return client.Query{}, errors.New("top_k, group_size or target_recall is 0, expected a positive value")
+	case request.TopK != nil && *request.TopK == 0:
+		return client.Query{}, errors.New("top_k is 0, expected a positive value")
+	case request.GroupSize != nil && *request.GroupSize == 0:
+		return client.Query{}, errors.New("group_size is 0, expected a positive value")
+	case request.TargetRecall != nil && *request.TargetRecall == 0:
+		return client.Query{}, errors.New("target_recall is 0, expected a positive value")
 	case request.OmitAttributes && len(request.OutputAttributes) > 0:
 		return client.Query{}, errors.New("omit_attributes and output_attributes are both set, expected at most one of them")
 	case request.OmitAttributes:

@@ -33,7 +33,7 @@ func (n *queryNode) ExportShard(request *querypb.ExportShardRequest, stream quer
 			return sendLiveRows(view, stream)
 		}
 	}
-	return status.Errorf(codes.Unavailable, "query node %s has no fresh view of shard %d", n.name, request.Selection.Shards[0])
+	return status.Errorf(codes.Unavailable, "query node %s cannot export shard %d: it %s", n.name, request.Selection.Shards[0], n.describeOmission(request.Selection))
 }
 
 // sendLiveRows sends messages that alias view. That is safe because Send encodes before it returns.

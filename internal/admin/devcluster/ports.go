@@ -38,7 +38,10 @@ func (a *portAllocator) lockPorts(ports []int) error {
 		deadline := time.Now().Add(lockTimeout)
 		for a.locks[block] == nil && a.lockBlock(block) != nil || hasListener(port) {
 			if time.Now().After(deadline) {
-				return fmt.Errorf("port %d of %s is in use or belongs to a running cluster", port, a.dataDirectory)
+				if a.locks[block] == nil {
+					return fmt.Errorf("port %d of %s is in the block of a running cluster, which holds port %d", port, a.dataDirectory, block)
+				}
+				return fmt.Errorf("port %d of %s is in use by another listener", port, a.dataDirectory)
 			}
 			time.Sleep(time.Millisecond)
 		}

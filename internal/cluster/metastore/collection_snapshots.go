@@ -114,8 +114,11 @@ func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, reques
 func (r Recovery) CompleteSnapshot(ctx context.Context, completed *metapb.CollectionSnapshot) error {
 	return r.applyChange(ctx, func(next *change) error {
 		stored := next.basis.CollectionSnapshots[completed.Id]
-		if stored == nil || !stored.IsComplete && next.basis.Dropped[stored.GetSchema().Id] {
-			return fmt.Errorf("snapshot %q was deleted, or its collection dropped, before it was complete: %w", completed.Name, ErrNotFound)
+		if stored == nil {
+			return fmt.Errorf("snapshot %q was deleted before it was complete: %w", completed.Name, ErrNotFound)
+		}
+		if !stored.IsComplete && next.basis.Dropped[stored.GetSchema().Id] {
+			return fmt.Errorf("the collection of snapshot %q was dropped before it was complete: %w", completed.Name, ErrNotFound)
 		}
 		record := stored.CloneVT()
 		record.IsComplete, record.SizeBytes, record.ExpireUnixMs = true, completed.SizeBytes, completed.ExpireUnixMs

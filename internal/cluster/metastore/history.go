@@ -1,13 +1,10 @@
 package metastore
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 )
-
-var errForeignCluster = errors.New("the meta node belongs to another cluster or is not bootstrapped")
 
 // historyGuard detects meta nodes whose state does not continue the history that this process has seen.
 type historyGuard struct {
@@ -45,7 +42,10 @@ func (g *historyGuard) checkAnswer(before, answer history) error {
 			g.foreign = true
 			g.logger.Error("ignoring metadata with another cluster ID")
 		}
-		return errForeignCluster
+		if answer.clusterID == "" {
+			return fmt.Errorf("the meta node is not bootstrapped, expected cluster ID %s", g.seen.clusterID)
+		}
+		return fmt.Errorf("the meta node has cluster ID %s, expected %s", answer.clusterID, g.seen.clusterID)
 	}
 	g.foreign = false
 	if answer.revision < before.revision && g.regression == nil {

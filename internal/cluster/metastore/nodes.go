@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -103,7 +104,10 @@ func (r *Registration) putNode(ctx context.Context, node *metapb.Node, lease cli
 		},
 	})
 	if err == nil && !response.Succeeded {
-		return fmt.Errorf("the cluster is not bootstrapped or has a feature version above %d, the highest that this build supports", feature.Latest)
+		if seen.clusterID == "" {
+			return errors.New("no meta node had reported a cluster ID before this registration")
+		}
+		return fmt.Errorf("the cluster has a feature version above %d, the highest that this build supports", feature.Latest)
 	}
 	return err
 }

@@ -194,10 +194,11 @@ func (t *coverageTracker) acceptCoverage(call *replicaCall, coverage *querypb.Co
 		// A complete response lists the shards in the order of the call.
 		isSelected := index < len(call.shards) && call.shards[index] == shardIndex || call.hasShard(shardIndex)
 		if !isSelected || t.isCovered(shardIndex) || positions[index] < t.minimumPositions[shardIndex] {
+			err := t.newCoverageError(shardIndex, positions[index], isSelected)
 			for _, markedShard := range shards[:index] {
 				t.progress[markedShard].isCovered = false
 			}
-			return nil, fmt.Errorf("shard %d at position %d is not selected, already covered or below its minimum position", shardIndex, positions[index])
+			return nil, err
 		}
 		t.progress[shardIndex].isCovered = true
 		t.appliedPositions[shardIndex] = positions[index]
@@ -236,4 +237,15 @@ func (t *coverageTracker) listUncovered(shards []uint32) []uint32 {
 		}
 	}
 	return uncovered
+}
+
+func (t *coverageTracker) newCoverageError(shardIndex uint32, position uint64, isSelected bool) error {
+	switch {
+	case !isSelected:
+		return fmt.Errorf("response has shard %d, which the call did not select", shardIndex)
+	case t.isCovered(shardIndex):
+		return fmt.Errorf("response has shard %d, which is already covered", shardIndex)
+	default:
+		return fmt.Errorf("response has shard %d at position %d, expected at least %d", shardIndex, position, t.minimumPositions[shardIndex])
+	}
 }

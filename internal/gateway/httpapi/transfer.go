@@ -44,7 +44,7 @@ func (b *timedBody) Read(buffer []byte) (int, error) {
 	if err == nil {
 		b.renewDeadline()
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = b.timeouts.NewError()
+		err = b.timeouts.NewError(b.startTime)
 	}
 	return byteCount, err
 }

@@ -52,9 +52,14 @@ func (i identityFile) encode() []byte {
 
 func decodeIdentity(data []byte) (identityFile, error) {
 	end := len(data) - checksumSize
-	if end < identityHeaderSize || string(data[:len(identityMagic)]) != identityMagic ||
-		binary.LittleEndian.Uint32(data[end:]) != ComputeChecksum(data[:end]) {
-		return identityFile{}, fmt.Errorf("%w: identity file of %d bytes has a wrong magic number or checksum", ErrCorrupt, len(data))
+	if end < identityHeaderSize {
+		return identityFile{}, fmt.Errorf("%w: identity file has %d bytes, expected at least %d", ErrCorrupt, len(data), identityHeaderSize+checksumSize)
+	}
+	if magic := string(data[:len(identityMagic)]); magic != identityMagic {
+		return identityFile{}, fmt.Errorf("%w: identity file has magic number %q, expected %q", ErrCorrupt, magic, identityMagic)
+	}
+	if actual, expected := ComputeChecksum(data[:end]), binary.LittleEndian.Uint32(data[end:]); actual != expected {
+		return identityFile{}, fmt.Errorf("%w: identity file has checksum %08x, expected %08x", ErrCorrupt, actual, expected)
 	}
 	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {
 		return identityFile{}, fmt.Errorf("WAL format version is %d, but this binary reads version %d", version, formatVersion)

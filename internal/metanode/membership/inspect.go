@@ -47,7 +47,7 @@ func (m *Member) inspectDisk(ctx context.Context) (condition diskCondition, reas
 		return diskUnusable, err
 	}
 	if state.MemberID == 0 {
-		return diskSuspect, fmt.Errorf("%s is missing or corrupt", stateFileName)
+		return diskSuspect, fmt.Errorf("%s gives no member ID, although the etcd log exists", stateFileName)
 	}
 	if announced := m.readAnnouncedCounter(ctx, state); announced > state.SyncCounter {
 		return diskUnusable, fmt.Errorf("the disk is old: its sync counter is %d, but this member has announced %d", state.SyncCounter, announced)

@@ -25,7 +25,10 @@ const (
 	timeZoneCost = 500
 )
 
-var errTooExpensive = fmt.Errorf("evaluation on one row exceeds the cost limit of %d or the memory limit of %d", maxRowCost, maxRowMemory)
+var (
+	errCostLimit   = fmt.Errorf("evaluation on one row exceeds the cost limit of %d", maxRowCost)
+	errMemoryLimit = fmt.Errorf("evaluation on one row exceeds the memory limit of %d", maxRowMemory)
+)
 
 func buildLimitOptions(patterns patternSet) []cel.ProgramOption {
 	// By default, a list of over 10,000 elements counts as infinitely large.

@@ -110,16 +110,16 @@ func TestExpensiveEvaluationIsAnError(t *testing.T) {
 	data := encodeMap(t, map[string]any{"tags": slices.Repeat([]any{""}, 16_000), "text": "abcdefgh"})
 	for expression, expected := range map[string]error{
 		`attributes.tags.exists(a, a == "x")`:                                                         nil,
-		`attributes.tags.all(a, ` + strings.Repeat("true && ", 100) + `true)`:                         errTooExpensive,
+		`attributes.tags.all(a, ` + strings.Repeat("true && ", 100) + `true)`:                         errCostLimit,
 		`[1, 2].exists(a, a in [` + strings.Repeat("a + 1, ", 10) + `] || attributes.missing)`:        nil,
-		`attributes.tags.all(a, !("x" in attributes.tags))`:                                           errTooExpensive,
-		`attributes.tags.all(a, [attributes.tags] == [attributes.tags])`:                              errTooExpensive,
-		`attributes.tags.all(a, timestamp("2024-01-01").getHours("Europe/Berlin") == 1)`:              errTooExpensive,
-		`[attributes.text]` + strings.Repeat(".map(x, x + x)", 12) + `[0].matches("([a-h]?){1000}x")`: errTooExpensive,
-		`attributes.tags.all(a, attributes.tags.all(b, a == b))`:                                      errTooExpensive,
-		`[attributes.text]` + strings.Repeat(".map(x, x + x)", 28) + `[0] == ""`:                      errTooExpensive,
-		`"x" in [attributes.tags]` + strings.Repeat(".map(x, x + x)", 12) + `[0]`:                     errTooExpensive,
-		`[attributes.text]` + strings.Repeat(".map(x, dyn([x, x]))", 26) + `.all(x, x == x)`:          errTooExpensive,
+		`attributes.tags.all(a, !("x" in attributes.tags))`:                                           errCostLimit,
+		`attributes.tags.all(a, [attributes.tags] == [attributes.tags])`:                              errCostLimit,
+		`attributes.tags.all(a, timestamp("2024-01-01").getHours("Europe/Berlin") == 1)`:              errCostLimit,
+		`[attributes.text]` + strings.Repeat(".map(x, x + x)", 12) + `[0].matches("([a-h]?){1000}x")`: errCostLimit,
+		`attributes.tags.all(a, attributes.tags.all(b, a == b))`:                                      errCostLimit,
+		`[attributes.text]` + strings.Repeat(".map(x, x + x)", 28) + `[0] == ""`:                      errMemoryLimit,
+		`"x" in [attributes.tags]` + strings.Repeat(".map(x, x + x)", 12) + `[0]`:                     errMemoryLimit,
+		`[attributes.text]` + strings.Repeat(".map(x, dyn([x, x]))", 26) + `.all(x, x == x)`:          errMemoryLimit,
 	} {
 		t.Run(expression, func(t *testing.T) {
 			compiled, err := Compile(expression)

@@ -120,8 +120,11 @@ func (p *program) evaluate(key, encodedAttributes, newAttributes []byte) (bool, 
 		variables[newVariable] = convertToCEL(attributes.GetRoot(newAttributes))
 	}
 	result, _, err := p.interpreter.Eval(variables)
-	if _, isOverLimit := errors.AsType[interpreter.EvalCancelledError](err); isOverLimit {
-		return false, errTooExpensive
+	if cancellation, isOverLimit := errors.AsType[interpreter.EvalCancelledError](err); isOverLimit {
+		if cancellation.Cause == interpreter.MemoryLimitExceeded {
+			return false, errMemoryLimit
+		}
+		return false, errCostLimit
 	}
 	return result == types.True, nil
 }

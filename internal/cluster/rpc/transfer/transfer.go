@@ -31,9 +31,12 @@ func (t Timeouts) GetRemainingTime(startTime time.Time) time.Duration {
 	return min(t.Idle, t.Total-time.Since(startTime))
 }
 
-// NewError returns the DEADLINE_EXCEEDED error of a transfer that has exceeded a timeout.
-func (t Timeouts) NewError() error {
-	return status.Errorf(codes.DeadlineExceeded, "the transfer of a request or response made no progress for %s, or took more than %s", t.Idle, t.Total)
+// NewError returns the DEADLINE_EXCEEDED error of a transfer that began at startTime and has exceeded a timeout.
+func (t Timeouts) NewError(startTime time.Time) error {
+	if time.Since(startTime) >= t.Total {
+		return status.Errorf(codes.DeadlineExceeded, "the transfer of a message took more than %s", t.Total)
+	}
+	return status.Errorf(codes.DeadlineExceeded, "the transfer of a message made no progress for %s", t.Idle)
 }
 
 type serverStream interface {
@@ -68,7 +71,7 @@ func (t *Transfer) Start() {
 	t.startTime = time.Now()
 	t.timer = time.AfterFunc(t.timeouts.GetRemainingTime(t.startTime), func() {
 		t.isExpired.Store(true)
-		_ = t.stream.WriteStatus(status.Convert(t.timeouts.NewError())) // Fails only on a closed connection.
+		_ = t.stream.WriteStatus(status.Convert(t.timeouts.NewError(t.startTime))) // Fails only on a closed connection.
 	})
 }
 
@@ -84,7 +87,7 @@ func (t *Transfer) recordProgress() { t.timer.Reset(t.timeouts.GetRemainingTime(
 // describeFailure explains the error of a read or write, which after a timeout is only a cancellation.
 func (t *Transfer) describeFailure(err error, remainingSize int) error {
 	if t.isExpired.Load() {
-		return t.timeouts.NewError()
+		return t.timeouts.NewError(t.startTime)
 	}
 	return status.Errorf(codes.Unavailable, "the call ended %d bytes before the end of a message: %v", remainingSize, err)
 }
