@@ -110,7 +110,7 @@ func TestBrowserKeepsStallsAfterAReloadAndShowsGaps(t *testing.T) {
 	page.waitForText("#checkpoints .value", "^unknown$")
 	page.waitForElements("#plot-memory .series.blue[d*=L]", 1)
 	cluster.PauseNodes("gateway")
-	page.waitForText("#problems", `values below are \d+ s old`)
+	page.waitForText("#problems", `values on this page are \d+ s old`)
 	cluster.ResumeNodes("gateway")
 	page.waitForElements(`main:not(.outdated) #plot-memory:has(.gap[d^=M]) .series.blue[d*=L]`, 1)
 	require.Regexp(t, `^M.*L.*M`, page.evaluateText(`document.querySelector("#plot-memory .series.blue").getAttribute("d")`))

@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, createParagraph, createTable, createText } from "./dom.js";
 import { formatAggregate, formatLatency, formatQuantity, formatRate, formatSeconds } from "./format.js";
-import { getErrorKind, sumValues } from "./rates.js";
+import { SEARCH_METHODS, getErrorKind, sumValues } from "./rates.js";
 import { createSelectionLink } from "./selection.js";
 
 // A replica that is staler answers no read.
@@ -59,7 +59,7 @@ function createInsertIndicator(status, rates) {
 }
 
 const createSearchIndicator = (status, rates) => createCallIndicator(status, rates, {
-  id: "searches", title: "Searches", method: "Search", field: "success_count", unit: " /s", latencyField: "search_latency", shardCountField: "unreadable_shard_count",
+  id: "searches", title: "Searches", method: SEARCH_METHODS, field: "success_count", unit: " /s", latencyField: "search_latency", shardCountField: "unreadable_shard_count",
 });
 
 // Shows the collection with the highest value of field. One that exceeds its limit comes first, then one with an unknown value.

@@ -50,7 +50,7 @@ function renderClock() {
     renderHealth("warning", pollError ? "Disconnected" : "Waiting", [{
       severity: "warning",
       cause: pollError ? `this page gets no status from its gateway: ${pollError.message}` : "this page is waiting for its gateway",
-      consequence: `${latest ? `the values below are ${Math.round(age)} s old` : "the state of the cluster is unknown"}; check your link, or open another gateway`,
+      consequence: `${latest ? `the values on this page are ${Math.round(age)} s old` : "the state of the cluster is unknown"}; check your link, or open another gateway`,
     }]);
   } else if (latest) {
     const severity = latest.status.problem_details[0]?.severity ?? "healthy";

@@ -1,5 +1,6 @@
 import { createElement, createLegend, createSVGElement } from "./dom.js";
 import { formatBytes, formatCompact, formatLatency, formatSeconds } from "./format.js";
+import { SEARCH_METHODS } from "./rates.js";
 
 export const HISTORY_SECONDS = 300;
 // MAX_POLL_GAP_SECONDS exceeds the duration of a poll while nodes fail. No line connects samples that are further apart.
@@ -21,7 +22,7 @@ const PLOTS = [
   },
   {
     id: "searches", title: "Searches/s", formatValue: formatCompact, series: [["blue", "answered"], ["orange", "refused"], ["red", "failed"]],
-    getValues: (_, rates) => ["success_count", "refused", "failed"].map((field) => rates.getRate({ method: "Search", field })),
+    getValues: (_, rates) => ["success_count", "refused", "failed"].map((field) => rates.getRate({ method: SEARCH_METHODS, field })),
   },
   {
     id: "latency", title: "Latency, p99", formatValue: formatLatency, series: [["blue", "insert"], ["green", "search"]],

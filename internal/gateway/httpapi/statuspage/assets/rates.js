@@ -2,6 +2,9 @@
 
 export const sumValues = (items, getValue) => items.reduce((sum, item) => sum + Number(getValue(item)), 0);
 
+// A batch counts as one search.
+export const SEARCH_METHODS = ["Search", "BatchSearch"];
+
 const COUNTER_FIELDS = ["success_count", "acknowledged_row_count", "refused_row_count", "unknown_row_count"];
 
 // The kind of an error by its gRPC code. "rejected" errors are caused by the request itself.
@@ -59,9 +62,9 @@ export class Rates {
     }).filter(({ rate }) => rate > 0);
   }
 
-  // Sums the rates per second that have all properties of filter. Returns NaN if no gateway is covered.
+  // Sums the rates per second that have all properties of filter, in which an array lists alternatives. Returns NaN if no gateway is covered.
   getRate(filter) {
-    const matching = this.#rates.filter((rate) => Object.entries(filter).every(([name, value]) => rate[name] === value));
+    const matching = this.#rates.filter((rate) => Object.entries(filter).every(([name, value]) => [value].flat().includes(rate[name])));
     return this.gatewayCount > 0 ? sumValues(matching, ({ rate }) => rate) : NaN;
   }
 

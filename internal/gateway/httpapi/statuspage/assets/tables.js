@@ -3,7 +3,7 @@
 import { createBadge, createParagraph, createTable, createText } from "./dom.js";
 import { STATE_LABELS, formatAggregate, formatBytes, formatCount, formatRate, formatSeconds } from "./format.js";
 import { MAX_STALENESS_SECONDS, isCheckpointOverdue, isRecallLow } from "./indicators.js";
-import { sumValues } from "./rates.js";
+import { SEARCH_METHODS, sumValues } from "./rates.js";
 import { createSelectionLink } from "./selection.js";
 
 const STATE_ORDER = Object.keys(STATE_LABELS);
@@ -18,10 +18,10 @@ function getCollectionState({ collection, summary, index }, rates) {
   return summary.state === "healthy" && isImpaired ? "warning" : summary.state;
 }
 
-// Collections of one state stay in name order, so that rows do not move between polls.
+// Rates and ages do not affect the order, so that rows rarely move between polls.
 export function sortWorstFirst(collections, rates) {
   const getRank = (collection) => STATE_ORDER.indexOf(getCollectionState(collection, rates));
-  return collections.toSorted((a, b) => getRank(b) - getRank(a));
+  return collections.toSorted((a, b) => getRank(b) - getRank(a) || b.summary.unhealthy_shard_count - a.summary.unhealthy_shard_count);
 }
 
 function describeIndex(index) {
@@ -45,7 +45,7 @@ export function createCollectionTable(collections, rates, selectedName) {
       createSelectionLink(`shard ${summary.worst_shard}`, name, summary.worst_shard),
       formatAggregate(summary, "live_row_count", formatCount),
       formatRate(rates.getRate({ collection: name, method: "Insert", field: "acknowledged_row_count" })),
-      formatRate(rates.getRate({ collection: name, method: "Search", field: "success_count" })),
+      formatRate(rates.getRate({ collection: name, method: SEARCH_METHODS, field: "success_count" })),
       createWarningIf(errorRate > 0, formatRate(errorRate)),
       createWarningIf(summary.staleness_seconds > MAX_STALENESS_SECONDS, formatAggregate(summary, "staleness_seconds", formatSeconds)),
       createWarningIf(isCheckpointOverdue(entry), formatAggregate(summary, "checkpoint_age_seconds", formatSeconds)),
