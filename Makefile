@@ -22,11 +22,12 @@ PROMTOOL ?= promtool
 DIST_DIR ?= dist
 PLATFORMS ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
+BUILD_FLAGS = -trimpath -ldflags '-X github.com/gunnarsen-visual/veclog/internal/base/buildinfo.version=$(VERSION)'
 
 .PHONY: build run test test-race test-python generate-python lint generate install dist check-install check-alerts
 
 build:
-	CGO_ENABLED=0 $(GO) build -trimpath -o bin/veclog ./cmd/veclog
+	CGO_ENABLED=0 $(GO) build $(BUILD_FLAGS) -o bin/veclog ./cmd/veclog
 
 run: build
 	bin/veclog dev --data-dir data --sample
@@ -57,7 +58,7 @@ dist: $(PLATFORMS:%=dist-%)
 
 dist-%: PACKAGE = veclog-$(VERSION)-$*
 dist-%:
-	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO) build -trimpath -o $(DIST_DIR)/$(PACKAGE)/veclog ./cmd/veclog
+	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO) build $(BUILD_FLAGS) -o $(DIST_DIR)/$(PACKAGE)/veclog ./cmd/veclog
 	cp -R README.md docs deploy $(DIST_DIR)/$(PACKAGE)
 	tar -czf $(DIST_DIR)/$(PACKAGE).tar.gz -C $(DIST_DIR) $(PACKAGE)
 	rm -r $(DIST_DIR)/$(PACKAGE)

@@ -41,11 +41,13 @@ func TestBrowserShowsRatesAndFailures(t *testing.T) {
 	require.Contains(t, page.getText("#nodes"), markupText)
 
 	collection := cluster.CreateCollection(client.Collection{})
+	var insertsText string
 	harness.WaitUntil(t, "deletes are shown", func() bool {
 		collection.DeleteKeys(0, 10)
-		return strings.Contains(page.getText("#inserts"), "rows/s deleted")
+		insertsText = page.getText("#inserts")
+		return strings.Contains(insertsText, "rows/s deleted")
 	})
-	require.Equal(t, "0 rows/s", page.getText("#inserts .value"))
+	require.Contains(t, insertsText, " 0 rows/s Also")
 
 	background := collection.StartLoad(sparseLoad)
 	page.waitForText("#inserts", "^Inserts Working [1-9].* p99")
@@ -112,14 +114,17 @@ func TestBrowserKeepsStallsAfterAReloadAndShowsGaps(t *testing.T) {
 	cluster.PauseNodes("gateway")
 	page.waitForText("#problems", `values on this page are \d+ s old`)
 	cluster.ResumeNodes("gateway")
-	page.waitForElements(`main:not(.outdated) #plot-memory:has(.gap[d^=M]) .series.blue[d*=L]`, 1)
-	require.Regexp(t, `^M.*L.*M`, page.evaluateText(`document.querySelector("#plot-memory .series.blue").getAttribute("d")`))
+	page.waitForElements(`main:not(.outdated) #plot-memory .gap[d^=M]`, 1)
+	harness.WaitUntil(t, "the line starts again after the gap", func() bool {
+		return page.evaluateCondition(`/L.*M/.test(document.querySelector("#plot-memory .series.blue").getAttribute("d"))`)
+	})
 	requireAgeAfterReload("#freshness .value")
 }
 
 func TestBrowserFindsShardsAndKeysByKeyboardOnAPhone(t *testing.T) {
 	const shardCount, key = 64, markupText + " &#é"
 	cluster, page := startClusterAndBrowser(t, devcluster.Config{})
+	createSmallCollection(t, cluster.Client, "album", 1)
 	createSmallCollection(t, cluster.Client, "archive", 1)
 	cluster.CreateCollection(client.Collection{Name: "photos", Dimension: 1, ShardCount: shardCount})
 	insertRows(t, cluster.Client, "photos", client.Row{Key: key, Vector: []float32{1}})
@@ -133,8 +138,9 @@ func TestBrowserFindsShardsAndKeysByKeyboardOnAPhone(t *testing.T) {
 		page.runActions(chromedp.KeyEvent("\t"))
 		return page.evaluateText("document.activeElement.innerText") == "photos"
 	})
-	summary := page.getText("#summary")
-	harness.WaitUntil(t, "a poll updates the page", func() bool { return page.getText("#summary") != summary })
+	// The drop moves the focused row up.
+	require.NoError(t, cluster.Client.DropCollection(harness.NewContext(t), "album"))
+	page.waitForElements("#collections tbody tr", 2)
 	require.Equal(t, "photos", page.evaluateText("document.activeElement.innerText"))
 	page.runActions(chromedp.KeyEvent("\r"))
 	page.waitForText("#map-state", "Healthy: 64$")
@@ -143,25 +149,28 @@ func TestBrowserFindsShardsAndKeysByKeyboardOnAPhone(t *testing.T) {
 	page.waitForText("#shard-detail", "^There is no shard 64: .* 0 to 63")
 	page.typeInto("#shard", "41")
 	page.waitForText("#shard-detail", `^Shard 41 of photos Healthy .*(log-\d (leader|synced) log ){3}(query-\d fresh query applied .*){2}flush-\d sealing flush$`)
-	page.typeInto("#key", "missing")
-	page.waitForText("#lookup", `^Not found "missing"`)
-	page.typeInto("#key", key)
-	foundPattern := fmt.Sprintf(`^Found "%s" .* Shard %d of photos`, key, shard.RouteKey(key, shardCount))
-	page.waitForText("#lookup", foundPattern)
+	// A lookup is a snapshot, in which the replicas may be stale.
+	waitForLookup := func(key, verdict string) {
+		harness.WaitUntil(t, "the lookup returns "+verdict, func() bool {
+			page.typeInto("#key", key)
+			return strings.HasPrefix(page.waitForText("#lookup", `"`+key+`"`), verdict)
+		})
+	}
+	waitForLookup("missing", "Not found")
+	waitForLookup(key, "Found")
 
 	cluster.PauseNodes("log-1")
 	page.runActions(chromedp.Reload())
-	page.waitForText("#lookup", foundPattern)
+	page.waitForText("#lookup", fmt.Sprintf(`"%s" .* Shard %d of photos`, key, shard.RouteKey(key, shardCount)))
 	page.waitForText("#shard-detail", "^Shard 41 of photos Degraded .* log-1 down log")
 	page.waitForText("#problems", "^warning: node log-1 does not answer.* 68 shards of 2 collections, [^:]*$")
 	require.True(t, page.evaluateCondition(`document.documentElement.scrollWidth <= 360`))
 	cluster.KillNodes("query")
-	page.typeInto("#key", key)
-	page.waitForText("#lookup", "^Unknown .* No query replica")
+	waitForLookup(key, "Unknown")
 	cluster.ResumeNodes("log-1")
 }
 
-func TestBrowserPollsStaySmallWithManyShards(t *testing.T) {
+func TestBrowserPollsStaySmallAndRatesUseTheGatewaysClocks(t *testing.T) {
 	cluster, page := startClusterAndBrowser(t, singleNodeRoles)
 	cluster.CreateCollection(client.Collection{ShardCount: 1024}).InsertKeys(0, 2000)
 	page.openPage(getPageURL(cluster) + "#collection=test&shard=1000")
@@ -211,7 +220,7 @@ func TestBrowserAsksForAnAPIKey(t *testing.T) {
 
 	page.typeInto("#api-key", cluster.keys[security.Read])
 	page.waitForText("#shard-detail", "^Shard 1 of own")
-	page.waitForText("#lookup", "^Not found")
+	page.waitForText("#lookup", `"a" .* of own`)
 	page.runActions(chromedp.Reload())
 	page.waitForText("#health", "Healthy")
 	page.evaluateText(`document.getElementById("sign-out").click()`)

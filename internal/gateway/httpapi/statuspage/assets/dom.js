@@ -21,12 +21,22 @@ export const createBadge = (severity, label) => createText(`badge ${severity}`, 
 // entries holds [className, label] pairs.
 export const createLegend = (entries) => createElement("div", { class: "legend" }, entries.map((entry) => createText(...entry)));
 
-// rows holds {className, cells}. A narrow screen shows each row as a card, with data-label in place of the column headings.
+// rows holds {key, className, cells}. A narrow screen shows each row as a card, with data-label in place of the column headings.
 export const createTable = (headings, rows) =>
   createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading)))),
-    createElement("tbody", {}, rows.map(({ className = "", cells }) =>
-      createElement("tr", { class: className }, cells.map((cell, index) => createElement("td", { "data-label": headings[index] }, cell))))));
+    createElement("tbody", {}, rows.map(({ key = "", className = "", cells }) =>
+      createElement("tr", { "data-key": key, class: className }, cells.map((cell, index) => createElement("td", { "data-label": headings[index] }, cell))))));
+
+// Moves the child of parent that has the data-key of expected to index, so that a focused link stays with its row.
+function moveKeyedChild(parent, index, expected) {
+  const key = expected.dataset?.key;
+  const existing = key && [...parent.childNodes].slice(index + 1).find((child) => child.dataset?.key === key);
+  if (!existing) return;
+  const focused = document.activeElement;
+  parent.childNodes[index].before(existing);
+  focused.focus({ preventScroll: true });
+}
 
 function updateNode(existing, expected) {
   if (existing.nodeName !== expected.nodeName) {
@@ -43,6 +53,10 @@ function updateNode(existing, expected) {
 // Has the result of replaceChildren, but keeps existing nodes, and with them the focus, the text selection and an open menu.
 export function updateChildren(parent, ...children) {
   const nodes = children.flat().map((child) => (child instanceof Node ? child : new Text(child)));
-  nodes.forEach((node, index) => (parent.childNodes[index] ? updateNode(parent.childNodes[index], node) : parent.append(node)));
+  nodes.forEach((node, index) => {
+    moveKeyedChild(parent, index, node);
+    if (parent.childNodes[index]) updateNode(parent.childNodes[index], node);
+    else parent.append(node);
+  });
   while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
 }

@@ -38,7 +38,7 @@ export function createCollectionTable(collections, rates, selectedName) {
     const { collection: { name, shard_count: shardCount }, summary, aliases } = entry;
     const state = getCollectionState(entry, rates);
     const errorRate = getErrorRate(rates, name);
-    return { className: name === selectedName ? "selected" : "", cells: [
+    return { key: name, className: name === selectedName ? "selected" : "", cells: [
       [createSelectionLink(name, name), createText("muted", aliases.length > 0 ? ` (alias ${aliases.join(", ")})` : "")],
       createBadge(state, STATE_LABELS[state]),
       summary.unhealthy_shard_count > 0 ? createText("warning", `${formatCount(summary.unhealthy_shard_count)} of ${formatCount(shardCount)} affected`) : formatCount(shardCount),
