@@ -4,28 +4,33 @@ package vectortype
 
 import "simd/archsimd"
 
+// Right shifts take their counts from vectors. ShiftAllRight loads its count with an SSE instruction, which costs
+// hundreds of cycles between AVX instructions on some processors.
+
 func narrowComponents(output *narrowGroup, input *wideGroup, base uint32) (hasExceptions bool) {
 	if activeInstructionSet == portable {
 		return narrowComponentsPortable(output, input, base)
 	}
 	bases, magnitudes, signs := archsimd.BroadcastUint32x8(base), archsimd.BroadcastUint32x8(magnitudeMask), archsimd.BroadcastUint32x8(narrowSignBit)
-	one := archsimd.BroadcastUint32x8(1)
+	one, four := archsimd.BroadcastUint32x8(1), archsimd.BroadcastUint32x8(4)
 	bits := archsimd.LoadUint32x8(&input[len(output)])
 	// smallest holds the lowest magnitudes less one, in which zero wraps around.
 	smallest := bits.And(magnitudes).Sub(one)
-	last := narrowLine(bits, bases, magnitudes, signs)
+	last := narrowLine(bits, bases, magnitudes, signs, four)
 	for line := range output {
 		bits = archsimd.LoadUint32x8(&input[line])
-		narrowLine(bits, bases, magnitudes, signs).Or(last.ShiftAllLeft(28)).Store(&output[line])
-		smallest, last = smallest.Min(bits.And(magnitudes).Sub(one)), last.ShiftAllRight(4)
+		narrowLine(bits, bases, magnitudes, signs, four).Or(last.ShiftAllLeft(28)).Store(&output[line])
+		smallest, last = smallest.Min(bits.And(magnitudes).Sub(one)), last.ShiftRight(four)
 	}
-	hasExceptions = !smallest.Min(bases).Xor(bases).IsZero()
+	// The store keeps the compiler from moving these instructions past the clearing.
+	var differences [laneCount]uint32
+	smallest.Min(bases).Xor(bases).Store(&differences)
 	archsimd.ClearAVXUpperBits()
-	return hasExceptions
+	return differences != [laneCount]uint32{}
 }
 
-func narrowLine(bits, bases, magnitudes, signs archsimd.Uint32x8) archsimd.Uint32x8 {
-	return bits.And(magnitudes).Max(bases).Sub(bases).Or(bits.ShiftAllRight(4).And(signs))
+func narrowLine(bits, bases, magnitudes, signs, four archsimd.Uint32x8) archsimd.Uint32x8 {
+	return bits.And(magnitudes).Max(bases).Sub(bases).Or(bits.ShiftRight(four).And(signs))
 }
 
 func widenComponents(outputs []wideGroup, inputs []narrowGroup, base uint32) {
@@ -34,13 +39,14 @@ func widenComponents(outputs []wideGroup, inputs []narrowGroup, base uint32) {
 		return
 	}
 	bases, magnitudes, signs := archsimd.BroadcastUint32x8(base), archsimd.BroadcastUint32x8(narrowMagnitudeMask), archsimd.BroadcastUint32x8(narrowSignBit)
+	nibbleShifts := archsimd.BroadcastUint32x8(28)
 	for index := range outputs {
 		output, input := &outputs[index], &inputs[index]
 		var last archsimd.Uint32x8
 		for line := len(input) - 1; line >= 0; line-- {
 			words := archsimd.LoadUint32x8(&input[line])
 			widenLine(words, bases, magnitudes, signs).Store(&output[line])
-			last = last.ShiftAllLeft(4).Or(words.ShiftAllRight(28))
+			last = last.ShiftAllLeft(4).Or(words.ShiftRight(nibbleShifts))
 		}
 		widenLine(last, bases, magnitudes, signs).Store(&output[len(input)])
 	}
