@@ -1,6 +1,11 @@
 package liveindex
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
+
+const maxIdleBufferCount = 8
 
 // bufferStack holds as many buffers as have been in use at once. A sync.Pool would keep one for each processor and
 // lose the idle ones at every garbage collection, and the next user would find cold memory in either case.
@@ -8,6 +13,8 @@ type bufferStack[T any] struct {
 	newBuffer func() *T
 	mutex     sync.Mutex
 	idle      []*T
+	// surplus holds the buffers of a burst beyond maxIdleBufferCount, until the garbage collector frees them.
+	surplus sync.Pool
 }
 
 func (s *bufferStack[T]) takeBuffer() *T {
@@ -15,6 +22,9 @@ func (s *bufferStack[T]) takeBuffer() *T {
 	last := len(s.idle) - 1
 	if last < 0 {
 		s.mutex.Unlock()
+		if buffer, exists := s.surplus.Get().(*T); exists {
+			return buffer
+		}
 		return s.newBuffer()
 	}
 	defer s.mutex.Unlock()
@@ -26,5 +36,9 @@ func (s *bufferStack[T]) takeBuffer() *T {
 func (s *bufferStack[T]) returnBuffer(buffer *T) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.idle) == maxIdleBufferCount {
+		s.surplus.Put(s.idle[0])
+		s.idle = slices.Delete(s.idle, 0, 1)
+	}
 	s.idle = append(s.idle, buffer)
 }
