@@ -17,7 +17,7 @@ const maxIDsPerName = 4
 // session holds the highest position that a Client has written or read in each shard.
 //
 // A name maps to several collection IDs after it is dropped and created again. Responses can arrive
-// out of order, so the session cannot tell which is current: it keeps all until a read finds out.
+// out of order, so the current ID is unknown: the session keeps all until a read identifies it.
 // A collection and its aliases share one collectionPositions.
 type session struct {
 	// Positions of known shards advance under the read lock, so concurrent writes do not wait for one another.

@@ -103,7 +103,7 @@ func TestRefusedInsertsAreAProblemWithoutFurtherTraffic(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{ExtraFlags: map[string][]string{"log": {"--max-shard-backlog", "64KiB"}}})
 	collection := cluster.CreateCollection(client.Collection{ShardCount: 1, Dimension: 2, SealInterval: manualSealInterval})
-	// The log would otherwise relieve the backlog by requesting a seal.
+	// The log would otherwise reduce the backlog by requesting a seal.
 	cluster.AddFaults("flush", faults.Rule{Point: "flush.before_upload", Action: faults.Hang})
 	body := `{"rows": [{"key": "a", "vector": [1, 2], "attributes": {"text": "` + strings.Repeat("x", 10_000) + `"}}]}`
 	harness.WaitUntil(t, "an insert is refused", func() bool {

@@ -73,7 +73,7 @@ func TestCorruptLogDiskElectsNoStaleLeader(t *testing.T) {
 }
 
 // waitForSyncCounter waits until the metadata records a later state of the node's disk than the WAL in backup.
-// Otherwise only the node's peers could tell that the backup is old.
+// Otherwise only the node's peers could detect that the backup is old.
 func waitForSyncCounter(t *testing.T, cluster *harness.Cluster, node, backup string) {
 	copyDirectory := t.TempDir()
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(backup)))

@@ -97,7 +97,7 @@ func TestExpiryAndPurgeEraseDropsAndSnapshots(t *testing.T) {
 	collection.Flush()
 	require.NoError(t, cluster.Client.DropCollection(t.Context(), "test"))
 
-	// A snapshot outlasts the drop, and keeps only its own rows.
+	// A snapshot is kept after the drop, and keeps only its own rows.
 	harness.WaitUntil(t, "the drop expires", func() bool { return !isTextStored(t, cluster, "secret-later") })
 	require.Equal(t, []string{"kept"}, listSnapshotNames(t, cluster))
 	_, err := cluster.Client.UndropCollection(t.Context(), "test", "", client.RestoreOptions{})

@@ -61,7 +61,7 @@ func (r *ruleReconciler) isInstalledOnAny(rules rulesByNode, generation int) boo
 }
 
 // reconcileNode sends a node its rules whenever they change or it restarts, until ctx ends. Requests have no
-// timeout, so that one to a paused node cannot be overtaken by a later one.
+// timeout, so that one to a paused node cannot be applied after a later one.
 func (r *ruleReconciler) reconcileNode(ctx context.Context, name string) {
 	var installedGeneration, installedPID int
 	for sleepUntil(ctx, time.Now().Add(rulePollInterval)) == nil {

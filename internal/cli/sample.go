@@ -10,7 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 )
 
-// The sample stores RGB colors, so that a reader can judge the search results and type a query.
+// The sample stores RGB colors, so that a user can verify the search results and type a query.
 var sampleCollection = client.Collection{Name: "colors", Dimension: 3, Metric: client.L2, ShardCount: 8}
 
 const webSafeLevelCount = 6

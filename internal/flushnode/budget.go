@@ -96,8 +96,8 @@ func (b *memoryBudget) addUsage(delta int64) {
 	}
 }
 
-// relieveMemoryPressure seals the largest buffers whenever the budget is under pressure, until ctx ends.
-func (n *flushNode) relieveMemoryPressure(ctx context.Context) {
+// reduceMemoryPressure seals the largest buffers whenever the budget is under pressure, until ctx ends.
+func (n *flushNode) reduceMemoryPressure(ctx context.Context) {
 	for wait.Sleep(ctx, pressureCheckInterval) == nil && n.budget.pressure.Wait(ctx) == nil {
 		var buffers []unsealedBuffer
 		for _, worker := range n.listWorkers() {

@@ -135,7 +135,7 @@ func (k *recordKeeper) readHeads(ctx context.Context, schema *metapb.Collection)
 	return heads, k.node.log.ReadHeads(ctx, schema, request)
 }
 
-// deleteSupersededRecords runs until ctx ends. As with segments, the grace period only spares a slow reader a retry.
+// deleteSupersededRecords runs until ctx ends. As with segments, the grace period only avoids a retry by a slow reader.
 func (k *recordKeeper) deleteSupersededRecords(ctx context.Context) {
 	for k.cleanupNeeded.Wait(ctx) == nil {
 		supersededKeys := k.supersedeRecords(ctx)

@@ -17,18 +17,18 @@ import (
 func TestGRPCRequestsCountAgainstTheLimitWhileTheyArrive(t *testing.T) {
 	const limit = 8 << 20
 	gateway := startGateway(t, limit)
-	_, occupant := gateway.service.Methods["Get"].Pool.AttachReservation(t.Context())
+	_, otherReservation := gateway.service.Methods["Get"].Pool.AttachReservation(t.Context())
 	for _, options := range [][]grpc.CallOption{nil, {grpc.UseCompressor(gzip.Name)}} {
 		sendKey := func(keySize int) *status.Status {
 			_, err := gateway.client.Get(t.Context(), &veclogv1.GetRequest{Collection: "items", Keys: []string{strings.Repeat("k", keySize)}}, options...)
 			return status.Convert(err)
 		}
-		require.NoError(t, occupant.GrowTo(limit))
+		require.NoError(t, otherReservation.GrowTo(limit))
 		require.NoError(t, sendKey(1).Err())
 		refusal := sendKey(limit)
 		require.Equal(t, codes.ResourceExhausted, refusal.Code())
 		require.Len(t, refusal.Details(), 2, "a retryable refusal has ErrorDetail and RetryInfo")
-		occupant.Release()
+		otherReservation.Release()
 
 		require.Contains(t, sendKey(limit).Message(), "keys[0]", "a lone request is decoded whatever the limit")
 		oversized := sendKey(2*limits.MaxMessageSize + 1)

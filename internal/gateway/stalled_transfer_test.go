@@ -68,7 +68,7 @@ func (g *testGateway) startRead(ctx context.Context, isGRPC bool, method string,
 	return response
 }
 
-// requireTimeout reads the rest of a response, which must tell the client that its call has failed.
+// requireTimeout reads the rest of a response, which must show that its call has failed.
 func requireTimeout(t testing.TB, response *http.Response) {
 	defer response.Body.Close()
 	_, err := io.Copy(io.Discard, response.Body)

@@ -80,8 +80,8 @@ func TestPartialFailureClassifiesEveryRow(t *testing.T) {
 
 func TestInFlightLimitRefusesOnlyItsClass(t *testing.T) {
 	gateway := startGateway(t, 1)
-	_, occupant := gateway.service.Methods["Insert"].Pool.AttachReservation(t.Context())
-	require.NoError(t, occupant.GrowTo(1))
+	_, otherReservation := gateway.service.Methods["Insert"].Pool.AttachReservation(t.Context())
+	require.NoError(t, otherReservation.GrowTo(1))
 	_, err := gateway.client.Insert(t.Context(), buildInsertRequest(2))
 	detail := requireErrorDetail(t, err, codes.ResourceExhausted)
 	require.Equal(t, []uint32{0, 1}, detail.RefusedRows)
@@ -91,7 +91,7 @@ func TestInFlightLimitRefusesOnlyItsClass(t *testing.T) {
 	_, err = gateway.client.Search(t.Context(), &veclogv1.SearchRequest{Collection: "items", Vector: []float32{0, 0}})
 	require.NoError(t, err)
 
-	occupant.Release()
+	otherReservation.Release()
 	gateway.insertRows(2)
 }
 

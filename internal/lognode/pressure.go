@@ -20,8 +20,8 @@ const (
 	sealRequestTimeout = time.Second
 )
 
-// relieveLogPressure seals the groups that pin the most, until the others pin half of the limit.
-func (n *logNode) relieveLogPressure() {
+// reduceLogPressure seals the groups that pin the most, until the others pin half of the limit.
+func (n *logNode) reduceLogPressure() {
 	limit := n.host.GetPinnedLimit()
 	// The node's total only avoids the visit to every group. Maintenance can lower it before the workers answer.
 	total := admission.LogSize{Bytes: n.host.Usage.PinnedBytes.Load(), EntryCount: n.host.Usage.PinnedEntryCount.Load()}

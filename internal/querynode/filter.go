@@ -65,7 +65,7 @@ func (f *rowFilter) matchFields(ctx context.Context, key, attributes []byte) boo
 	return isMatch
 }
 
-// stopEvaluation spares the rest of a batch the filter of a caller that has left. It may be called on a nil filter.
+// stopEvaluation stops evaluating the filter of a canceled call, so that it does not delay its batch. It may be called on a nil filter.
 func (f *rowFilter) stopEvaluation() {
 	if f != nil {
 		f.err.Store(&context.Canceled)

@@ -26,7 +26,7 @@ func (f *fixture) waitUntilIdle() {
 }
 
 func TestIdleProofEndsWithAnUndeliveredWriteOrALostLeader(t *testing.T) {
-	for name, disturb := range map[string]func(*fixture){
+	for name, injectFault := range map[string]func(*fixture){
 		"undelivered write": func(f *fixture) {
 			f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = true })
 			f.insertRow(makeKey(0, 0), 1)
@@ -36,10 +36,10 @@ func TestIdleProofEndsWithAnUndeliveredWriteOrALostLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t).startNode()
 			f.waitUntilIdle()
-			disturb(f)
-			disturbanceTime, loaders := f.node.readClock(), f.node.getAssignment()[f.schema.Id].loaders
-			f.waitUntil("the other shard stays fresh", func() bool { return loaders[1].shard.getFreshTime() > disturbanceTime+maxStaleness })
-			require.LessOrEqual(t, loaders[0].shard.getFreshTime(), disturbanceTime)
+			injectFault(f)
+			faultTime, loaders := f.node.readClock(), f.node.getAssignment()[f.schema.Id].loaders
+			f.waitUntil("the other shard stays fresh", func() bool { return loaders[1].shard.getFreshTime() > faultTime+maxStaleness })
+			require.LessOrEqual(t, loaders[0].shard.getFreshTime(), faultTime)
 
 			f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped, s.isLeaderAbsent = false, false })
 			f.requireCurrentRows()

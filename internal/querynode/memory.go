@@ -150,7 +150,7 @@ func (b *memoryBudget) getInsertRefusal(nodeName string, collectionID uint64) st
 		nodeName, b.getIndexBytes(collectionID), limit)
 }
 
-// isIndexOverrun is the last resort before the process runs out of memory. Refusals cannot prevent an overrun by
+// isIndexOverrun is the final check before the process runs out of memory. Refusals cannot prevent an overrun by
 // rows that were accepted while the node was down, or by shards that move to it.
 func (b *memoryBudget) isIndexOverrun(collectionID uint64) bool {
 	return b.exceedsIndexShare(collectionID, b.indexLimit+b.indexLimit/4)

@@ -60,7 +60,7 @@ type searchBatch struct {
 	key    queueKey
 	space  vector.Space
 	shards []*servedShard
-	// ctx ends when every caller has left.
+	// ctx ends when every call is canceled.
 	ctx    context.Context
 	cancel context.CancelFunc
 

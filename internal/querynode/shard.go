@@ -31,7 +31,7 @@ type servedShard struct {
 	// applied is the highest position that the shard has ever applied. No view below it is handed
 	// out, so a requirement that was once met holds for every later view.
 	applied atomic.Uint64
-	// freshTime is replica.NeverFresh while the shard hands out no views.
+	// freshTime is replica.NeverFresh while the shard provides no views.
 	freshTime atomic.Int64
 	// idleProof, if not nil, extends freshTime.
 	idleProof atomic.Pointer[idleProof]

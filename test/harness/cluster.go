@@ -135,7 +135,7 @@ func (c *Cluster) SelectNodes(targets ...string) []devcluster.Node {
 	})
 }
 
-// KillNodes sends SIGKILL and waits for the exits. It pauses all targets first, so that none reacts to another's death.
+// KillNodes sends SIGKILL and waits for the exits. It pauses all targets first, so that none reacts to another's exit.
 func (c *Cluster) KillNodes(targets ...string) {
 	c.t.Helper()
 	c.PauseNodes(targets...)

@@ -31,7 +31,7 @@ var (
 	branchIncompleteSnapshot = harness.RegisterBranch("snapshot: garbage collection meets an incomplete one")
 	branchPinnedSegment      = harness.RegisterBranch("snapshot: garbage is deleted beside a pinned, replaced segment")
 	branchDeleteAfterDrop    = harness.RegisterBranch("snapshot: an owner deletes an object after the drop")
-	branchPrunedCollection   = harness.RegisterBranch("snapshot: it outlasts the drop of its collection")
+	branchPrunedCollection   = harness.RegisterBranch("snapshot: it is kept after the drop of its collection")
 
 	branchSkippedVersion     = harness.RegisterBranch("query: handoff skips a manifest version")
 	branchCompactedGrowing   = harness.RegisterBranch("query: growing rows are compacted before their handoff")

@@ -123,7 +123,7 @@ func (x *nodeIndex) startSweepStep() {
 		x.finishSweepStep = nil
 	}
 	if x.isHoldingSearch {
-		// A step that fails to wait gets the chance to do harm.
+		// A step that fails to wait then corrupts the search.
 		runtime.Gosched()
 	} else {
 		x.finishSweepStep()

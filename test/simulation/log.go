@@ -9,7 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-// appendRecord commits a record, and tells each subscriber after its own delay.
+// appendRecord commits a record, and notifies each subscriber after its own delay.
 func (c *cluster) appendRecord() {
 	rows := make([]record.Row, 1+c.Random.IntN(3))
 	for index := range rows {

@@ -9,7 +9,7 @@ import (
 
 const (
 	requestTimeout = 2 * time.Second
-	// maxFaultDuration bounds pauses and the delay of a request, so that the healed phase can outlast them.
+	// maxFaultDuration bounds pauses and the delay of a request, so that the phase without faults is longer than they are.
 	maxFaultDuration = 90 * time.Second
 )
 

@@ -77,7 +77,7 @@ func (m remoteMetadata) BeginSnapshot(context.Context, uint64, *metapb.Collectio
 		}
 		record = m.beginSnapshot(metapb.SnapshotKind_SNAPSHOT_KIND_MANUAL)
 		m.ScheduleEvent(m.DrawDuration(maxSnapshotLifetime), func() {
-			// The snapshots that a drop finds outlast it.
+			// The snapshots that a drop finds are kept after it.
 			if !m.hasTombstone {
 				m.putRecord(record.Id, nil)
 			}

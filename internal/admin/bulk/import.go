@@ -274,7 +274,7 @@ func (i *importer) completeOldestBatch() {
 	i.options.ReportProgress(Progress{i.writtenRowCount, b.lastRow.Progress})
 }
 
-// insertRows outlasts an overload of any length by resending refused rows as a new write. It does not resend
+// insertRows continues through an overload of any length by resending refused rows as a new write. It does not resend
 // rows with an unknown outcome, whose first write could still commit after a later row with the same key.
 func (i *importer) insertRows(ctx context.Context, rows []client.Row) error {
 	observer := client.WithFailureObserver(func(failure *client.Error) {

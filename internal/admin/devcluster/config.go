@@ -52,7 +52,7 @@ type Config struct {
 	CommandPrefix []string
 	// Environment holds NAME=VALUE entries that are added to each node's environment.
 	Environment []string
-	// Logger is told of nodes that exit unexpectedly. The default is slog.Default().
+	// Logger reports nodes that exit unexpectedly. The default is slog.Default().
 	Logger *slog.Logger
 }
 

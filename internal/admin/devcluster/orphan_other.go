@@ -18,7 +18,7 @@ func bindToSupervisor(command *exec.Cmd) {
 	command.Env = append(command.Env, supervisorVariable+"="+strconv.Itoa(os.Getpid()))
 }
 
-// ExitWithSupervisor ends a node, from the background, when the Cluster that started it dies.
+// ExitWithSupervisor ends a node, from the background, when the Cluster that started it exits.
 func ExitWithSupervisor() {
 	supervisorPID, err := strconv.Atoi(os.Getenv(supervisorVariable))
 	if err != nil {

@@ -115,7 +115,7 @@ func decodeFooter(encoded []byte) (footer parquetFooter, err error) {
 	footer.convertedTypesByLeaf = map[int]*convertedType{}
 	leafIndex := 0
 	for _, element := range message.Schema {
-		// The format tells readers to ignore an annotation from a later version.
+		// The format requires readers to ignore an annotation from a later version.
 		if element.IsSetLogicalType() && element.LogicalType.CountSetFieldsLogicalType() == 0 {
 			element.LogicalType = nil
 		}
@@ -164,7 +164,7 @@ func (f parquetFooter) applyConvertedTypes(manifest *pqarrow.SchemaManifest) {
 	}
 }
 
-// restoreOriginType applies the types of the stored Arrow schema that the library overlooks: a UUID of an older writer,
+// restoreOriginType applies the types of the stored Arrow schema that the library ignores: a UUID of an older writer,
 // and a dictionary of durations.
 func restoreOriginType(current, origin arrow.DataType) arrow.DataType {
 	switch origin := origin.(type) {

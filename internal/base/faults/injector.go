@@ -65,7 +65,7 @@ type Injector struct {
 	current atomic.Pointer[ruleSet]
 }
 
-// SetRules replaces all rules, and releases the operations whose Hang rule is gone.
+// SetRules replaces all rules, and releases the operations whose Hang rule was removed.
 func (i *Injector) SetRules(rules ...Rule) {
 	if previous := i.current.Swap(&ruleSet{slices.Clone(rules), make(chan struct{})}); previous != nil {
 		close(previous.replaced)

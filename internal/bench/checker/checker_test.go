@@ -139,17 +139,17 @@ func TestSlowReadRetainsHistory(t *testing.T) {
 func TestRetainedVersionsAreForbiddenToLaterReads(t *testing.T) {
 	f := newFixture()
 	defer f.BeginRead(ReadOptions{}).End()
-	unknown, overtaken := f.insertKey(Outcome{UnknownRows: []int{0}}), f.beginInsert()
+	unknown, superseded := f.insertKey(Outcome{UnknownRows: []int{0}}), f.beginInsert()
 	var writes []*Write
 	for position := range uint64(100) {
 		writes = append(writes, f.insertKey(acknowledgeAt(position+1)))
 	}
-	overtaken.End(acknowledgeAt(101))
+	superseded.End(acknowledgeAt(101))
 	f.settleAll()
 	for _, write := range writes {
 		require.False(t, f.isPermitted(ReadOptions{}, write))
 	}
-	require.True(t, f.isPermitted(ReadOptions{}, overtaken))
+	require.True(t, f.isPermitted(ReadOptions{}, superseded))
 	require.True(t, f.isPermitted(ReadOptions{}, unknown))
 }
 

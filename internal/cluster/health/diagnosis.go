@@ -46,7 +46,7 @@ type diagnosis struct {
 	metadataCauses []*finding
 	// faultyDisks holds the log nodes whose disk fails, hangs or is slow.
 	faultyDisks map[string]bool
-	// verdict belongs to the shard that is being judged.
+	// verdict belongs to the shard that is being diagnosed.
 	verdict ShardVerdict
 }
 

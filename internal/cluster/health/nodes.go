@@ -119,7 +119,7 @@ func (d *diagnosis) findLinkFaults() {
 	}
 }
 
-// findUnreadyNodes runs after the shards are judged, because a node may also wait for a quorum that other faults have cost.
+// findUnreadyNodes runs after the shards are diagnosed, because a node may also wait for a quorum that is lost through other faults.
 func (d *diagnosis) findUnreadyNodes() {
 	for _, node := range d.Nodes {
 		if node.Report.GetIsUnready() && len(d.listFaults(d.listNodeNames(node.Role)...)) == 0 && d.MetadataError == "" {

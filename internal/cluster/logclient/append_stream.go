@@ -37,7 +37,7 @@ type appendStream struct {
 	startOnce sync.Once
 	queued    wait.Signal
 
-	// queueMutex is the only lock that callers take, and nobody holds it for longer than a copy.
+	// queueMutex is the only lock that callers take, and it is held only for a copy.
 	queueMutex sync.Mutex
 	queue      []*pendingWrite
 	// leadersVersion is the oldest version of the leader table by which a write of this stream was last routed.

@@ -8,7 +8,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 )
 
-// deliverySlice is the work that is worth waking another goroutine for.
+// deliverySlice is the least work for which another goroutine is woken.
 const deliverySlice = 200 * time.Microsecond
 
 // deliverRecords returns once every record of response is delivered. subscriptions[i] is nil, or receives record i.

@@ -92,7 +92,7 @@ func (c *Client) updateSources(now time.Time, peers map[string]*peer, snapshot *
 	for _, p := range peers {
 		if congestion := &p.subscriptions.congestion; congestion.end.Sub(congestion.start) >= minCongestionDuration {
 			congestion.start, congestion.excludedUntil = now, now.Add(exclusionDuration)
-			c.relieveSourceLocked(now, p)
+			c.offloadSourceLocked(now, p)
 		}
 	}
 	if len(table.overrides) > 0 {
@@ -100,8 +100,8 @@ func (c *Client) updateSources(now time.Time, peers map[string]*peer, snapshot *
 	}
 }
 
-// relieveSourceLocked moves half of the groups that congested serves, each to its candidate that serves the fewest.
-func (c *Client) relieveSourceLocked(now time.Time, congested *peer) {
+// offloadSourceLocked moves half of the groups that congested serves, each to its candidate that serves the fewest.
+func (c *Client) offloadSourceLocked(now time.Time, congested *peer) {
 	sources, groupCounts := map[shard.GroupID]*peer{}, map[*peer]int{}
 	for _, s := range c.subscriptions.attached {
 		if sources[s.group] == nil {

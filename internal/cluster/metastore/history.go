@@ -64,7 +64,7 @@ type Health struct {
 	Reachable bool
 	// ForeignCluster means that the latest answer had another cluster ID, and was ignored.
 	ForeignCluster bool
-	// RevisionRegressed means that the meta nodes lost committed state. The Store ignores them for good.
+	// RevisionRegressed means that the meta nodes lost committed state. The Store ignores them permanently.
 	RevisionRegressed bool
 }
 

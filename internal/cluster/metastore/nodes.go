@@ -125,7 +125,7 @@ func (r *Registration) renewLease(ctx context.Context, lease clientv3.LeaseID) e
 	})
 }
 
-// checkLivenessKey fails if the key is gone although its lease is valid, which happens when a second
+// checkLivenessKey fails if the key is absent although its lease is valid, which happens when a second
 // process has registered under the same name and exited. It never delays a renewal for long.
 func (r *Registration) checkLivenessKey(ctx context.Context, nodeName string) error {
 	ctx, cancel := context.WithTimeout(ctx, leaseRenewInterval/4)

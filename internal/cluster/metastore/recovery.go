@@ -111,7 +111,7 @@ func (s *Snapshot) HasExpired(now time.Time) bool {
 	return s.findExpiredSnapshot(now) != nil || s.findExpiredRestore(now) != nil
 }
 
-// findExpiredSnapshot spares a snapshot that is being restored.
+// findExpiredSnapshot skips a snapshot that is being restored.
 func (s *Snapshot) findExpiredSnapshot(now time.Time) *metapb.CollectionSnapshot {
 	for _, record := range s.CollectionSnapshots {
 		if record.ExpireUnixMs != 0 && record.ExpireUnixMs <= now.UnixMilli() &&

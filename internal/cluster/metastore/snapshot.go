@@ -14,7 +14,7 @@ type Snapshot struct {
 	Revision  int64
 	// FeatureVersion selects the formats that may be written. It never decreases.
 	FeatureVersion feature.Version
-	// Coordinator names the meta node that was elected last. It may be dead.
+	// Coordinator names the meta node that was elected last. It may have failed.
 	Coordinator string
 	// Nodes holds every registered node, live or not.
 	Nodes map[string]*metapb.Node

@@ -61,7 +61,7 @@ func (r *Runtime) delayReadinessUntilResolved(ctx context.Context) {
 	}()
 }
 
-// isReachableFrom asks the node named nodeName. It is true for a node of the first release, which cannot tell.
+// isReachableFrom asks the node named nodeName. It is true for a node of the first release, which lacks this call.
 func (r *Runtime) isReachableFrom(ctx context.Context, nodeName string) bool {
 	// A shared connection would stay open, between nodes that may never communicate again.
 	connection, err := r.dialRegisteredNode(nodeName)

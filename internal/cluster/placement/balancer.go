@@ -159,8 +159,8 @@ func (s *replicaSet) fillEmpty(replicaCount int) (names []string) {
 	return names
 }
 
-// compareMembers orders last the member to release first: the least healthy, then the one in the most
-// crowded zone, then the most loaded.
+// compareMembers orders last the member to release first: the least healthy, then the one in the
+// zone with the most replicas, then the most loaded.
 func (s *replicaSet) compareMembers(x, y *loadedNode) int {
 	return cmp.Or(x.getHealthRank()-y.getHealthRank(), s.countInZone(x.Zone, x)-s.countInZone(y.Zone, y),
 		x.collectionLoads[s.draftIndex]*y.Capacity-y.collectionLoads[s.draftIndex]*x.Capacity)

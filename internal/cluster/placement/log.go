@@ -58,7 +58,7 @@ func recordLogMove(group *metapb.GroupPlacement, move *metapb.Move) {
 	}
 }
 
-// redirectLogMove replaces a target that has died, possibly by the move's own source. It also reverses a
+// redirectLogMove replaces a target that has failed, possibly by the move's own source. It also reverses a
 // repair whose source has returned, if rebalancing would move the replica back afterwards.
 func redirectLogMove(group *metapb.GroupPlacement, set *replicaSet) {
 	source, target := group.Move.Source, set.balancer.getNode(group.Move.Target)

@@ -41,7 +41,7 @@ func formMirrorGroups(nodes []*loadedNode, replicaCount int, sets []*replicaSet)
 		if index == 0 {
 			swapNodes(groups, g.computeScore)
 		}
-		if remaining := g.dissolveGroup(groups, index); compareScores(g.sumScores(remaining), g.sumScores(groups)) > 0 {
+		if remaining := g.redistributeGroup(groups, index); compareScores(g.sumScores(remaining), g.sumScores(groups)) > 0 {
 			groups, index = remaining, -1
 		}
 	}
@@ -74,8 +74,8 @@ func swapNodes(groups [][]*loadedNode, computeScore func([]*loadedNode) groupSco
 	}
 }
 
-// dissolveGroup returns a copy of groups in which each node of groups[index] has joined the group that gains most.
-func (g *mirrorGrouper) dissolveGroup(groups [][]*loadedNode, index int) [][]*loadedNode {
+// redistributeGroup returns a copy of groups in which each node of groups[index] has joined the group that gains most.
+func (g *mirrorGrouper) redistributeGroup(groups [][]*loadedNode, index int) [][]*loadedNode {
 	remaining := slices.Delete(slices.Clone(groups), index, index+1)
 	for _, node := range groups[index] {
 		addNode := func(group []*loadedNode) []*loadedNode { return append(slices.Clip(group), node) }

@@ -1,4 +1,4 @@
-// Package completeness maintains the objects that tell a restore what a complete bucket holds: the catalog and the
+// Package completeness maintains the objects from which a restore learns what a complete bucket holds: the catalog and the
 // checkpoint records. docs/formats/bucket.md specifies them. Any number of nodes may write them at once.
 package completeness
 

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// sealTimeout bounds the wait for the newest rows. A training goes on without them if enough others are sealed.
+	// sealTimeout bounds the wait for the newest rows. A training continues without them if enough others are sealed.
 	sealTimeout = 5 * time.Second
 	// Lack of memory does not reduce a training below these.
 	minRowsPerList    = 8

@@ -56,7 +56,7 @@ type compactionState struct {
 	// estimatedVersion is the manifest version of the last space estimate.
 	estimatedVersion uint64
 	// rewrites are the ranges that await an exhaustive job. They ascend, so that a tombstone is
-	// examined after the rows that it deletes are gone.
+	// examined after the rows that it deletes are removed.
 	rewrites []compaction.Range
 	// merges are being written or committed.
 	merges []*merge

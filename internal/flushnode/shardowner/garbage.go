@@ -16,7 +16,7 @@ type GarbageConfig struct {
 	// GracePeriod is the least time between a segment's removal from the manifest and its deletion.
 	GracePeriod time.Duration
 	// IdleInterval separates the cycles of a shard whose manifest does not change. Those find uploads
-	// that landed after their writer gave up. Zero disables garbage collection.
+	// that landed after their writer timed out. Zero disables garbage collection.
 	IdleInterval time.Duration
 }
 

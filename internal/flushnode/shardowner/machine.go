@@ -6,7 +6,7 @@
 //	machine := New(config, manifestFromFence, now)
 //	for !machine.IsFenced() {
 //		for _, action := range machine.Poll(now) {
-//			// Eventually: machine.Complete(now, action, action.Execute(ctx, environment))
+//			// Later: machine.Complete(now, action, action.Execute(ctx, environment))
 //		}
 //		// Once GetReadPosition reports ready: subscribe, and pass each record to Append.
 //		// Wait for an event, for Config.Wake or for GetDeadline.

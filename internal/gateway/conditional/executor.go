@@ -124,7 +124,7 @@ func (x *execution) computeFirstWrites(ctx context.Context, parts []*part, heldB
 	}
 	invalid := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return p.computeErr == nil })
 	if len(invalid) > 0 {
-		// The view may be stale, or an earlier attempt may have committed. The log tells both.
+		// The view may be stale, or an earlier attempt may have committed. The log detects both.
 		x.appendWrites(ctx, invalid, false)
 		if err := x.computeWrites(ctx, listPending(invalid), reservation); err != nil {
 			return err

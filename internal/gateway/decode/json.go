@@ -214,7 +214,7 @@ func (d *jsonDecoder) readField(message protoreflect.Message, field protoreflect
 		return err
 	})
 	if search, isSearch := message.Interface().(*veclogv1.SearchRequest); isSearch && field.Name() == "output_attributes" && list.Len() == 0 {
-		// Protobuf cannot tell an empty list from an absent one, which selects all attributes.
+		// Protobuf does not distinguish an empty list from an absent one, which selects all attributes.
 		search.OmitAttributes = true
 	}
 	return err

@@ -122,7 +122,7 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 
 // chooseReplica returns the index of the next replica in rotation that is not already reading the shard, or -1.
 // A first attempt prefers a node that is not suspected, and a hedge requires one. A retry takes suspects
-// in their turn, so a wrong suspicion cannot hide the only fresh replica.
+// in their usual order, so a false positive of the failure detector cannot hide the only fresh replica.
 func (t *coverageTracker) chooseReplica(shardIndex uint32, replicas, suspects []string) int {
 	progress := &t.progress[shardIndex]
 	isHedge := progress.overdueCallCount > 0

@@ -126,7 +126,7 @@ func (f *fanOut[Response]) preferMirrors() {
 	if f.plan.UsesIndex {
 		routes := f.reader.getRoutes(f.plan.Collection)
 		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.reader.health.listSuspects(time.Now()), &f.reader.loads))
-		// A node that lacks a served position is behind its mirror, which can answer at once. Any other position is worth waiting for.
+		// A node that lacks a served position is behind its mirror, which can answer at once. For any other position it waits.
 		f.tracker.isTentative = f.plan.requiresOnlyServedPositions()
 	}
 }

@@ -18,7 +18,7 @@ const (
 	minLatency = 100 * time.Microsecond
 	maxLatency = time.Minute
 
-	// A call without a usable answer multiplies the estimate, because its short duration would attract more calls.
+	// A call without a usable answer multiplies the estimate, because its short duration would direct more calls to the node.
 	failureFactor = 2
 	// redirectFactor is lower, because every node sometimes lags behind its mirror.
 	redirectFactor = 1.125

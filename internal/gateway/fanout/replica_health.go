@@ -23,7 +23,7 @@ const (
 	maxHedgeTokens = 10 * readsPerHedge
 )
 
-// replicaHealth tells an unresponsive query node from a busy one, which a search's duration cannot: a scan may take
+// replicaHealth distinguishes an unresponsive query node from a busy one, which a search's duration cannot: a scan may take
 // seconds, whereas a probe does no work. Only nodes that delay a read or are suspected are probed, so an idle
 // gateway sends nothing.
 type replicaHealth struct {

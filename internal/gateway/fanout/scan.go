@@ -55,7 +55,7 @@ func (r *Reader) ReadPage(ctx context.Context, scan Scan, start *querypb.ScanCur
 	page, positions := &Page{Next: start}, make([]uint64, scan.Plan.Schema.ShardCount)
 	for windowSize, isFirst := uint32(1), true; page.Next.Shard < scan.EndShard && !page.isFull && (isFirst || time.Now().Before(stopTime)); isFirst = false {
 		window := scan.Plan.AllShards[page.Next.Shard:min(page.Next.Shard+windowSize, scan.EndShard)]
-		// One row more tells whether the page is the last.
+		// One additional row shows whether the page is the last.
 		shardPages, err := r.readWindow(ctx, scan, window, page.Next, scan.Limit-len(page.Rows)+1, reservation, positions)
 		if err != nil {
 			return nil, err

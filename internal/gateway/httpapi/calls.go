@@ -86,7 +86,7 @@ func (h *callHandler) serveCall(writer http.ResponseWriter, httpRequest *http.Re
 		reservation.HoldResponse(0)
 		writeHTTPError(writer, err)
 	} else if writeResponse(writer, reservation, response) != nil {
-		// The status has been sent, so only a broken connection can tell the client.
+		// The status has been sent, so the error can be signaled only by breaking the connection.
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -82,6 +82,6 @@ func writeHTTPError(writer http.ResponseWriter, err error) {
 	if failure.Code == codes.ResourceExhausted {
 		writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failure.RetryDelay.Seconds()))))
 	}
-	// A failure means that the client is gone.
+	// A failure means that the client has disconnected.
 	_ = writeMessage(writer, cmp.Or(failure.HTTPStatus, runtime.HTTPStatusFromCode(failure.Code)), failure.BuildDetail())
 }

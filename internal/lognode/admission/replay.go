@@ -14,10 +14,10 @@ const (
 	replayGain       = 0.1
 	maxDecreaseSteps = 3
 	// Replay is suspended while the latency exceeds the base by suspensionDelayFactor times the target delay. A
-	// latency that outlasts maxSuspension has another cause, and becomes the base.
+	// latency that lasts longer than maxSuspension has another cause, and becomes the base.
 	suspensionDelayFactor = 2
 	maxSuspension         = 30 * time.Second
-	// An unused rate decays, because the spare capacity that it measured may be gone.
+	// An unused rate decays, because the spare capacity that it measured may no longer exist.
 	unusedRateDecay = 0.99
 	// minReplayRate is in bytes per second. It makes a backlog shrink unless replay is suspended.
 	minReplayRate    = 8 << 20

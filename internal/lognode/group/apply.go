@@ -85,7 +85,7 @@ func (g *Group) runMaintenance() {
 	}
 }
 
-// getMinFreedBytes returns how much a truncation must free to be worth its snapshot, which rewrites the retry tables:
+// getMinFreedBytes returns how much a truncation must free to justify its snapshot, which rewrites the retry tables:
 // several times their size, if spareBytes permits. The result varies by replica and by snapshot, because groups
 // with equal loads would otherwise write large snapshots at the same moment.
 func (g *Group) getMinFreedBytes(spareBytes int64) int64 {

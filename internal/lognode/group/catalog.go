@@ -114,7 +114,7 @@ func (t *Catalog) ListMissingReplicas() (missing []*metapb.GroupPlacement) {
 }
 
 // Apply opens, creates and deletes replicas. A collection's start is queued on the workers before any
-// message can be routed to it, and its deletion after messages have ceased to create replicas.
+// message can be routed to it, and its deletion after messages no longer create replicas.
 // It reports whether it has dropped a collection.
 func (t *Catalog) Apply(snapshot *metastore.Snapshot) (hasDropped bool) {
 	collections := maps.Clone(t.view.Load().collections)

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// Failures are detected per node (see Peer), so Raft's own timers are only a backstop. They advance on
+// Failures are detected per node (see Peer), so Raft's own timers are only a fallback. They advance on
 // slow ticks, except for a leader with a follower that makes no progress.
 const (
 	// electionTicks counts calls of RawNode.Tick. The other constants count worker ticks.

@@ -9,7 +9,7 @@ import (
 )
 
 // A follower's acknowledgement carries its sync counter, so the disk check notices if the follower loses the entry.
-// A leader sends an entry before it has stored it, and counts its own copy towards the commit without telling anyone.
+// A leader sends an entry before it has stored it, and counts its own copy towards the commit without notifying its peers.
 // If its disk then loses that copy, the disk check passes, and the entry is left on one follower.
 //
 // A replica that was the leader before a restart therefore helps only the longest log to win, which it learns from

@@ -155,7 +155,7 @@ func (m *messenger) sendMessage(message *raftpb.Message) {
 	case raftpb.MsgPreVote:
 		g.election.lastEntry = entryID{term: message.GetLogTerm(), index: message.GetIndex()}
 	case raftpb.MsgHeartbeatResp:
-		// Raft does not use this field here. It tells the leader that a response is waiting for the disk.
+		// Raft does not use this field here. It signals to the leader that a response is waiting for the disk.
 		message.Reject = new(g.pendingWriteCount > 0)
 	case raftpb.MsgSnap:
 		// The next append follows the snapshot on the same stream, and is rejected if the snapshot was lost.

@@ -55,7 +55,7 @@ func (o *Output) Flush(h *Host) {
 	if responses := o.responses; len(responses) > 0 {
 		o.responses = make([]storageResponses, 0, len(responses))
 		done = func(err error) {
-			// A storage error stops the node, which must acknowledge nothing in the meantime.
+			// A storage error stops the node, which must acknowledge nothing until it exits.
 			if err == nil {
 				h.postStorageResponses(responses)
 			}

@@ -31,7 +31,7 @@ type Stream interface {
 	HasCapacity() bool
 	// AddLagging passes the ownership of sub to the stream, which advances it with ReadBacklog.
 	AddLagging(sub *Subscription)
-	// EndSubscription tells the consumer why a subscription has ended.
+	// EndSubscription reports to the consumer why a subscription has ended.
 	EndSubscription(subscriptionID uint64, code logpb.Code)
 }
 
@@ -88,7 +88,7 @@ func (sub *Subscription) TakeReplayCredit() int64 {
 	return sub.creditedBytes - previous
 }
 
-// Attach makes a subscription live, hands it to its stream to catch up, or ends it. It runs on the worker.
+// Attach makes a subscription live, passes it to its stream to catch up, or ends it. It runs on the worker.
 func (sub *Subscription) Attach() {
 	g := sub.group
 	if sub.canceled.Load() {

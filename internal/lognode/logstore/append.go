@@ -88,7 +88,7 @@ func (u *Update) appendRecords(buffer, snapshotBody []byte) []byte {
 }
 
 // Truncate queues a snapshot at index, which must be applied, with the state machine's data as of
-// that index. Once it is durable, the entries at or below index are gone. Truncate does nothing if
+// that index. Once it is durable, the entries at or below index are deleted. Truncate does nothing if
 // index is not above the current snapshot's index.
 func (g *Group) Truncate(index uint64, confState *pb.ConfState, data []byte) error {
 	term, err := g.Term(index)

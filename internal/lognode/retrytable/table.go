@@ -23,7 +23,7 @@ const (
 	Duplicate
 	// Mismatch means that the producer's sequence, or the claimed ID, was used with another payload.
 	Mismatch
-	// Expired means that the table can no longer tell whether the write is in the log.
+	// Expired means that the table can no longer determine whether the write is in the log.
 	Expired
 )
 

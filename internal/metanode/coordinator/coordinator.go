@@ -31,7 +31,7 @@ type coordinator struct {
 	term *term
 }
 
-// term is what a coordinator remembers from its election until it is deposed.
+// term is a coordinator's state from its election until the next one.
 type term struct {
 	liveness *livenessTracker
 	// lastWriteTime paces placement writes, each of which every node receives and decodes.

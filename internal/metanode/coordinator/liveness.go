@@ -13,7 +13,7 @@ import (
 const (
 	// gracePeriod lets nodes register again after an election or an outage of the meta nodes.
 	gracePeriod = metastore.LeaseTTL
-	// flushReplacementDelay is short because a flush node has no state, but outlasts a process restart.
+	// flushReplacementDelay is short because a flush node has no state, but longer than a process restart.
 	flushReplacementDelay = time.Second
 )
 

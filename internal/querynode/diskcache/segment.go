@@ -113,7 +113,7 @@ func (l *segmentLoad) createAndMapFile(ctx context.Context, write func(io.Writer
 }
 
 // mapCachedFile verifies the segment at the start of the file, and writes its quantized codes after it.
-// Codes from an earlier load are overwritten, because nothing vouches for them and a wrong code loses hits.
+// Codes from an earlier load are overwritten, because they have no checksum and a wrong code loses hits.
 func (l *segmentLoad) mapCachedFile() (*replica.Segment, error) {
 	cached, err := os.OpenFile(l.path, os.O_RDWR, 0)
 	if err != nil {

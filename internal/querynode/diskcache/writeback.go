@@ -95,7 +95,7 @@ func (d *dirtyFiles) findDueFile(now time.Time, state disk.WritebackState) *list
 	if !d.isBehindQuotaLocked(now, state) && state.DirtyPageCount <= state.MaxDirtyPageCount/4*3 && d.files.Len() <= d.limit/4*3 {
 		return nil
 	}
-	// The best choice is the file that will be deleted last. An old segment outlives a young one, which
+	// The best choice is the file that will be deleted last. An old segment outlives a recent one, which
 	// compaction replaces sooner, but spill files are deleted in the order of their creation.
 	for element := d.files.Front(); element != nil; element = element.Next() {
 		if element.Value.(dirtyFile).kind == segmentFile {

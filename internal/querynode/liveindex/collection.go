@@ -101,7 +101,7 @@ func (c *Collection) SetMetadata(metadata *metapb.Index, isLeader bool) {
 	}
 }
 
-// WaitUntilStarted returns once IsServing tells whether a shard that is loaded now will be searched through the lists.
+// WaitUntilStarted returns once IsServing reports whether a shard that is loaded now will be searched through the lists.
 func (c *Collection) WaitUntilStarted(ctx context.Context) error {
 	select {
 	case <-c.started:

@@ -67,7 +67,7 @@ func (c recallCurve) estimateRecall(probeFactor float64) float64 {
 // buildCalibration returns the calibration that follows a measurement of the current codebook of index. It keeps the
 // stored curve while that gives about the recall that it promises, because a new probe factor changes results.
 //
-// It never lowers the factor while most of the codebook's rows are gone. Any factor finds the neighbors in a nearly
+// It never lowers the factor while most of the codebook's rows are deleted. Any factor finds the neighbors in a nearly
 // empty collection, and the rows can return before the next measurement.
 func buildCalibration(index *metapb.Index, measured recallCurve, imbalance float64, liveRowCount int64) *metapb.Calibration {
 	previous, target, curve := index.Calibration, index.TargetRecall, measured

@@ -29,9 +29,9 @@ type Shard struct {
 	mutex sync.Mutex
 	// members is replaced under mutex, never modified.
 	members atomic.Pointer[[]*member]
-	// firstMember is members[0] or nil. It spares a search two cache misses for each shard.
+	// firstMember is members[0] or nil. It avoids two cache misses per shard in a search.
 	firstMember atomic.Pointer[member]
-	// resetCount tells a background build that the replica which it has read is gone.
+	// resetCount signals to a background build that the replica which it has read was discarded.
 	resetCount atomic.Uint64
 	// liveRowCount is that of the latest view that a background task has seen.
 	liveRowCount atomic.Int64
@@ -55,7 +55,7 @@ func (s *Shard) Close() {
 	delete(s.collection.shards, s)
 }
 
-// Reset gives up the shard's entries. The shard must have no replica.
+// Reset discards the shard's entries. The shard must have no replica.
 func (s *Shard) Reset() {
 	s.resetCount.Add(1)
 	s.removeMembers(func(*member) bool { return true })
@@ -147,7 +147,7 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *generation, view *r
 	return nil
 }
 
-// joinInBackground adds the shard's rows to g while the log continues. It gives up without an error if the shard
+// joinInBackground adds the shard's rows to g while the log continues. It returns nil early if the shard
 // is being rebuilt.
 func (s *Shard) joinInBackground(g *generation) error {
 	resetCount := s.resetCount.Load()

@@ -149,7 +149,7 @@ func (s *Searcher) widenProbes(ctx context.Context, hitCount int) error {
 	return nil
 }
 
-// estimateProbeCount returns how many lists the search needs, judging by those that it has scanned.
+// estimateProbeCount returns how many lists the search needs, based on those that it has scanned.
 func (s *Searcher) estimateProbeCount(ctx context.Context, sampleCount int) (float64, error) {
 	finder, requiredCount := &s.finder, sampleCount
 	probeCount := float64(finder.refiner.scanner.probeCount)

@@ -116,7 +116,7 @@ func (f *Filter) IsExpensive() bool { return f.isExpensive }
 func (f *Filter) ReadsKey() bool { return f.readsKey }
 
 // Match reports whether the expression yields true for a row's key and encoded attributes. An evaluation error, such
-// as a missing attribute, is not a match. Match fails only if it cannot tell, as when the cost limit is exceeded.
+// as a missing attribute, is not a match. Match fails only if the result is undetermined, as when the cost limit is exceeded.
 func (f *Filter) Match(key, encodedAttributes []byte) (bool, error) {
 	return f.MatchWrite(key, encodedAttributes, nil)
 }

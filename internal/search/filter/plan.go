@@ -36,7 +36,7 @@ func (o outcome) negateIf(condition bool) outcome { return o ^ convertBool(condi
 // predicate does not allocate, and never returns outcomeError.
 type predicate func(key, encodedAttributes []byte) outcome
 
-// plan tells, without cel-go, whether a subexpression has an expected outcome: true, or false below a negation.
+// plan determines, without cel-go, whether a subexpression has an expected outcome: true, or false below a negation.
 type plan struct {
 	evaluate predicate
 	// selector selects at least the rows that have the expected outcome.

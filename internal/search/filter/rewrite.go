@@ -63,7 +63,7 @@ func (r *treeRewriter) rewriteNode(expression ast.Expr) {
 	}
 }
 
-// chargeForLiterals makes each iteration of loop pay for the literals in its body, which are free in cel-go's cost model.
+// chargeForLiterals makes each iteration of loop incur a cost for the literals in its body, which are free in cel-go's cost model.
 func (r *treeRewriter) chargeForLiterals(loop ast.ComprehensionExpr) {
 	literalCount := 0
 	ast.PostOrderVisit(loop.LoopStep(), ast.NewExprVisitor(func(expression ast.Expr) {

@@ -13,7 +13,7 @@ const (
 	iterationCount = 10
 	// settlingIterationCount is the number of final iterations in which no cluster is split.
 	settlingIterationCount = 3
-	// A cluster is dissolved in order to split one that has more than maxSizeRatio times its rows.
+	// A cluster is removed in order to split one that has more than maxSizeRatio times its rows.
 	maxSizeRatio = 3
 	// A row's weight in its centroid falls once its squared distance exceeds outlierRatio times the cluster's median.
 	outlierRatio = 9
@@ -181,7 +181,7 @@ func (c *cluster) updateCentroid(parent []float32) {
 	c.plainRadius = float32(math.Sqrt(plainSum / float64(len(c.members))))
 }
 
-// balanceClusters dissolves small clusters, and splits large ones by a plane through their centroids.
+// balanceClusters removes small clusters, and splits large ones by a plane through their centroids.
 func (c *clustering) balanceClusters(iteration int) {
 	slices.SortStableFunc(c.clusters, func(left, right cluster) int { return cmp.Compare(len(left.members), len(right.members)) })
 	for index := range len(c.clusters) / 2 {

@@ -14,7 +14,7 @@ const (
 	lineSize        = 64
 	// laneCount divides the length of every vector that a kernel receives.
 	laneCount = 32
-	// minSketchSize is the size below which a sketch tells too little.
+	// minSketchSize is the size below which a sketch is too imprecise to be used.
 	minSketchSize = 16
 )
 

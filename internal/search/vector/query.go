@@ -23,7 +23,7 @@ type Query struct {
 	MaxDistance *float32
 	// Select, if not nil, excludes in bulk some rows that Accept rejects: it clears bit i of masks[p] for row
 	// firstRow + p*PanelRowCount + i. firstRow is a multiple of PanelRowCount. It is called concurrently, and
-	// only where that is worthwhile.
+	// only where that saves time.
 	Select func(source, firstRow int, masks []uint32)
 	// Accept, if not nil, filters the visible rows that would enter the top-k. It is called concurrently.
 	Accept func(source, row int) bool

@@ -90,7 +90,7 @@ func (w *worker) collectHits() {
 }
 
 // getScannedShare returns the argument of collector.addHits. A result of 1 prevents extrapolation, which on
-// data that defeats every bound would gain nothing and risk a second scan.
+// data on which no bound prunes would gain nothing and risk a second scan.
 func (w *worker) getScannedShare() float64 {
 	if w.skippedStages&extrapolationStage != 0 || w.estimateBypass.failureCount >= failuresPerSkip*maxSkipCount {
 		return 1

@@ -130,7 +130,7 @@ func (s *Scanner) sortResults(collectors []collector) [][]Hit {
 	return results
 }
 
-// hitsPerWorker is the number of hits that pays for starting another goroutine.
+// hitsPerWorker is the number of hits that justifies starting another goroutine.
 const hitsPerWorker = 512
 
 // VisitResults calls visit with each index of results, concurrently if they hold many hits.

@@ -48,7 +48,7 @@ type kernelOperands struct {
 // cachedCutoff holds the cutoff of threshold, which is NaN at first.
 type cachedCutoff struct{ threshold, cutoff float32 }
 
-// bypass skips a stage while the data defeats it.
+// bypass skips a stage while it prunes too few rows.
 type bypass struct {
 	// failureCount is the number of consecutive attempts in which the stage discarded no row.
 	failureCount int
@@ -128,7 +128,7 @@ func (w *worker) scanTile(tileIndex int) {
 }
 
 // getCandidateCost returns the number of rows whose codes cost a query as much as one candidate. A candidate has
-// four times the bytes, is read at half the rate, and starts with a cache miss that is worth about 96 components.
+// four times the bytes, is read at half the rate, and starts with a cache miss that costs about as much as 96 components.
 func (s Space) getCandidateCost(queryCount int) int {
 	return 8 * (s.Dimension + 96) / max(s.Dimension, 32) * min(queryCount, quadSize)
 }

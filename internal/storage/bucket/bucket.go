@@ -30,7 +30,7 @@ var ErrUnusable = errors.New("object store is unusable")
 // ErrCorrupt is wrapped by the errors for a corrupt document, and for a gap between segments.
 var ErrCorrupt = errors.New("corrupt object store")
 
-// IsMissingOrCorrupt tells a missing or corrupt object from a failure to reach the store.
+// IsMissingOrCorrupt distinguishes a missing or corrupt object from a failure to reach the store.
 func IsMissingOrCorrupt(err error) bool {
 	return slices.ContainsFunc([]error{objectstore.ErrNotFound, ErrCorrupt, segment.ErrCorrupt, manifest.ErrMalformed},
 		func(target error) bool { return errors.Is(err, target) })

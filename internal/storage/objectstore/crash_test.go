@@ -21,7 +21,7 @@ var errProcessKilled = errors.New("process killed")
 type crashableFileSystem struct {
 	*vfs.MemFS
 	name string
-	// remainingSteps counts down to the process's death, after which every call fails.
+	// remainingSteps counts down to the process's crash, after which every call fails.
 	remainingSteps int
 	// skippedCall names a sync that does nothing, to show that the test detects its absence.
 	skippedCall string

@@ -41,7 +41,7 @@ type osFileSystem struct{}
 // create a file in it. See journal/segment-format.md.
 const temporarySubdirectoryCount = 16
 
-// lockedFile holds a flock(2) lock. The kernel releases it when the process exits, which tells an
+// lockedFile holds a flock(2) lock. The kernel releases it when the process exits, which distinguishes an
 // abandoned file from that of a slow or paused writer without any timeout.
 type lockedFile struct{ *os.File }
 

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// maxAttemptCount attempts take over a minute, which outlasts the restart of a node.
+	// maxAttemptCount attempts take over a minute, which is longer than the restart of a node.
 	maxAttemptCount = 30
 	// maxCorruptionCount allows for corruption in transit.
 	maxCorruptionCount = 3

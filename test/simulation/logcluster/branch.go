@@ -5,7 +5,7 @@ import (
 )
 
 var (
-	branchTwoLeaders     = harness.RegisterBranch("group: two replicas believe that they lead")
+	branchTwoLeaders     = harness.RegisterBranch("group: two replicas are in the leader state")
 	branchTransfer       = harness.RegisterBranch("group: leadership is transferred")
 	branchSnapshot       = harness.RegisterBranch("group: follower receives a snapshot")
 	branchDeletedReplica = harness.RegisterBranch("group: removed replica is deleted")
@@ -22,7 +22,7 @@ var (
 	branchDuplicateWrite = harness.RegisterBranch("append: second attempt is acknowledged")
 	branchUnknownOutcome = harness.RegisterBranch("append: outcome is unknown")
 	branchOverloaded     = harness.RegisterBranch("append: admission control refuses a write")
-	branchRefusedWrite   = harness.RegisterBranch("append: client is told that nothing was written")
+	branchRefusedWrite   = harness.RegisterBranch("append: response states that nothing was written")
 	branchOldAttempt     = harness.RegisterBranch("append: retry is too old for the retry table")
 	branchClosedProducer = harness.RegisterBranch("append: producer is closed")
 	branchExpiredAttempt = harness.RegisterBranch("append: late attempt is below the lowest pending sequence")

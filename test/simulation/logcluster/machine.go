@@ -130,7 +130,7 @@ func (m *machine) describeReplica(groupIndex uint32) *peerpb.ReplicaDescription 
 	return nil
 }
 
-// drawLeader stands for a client's table of announcements. It returns any machine that believes that it leads
+// drawLeader stands for a client's table of announcements. It returns any machine whose replica is in the leader state for
 // the group, or nil.
 func (c *cluster) drawLeader(groupIndex uint32) *machine {
 	var leaders []*machine

@@ -11,8 +11,8 @@ import (
 )
 
 // docs/log-failures.md names the one old disk that is undetectable: it has lost only writes that the meta nodes had
-// not recorded, and every peer that saw those writes is absent. The simulation avoids that case where it can tell
-// in advance, and otherwise ends the run when the case arises.
+// not recorded, and every peer that saw those writes is absent. The simulation avoids that case where it can predict
+// it, and otherwise ends the run when the case arises.
 
 // errUndetectable ends a run without a violation.
 var errUndetectable = errors.New("an old disk has become undetectable")

@@ -1,4 +1,4 @@
-// Package sensor measures, inside a node, what package health judges. Nothing in it runs unless it is called.
+// Package sensor measures, inside a node, what package health evaluates. Nothing in it runs unless it is called.
 package sensor
 
 import (

@@ -9,7 +9,7 @@ import (
 // whole process on a saturated machine, because a garbage collection waits for every running goroutine.
 const workerNiceness = 5
 
-// LowerThreadPriority binds the calling goroutine to its thread for good, and lowers that thread's priority. The
+// LowerThreadPriority binds the calling goroutine to its thread permanently, and lowers that thread's priority. The
 // thread ends with the goroutine.
 func LowerThreadPriority() {
 	runtime.LockOSThread()

@@ -1,5 +1,5 @@
 // Package searchstream carries a gateway's concurrent searches to a query node in one gRPC stream, which
-// spares each the headers, goroutines and system calls of its own call. journal/search-fan-out.md has the gain.
+// avoids the headers, goroutines and system calls of one call per search. journal/search-fan-out.md has the gain.
 package searchstream
 
 import (
