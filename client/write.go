@@ -63,6 +63,7 @@ func (c *Client) Flush(ctx context.Context, collection string) (position string,
 
 // writeAttempt holds what one attempt sends. Exactly one of requestID and producer is set.
 type writeAttempt struct {
+	// stub sends a small write through a stream; see streamingConnection.
 	stub         veclogv1.VeclogClient
 	collectionID string
 	requestID    string

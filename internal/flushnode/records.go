@@ -104,7 +104,7 @@ func (k *recordKeeper) followCheckpoints(ctx context.Context, collection *ownedC
 		}
 		if checkpoints, millis := tracker.GetProgress(); millis != recordedMillis || !slices.Equal(checkpoints, recordedCheckpoints) {
 			recordedCheckpoints, recordedMillis = checkpoints, millis
-			k.publishRecord(ctx, schema, checkpoints, millis)
+			k.storeCheckpointRecord(ctx, schema, checkpoints, millis)
 		}
 		if wait.Sleep(ctx, recordInterval) != nil || updateNeeded.Wait(ctx) != nil {
 			return
@@ -112,7 +112,7 @@ func (k *recordKeeper) followCheckpoints(ctx context.Context, collection *ownedC
 	}
 }
 
-func (k *recordKeeper) publishRecord(ctx context.Context, schema *metapb.Collection, checkpoints []uint64, completeUnixMillis int64) {
+func (k *recordKeeper) storeCheckpointRecord(ctx context.Context, schema *metapb.Collection, checkpoints []uint64, completeUnixMillis int64) {
 	err := k.node.retryOperation(ctx, recordOperation, schema.Name, func(ctx context.Context) error {
 		return k.writeRecord(ctx, schema.Id, checkpoints, completeUnixMillis)
 	})

@@ -25,7 +25,7 @@ type assignedCollection struct {
 	// space, with its center tracker, index, searcher and readers last for as long as the node holds any shard of the collection.
 	space    vector.Space
 	index    *liveindex.Collection
-	searcher Searcher
+	searcher collectionSearcher
 	readers  *epoch.Readers
 	// shardIndexes lists the shards that the node holds, in ascending order.
 	shardIndexes []uint32

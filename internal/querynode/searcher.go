@@ -16,15 +16,16 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-// Searcher answers a query from one view of each of shards, which belong to one collection and must not be empty.
-type Searcher interface {
+// collectionSearcher answers a query from one view of each of shards, which belong to one collection and must not be empty.
+// Every search starts at an indexSearcher, which passes exact searches to the node's searchQueue.
+type collectionSearcher interface {
 	Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error)
 }
 
 // indexSearcher searches a collection's inverted lists, and passes to exact what they cannot answer.
 type indexSearcher struct {
 	index *liveindex.Collection
-	exact Searcher
+	exact collectionSearcher
 	// getScanner returns the scanner whose workers a search with the filter shares.
 	getScanner func(*rowFilter) *vector.Scanner
 	// threads lets the log's consumers, and other nodes on the machine, run before searches.
@@ -33,7 +34,7 @@ type indexSearcher struct {
 
 var viewBufferPool = sync.Pool{New: func() any { return new([]*replica.View) }}
 
-// Search implements Searcher.
+// Search implements collectionSearcher.
 func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
 	if query.isExact || !s.index.IsServing() {
 		return s.exact.Search(ctx, shards, query)

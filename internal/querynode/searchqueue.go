@@ -81,7 +81,7 @@ func newSearchQueue(scan scanFunc, maxConcurrentScans int) *searchQueue {
 	return &searchQueue{scan: scan, maxConcurrentScans: maxConcurrentScans, collections: make(map[queueKey]*collectionQueue)}
 }
 
-// Search implements Searcher with exact answers.
+// Search implements collectionSearcher with exact answers.
 func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
 	batch, queryIndex := q.joinBatch(shards[0].space, shards, query)
 	select {

@@ -102,7 +102,7 @@ func (w *writeStream) receiveWrites() error {
 	}
 }
 
-// start does not block. Unless it returns an error, it arranges for complete to be called.
+// start replaces Method.Serve for a streamed write, and does not block. Unless it returns an error, it arranges for complete to be called.
 func (w *streamedWrite) start(message *veclogv1.StreamedWrite) (err error) {
 	api := w.owner.server.service
 	// The request aliases a copy, so that one slow write does not retain its whole frame.

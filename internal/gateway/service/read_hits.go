@@ -42,6 +42,7 @@ func (r *reader) findBestHits(
 	newSend := func(minShare float64) fanout.SendFunc[partialHits] {
 		return func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (partialHits, error) {
 			topK := vector.ComputeSampleCapacity(int(query.TopK), max(minShare, float64(len(selection.Shards))/float64(len(plan.AllShards))))
+			// Package searchstream carries this call to querynode's Search.
 			response, err := client.Search(ctx, &querypb.SearchRequest{
 				Selection: selection, Vector: query.Vector, TopK: uint32(topK), Filter: query.Filter, MaxDistance: query.MaxDistance,
 				Exact: query.Exact, TargetRecall: query.TargetRecall, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
