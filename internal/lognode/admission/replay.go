@@ -144,3 +144,13 @@ func (p *ReplayPacer) RecordRead(sentBytes int) {
 	p.tokens -= float64(sentBytes)
 	p.interval.hasReplay = true
 }
+
+// CreditedBytes is the part of a log's size that precedes a replay, or that the pacer has credited to it.
+type CreditedBytes int64
+
+// TakeCredit returns by how much the log, which now has logBytes, has grown since the previous call or the start of the replay.
+func (c *CreditedBytes) TakeCredit(logBytes int64) int64 {
+	previous := *c
+	*c = CreditedBytes(logBytes)
+	return int64(*c - previous)
+}

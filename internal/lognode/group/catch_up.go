@@ -41,9 +41,8 @@ type catchUp struct {
 	// responses have not been stepped. Raft's flow control bounds their number.
 	responses []*raftpb.Message
 	// expiry ends the catch-up if it has no responses by then.
-	expiry time.Time
-	// creditedBytes is the part of appliedBytes that precedes the catch-up's turn or that the pacer has credited.
-	creditedBytes int64
+	expiry        time.Time
+	creditedBytes admission.CreditedBytes
 }
 
 // catchUpQueue orders the catch-ups of one peer. The first has the turn. It is safe for concurrent use.
@@ -116,7 +115,7 @@ func (m *messenger) holdCatchUpResponse(sender *Peer, response *raftpb.Message) 
 			return false
 		}
 		c = &catchUp{
-			group: g, follower: response.GetFrom(), peer: sender, creditedBytes: g.state.appliedBytes,
+			group: g, follower: response.GetFrom(), peer: sender, creditedBytes: admission.CreditedBytes(g.state.appliedBytes),
 			isPreferredLeader: slices.Index(g.GetPlacement().Nodes, sender.name) == 0,
 		}
 		m.catchUps, g.worker.catchUps = append(m.catchUps, c), append(g.worker.catchUps, c)
@@ -148,8 +147,7 @@ func (c *catchUp) isNeededForQuorum() bool {
 // admitRead reports whether the catch-up has the turn and the pacer's permission.
 func (c *catchUp) admitRead() bool {
 	g := c.group
-	appendedBytes := g.state.appliedBytes - c.creditedBytes
-	c.creditedBytes = g.state.appliedBytes
+	appendedBytes := c.creditedBytes.TakeCredit(g.state.appliedBytes)
 	return c.peer.catchUps.getFirst() == c && g.host.ReplayPacer.AdmitRead(g.worker.now, admission.Follower, appendedBytes)
 }
 

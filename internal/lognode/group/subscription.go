@@ -7,6 +7,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 )
 
@@ -53,9 +54,8 @@ type Subscription struct {
 	// endBytes is stateMachine.appliedBytes as of endIndex.
 	endBytes int64
 	// isReplaying is set from the time that the subscription is found MinReplayLag behind until it is live.
-	isReplaying bool
-	// creditedBytes is the part of shard.publishedBytes that precedes the replay or that the pacer has credited.
-	creditedBytes int64
+	isReplaying   bool
+	creditedBytes admission.CreditedBytes
 }
 
 // NewSubscription returns a subscription whose worker must call Attach. If the node holds no replica of the shard,
@@ -83,9 +83,7 @@ func (sub *Subscription) HasBacklog() bool { return sub.nextIndex <= sub.endInde
 
 // TakeReplayCredit returns by how many bytes the shard has grown since the previous call or the start of the replay.
 func (sub *Subscription) TakeReplayCredit() int64 {
-	previous := sub.creditedBytes
-	sub.creditedBytes = sub.shard.publishedBytes.Load()
-	return sub.creditedBytes - previous
+	return sub.creditedBytes.TakeCredit(sub.shard.publishedBytes.Load())
 }
 
 // Attach makes a subscription live, passes it to its stream to catch up, or ends it. It runs on the worker.
@@ -116,7 +114,7 @@ func (sub *Subscription) Attach() {
 		return
 	}
 	if !sub.isReplaying && g.state.getLagAfterEntry(entryIndex) > MinReplayLag {
-		sub.isReplaying, sub.creditedBytes = true, sub.shard.publishedBytes.Load()
+		sub.isReplaying, sub.creditedBytes = true, admission.CreditedBytes(sub.shard.publishedBytes.Load())
 	}
 	sub.stream.AddLagging(sub)
 }
