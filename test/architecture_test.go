@@ -1,7 +1,9 @@
 package test
 
 import (
+	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -64,5 +66,24 @@ func TestCheckerSharesNoCodeWithTheServer(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		require.NotContains(t, path, modulePrefix)
+	}
+}
+
+func TestArchitecturePageLinksToExistingFunctions(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../docs/architecture.md")
+	require.NoError(t, err)
+	links := regexp.MustCompile(`\[.(?:(\w+)\.)?(\w+).\]\((\.\./[\w/]+\.go)\)`).FindAllStringSubmatch(string(page), -1)
+	require.Len(t, links, strings.Count(string(page), ".go)"))
+	require.NotEmpty(t, links)
+	for _, link := range links {
+		typeName, functionName, path := link[1], link[2], link[3]
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		receiver := ""
+		if typeName != "" {
+			receiver = `\(\w+ \*?` + typeName + `(\[\w+\])?\) `
+		}
+		require.True(t, regexp.MustCompile(`(?m)^func `+receiver+functionName+`\b`).Match(source), "%s names a function that the file does not declare", link[0])
 	}
 }
