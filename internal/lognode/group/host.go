@@ -22,7 +22,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
 )
 
 // Environment is all that a Host knows of time, scheduling and the network. Its methods may be called concurrently.
@@ -114,12 +113,7 @@ func (h *Host) Tick() {
 		}
 	}
 	h.environment.StartRounds()
-	var peerLoads []outlier.Load
-	// Replay raises the latency on purpose, and yields before any leadership does.
-	if !h.ReplayPacer.IsReplaying(h.Now()) {
-		peerLoads = h.Peers.listLoads()
-	}
-	if count := h.Balancer.CloseSample(h.GetUptime(), TickInterval, peerLoads); count > 0 {
+	if count := h.Balancer.CloseSample(h.GetUptime(), TickInterval, h.ReplayPacer.IsReplaying(h.Now()), h.Peers.listLoads()); count > 0 {
 		h.config.Logger.Warn("commits are far slower than a peer's; transferring leadership",
 			"commit_latency", time.Duration(h.DescribeLeaderLoad().MaxLatencyNs), "group_count", count, "led_group_count", h.Balancer.LedGroupCount.Load())
 	}

@@ -47,13 +47,18 @@ func (s *inSyncSet) update(commitIndex uint64, followers []followerMatch) (isCha
 	return isChanged
 }
 
-// listFollowerMatches describes the other voters that are available and are not shutting down, in the order of their replica IDs.
+// listFollowerMatches describes the other voters whose nodes can serve subscribers, in the order of their replica IDs.
 func (l *leader) listFollowerMatches() (followers []followerMatch) {
 	g := l.group
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := g.messenger.routes[id]; id != g.replicaID && !progress.IsLearner && p.IsAvailable() && !p.isStopping.Load() {
+		if p := g.messenger.routes[id]; id != g.replicaID && !progress.IsLearner && p.canServeSubscribers() {
 			followers = append(followers, followerMatch{node: p.name, index: progress.Match})
 		}
 	})
 	return followers
+}
+
+// canServeSubscribers is false for a node that has transferred leaderships for being slow, and for nil.
+func (p *Peer) canServeSubscribers() bool {
+	return p.IsAvailable() && !p.isStopping.Load() && !p.leaderLoad.Load().GetDelaysReturn()
 }

@@ -31,6 +31,9 @@ type Balancer struct {
 // transferIntervalCount is the number of sample intervals after which unused transfers expire.
 const transferIntervalCount = 5
 
+// maxReplayLatency is the longest commit latency that paced replay explains. Replay yields before any leadership does.
+const maxReplayLatency = 250 * time.Millisecond
+
 // AddLoad adds one group's report to the current sample.
 func (b *Balancer) AddLoad(load outlier.Load) {
 	b.mutex.Lock()
@@ -39,11 +42,14 @@ func (b *Balancer) AddLoad(load outlier.Load) {
 }
 
 // CloseSample must be called once per interval. It returns the number of groups that the node should now transfer.
-func (b *Balancer) CloseSample(now, interval time.Duration, peers []outlier.Load) (transferCount int) {
+func (b *Balancer) CloseSample(now, interval time.Duration, isReplaying bool, peers []outlier.Load) (transferCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// While the whole process stalls, writes wait in its sockets, where only a late tick reveals them.
 	b.sample.Add(outlier.Load{MaxLatency: now - b.sampleTime - interval})
+	if isReplaying && b.sample.MaxLatency <= maxReplayLatency {
+		peers = nil
+	}
 	if transferCount = b.detector.AddSample(now, b.sample, peers, int(b.LedGroupCount.Load())); transferCount > 0 {
 		b.transferCount, b.transferDeadline, b.slowLoad = transferCount, now+transferIntervalCount*interval, b.detector.GetLoad()
 		b.maxSuccessorBytes = b.slowLoad.GetMaxSuccessorBytes(peers)
