@@ -17,7 +17,7 @@ from peers import PEERS, TOP_K, Peer, RowIndexes, Vectors
 QUERY_COUNT = 2000
 PASS_COUNT = 5
 TARGET_RECALLS = (0.85, 0.9, 0.95, 0.98, 0.99)
-MAX_EFFORT = 768
+EFFORTS = sorted({round(1.04**step) for step in range(153)})
 PROBE_FACTORS = [1.5 * 1.015**step for step in range(220)]
 
 
@@ -86,9 +86,9 @@ def tune_peer(peer: Peer, queries: Vectors, answers: ExactAnswers) -> Iterator[t
     for recall in TARGET_RECALLS:
         timings = []
         for depth in peer.depths:
-            if measure_recall(depth, MAX_EFFORT) >= recall:
-                efforts = range(MAX_EFFORT + 1)
-                effort = bisect.bisect_left(efforts, recall, lo=1, key=functools.partial(measure_recall, depth))
+            index = bisect.bisect_left(EFFORTS, recall, key=functools.partial(measure_recall, depth))
+            if index < len(EFFORTS):
+                effort = EFFORTS[index]
                 run_pass = peer.prepare_pass(queries[:500], effort, depth)
                 timings.append((min(measure_seconds(run_pass) for _ in range(3)), effort, depth))
         if timings:
