@@ -28,7 +28,7 @@ const (
 	spreadExponent  = 0.2
 	minSpreadFactor = 2.5
 	// maxMisfit bounds the growth of the probe factor for a query that is unlike the codebook's training rows.
-	maxMisfit = 3.5
+	maxMisfit = 3
 	// minRescoringStep is large enough to overlap the cache misses of the vectors.
 	minRescoringStep = 16
 	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.

@@ -157,7 +157,11 @@ func computeResidualRatio(squaredResidual, squaredNorm float64) float64 {
 
 // saturateFloat32 rounds value to a finite float32.
 func saturateFloat32(value float64) float32 {
-	return float32(max(-math.MaxFloat32, min(value, math.MaxFloat32)))
+	// Comparisons are cheaper than min and max, which handle NaN and the sign of zero.
+	if math.Abs(value) > math.MaxFloat32 {
+		return float32(math.Copysign(math.MaxFloat32, value))
+	}
+	return float32(value)
 }
 
 // computeDistanceBias returns |parent + offset|² - |parent|².

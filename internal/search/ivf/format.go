@@ -144,8 +144,8 @@ func decodeHeader(data []byte) (header fileHeader, body []byte, err error) {
 		return header, nil, fmt.Errorf("dimension is %d, expected 1 to %d", header.Dimension, maxDimension)
 	case header.Metric < uint32(vector.L2) || header.Metric > uint32(vector.Dot):
 		return header, nil, fmt.Errorf("metric is %d, expected %d to %d", header.Metric, vector.L2, vector.Dot)
-	case !(min(header.Tails.MaxCosine, header.Tails.MaxShare) >= 0 && max(header.Tails.MaxCosine, header.Tails.MaxShare) <= 1):
-		return header, nil, fmt.Errorf("the tails have cosine %g and share %g, expected 0 to 1", header.Tails.MaxCosine, header.Tails.MaxShare)
+	case !header.Tails.isValid():
+		return header, nil, fmt.Errorf("the tails have %+v, expected a cosine and share from 0 to 1, and a finite norm", header.Tails)
 	case !(header.MaxResidualRatio > 0):
 		return header, nil, fmt.Errorf("residual ratio is %g, expected a positive number", header.MaxResidualRatio)
 	case header.ListCount == 0:

@@ -9,8 +9,11 @@ const (
 )
 
 // scanTerms turns the sum of a code's table entries into an estimate:
-// ((sum - zeroSum)*step*scale + bias*weight - tailNorm*tailWeight)*unit + base, limited to finite values.
-type scanTerms struct{ zeroSum, step, weight, tailWeight, unit, base float32 }
+// ((sum - zeroSum)*step*scale + bias*weight - tail.computeBound(tailNorm))*unit + base, limited to finite values.
+type scanTerms struct {
+	zeroSum, step, weight, unit, base float32
+	tail                              tailBound
+}
 
 // kernel is the implementation of the inner loops for one instruction set. The portable kernel defines the results,
 // and the others give the same bits. Vectors have one length, which is a multiple of laneCount, or for combine of BlockRowCount.

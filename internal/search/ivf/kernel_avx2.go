@@ -270,15 +270,17 @@ func scanBlocksAVX2(estimates []float32, blocks, table []byte, terms *scanTerms)
 		high.ExtendToUint32().AsInt32x8().ConvertToFloat32().Store(&outputs[block][1])
 	}
 	zeroSums, steps := archsimd.BroadcastFloat32x8(terms.zeroSum), archsimd.BroadcastFloat32x8(terms.step)
-	weights, tailWeights := archsimd.BroadcastFloat32x8(terms.weight), archsimd.BroadcastFloat32x8(terms.tailWeight)
+	weights, tailWeights := archsimd.BroadcastFloat32x8(terms.weight), archsimd.BroadcastFloat32x8(terms.tail.weight)
+	usualNorms, excessWeights := archsimd.BroadcastFloat32x8(terms.tail.usualNorm), archsimd.BroadcastFloat32x8(terms.tail.excessWeight)
 	units, bases, scaleMask := archsimd.BroadcastFloat32x8(terms.unit), archsimd.BroadcastFloat32x8(terms.base), archsimd.BroadcastUint32x8(0xffff0000)
 	maxValues, minValues := archsimd.BroadcastFloat32x8(math.MaxFloat32), archsimd.BroadcastFloat32x8(-math.MaxFloat32)
 	for block := range outputs {
 		factors := cast.Pointer[[2][2]octet](&lines[block*stride])
 		for half := range 2 {
 			halves, output := archsimd.LoadFloat32x8(&factors[0][half]).AsUint32x8(), &outputs[block][half]
+			norms := halves.ShiftAllLeft(16).AsFloat32x8()
 			archsimd.LoadFloat32x8(output).Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x8()).
-				Add(archsimd.LoadFloat32x8(&factors[1][half]).Mul(weights)).Sub(halves.ShiftAllLeft(16).AsFloat32x8().Mul(tailWeights)).
+				Add(archsimd.LoadFloat32x8(&factors[1][half]).Mul(weights)).Sub(norms.Mul(tailWeights).Add(norms.Max(usualNorms).Sub(usualNorms).Mul(excessWeights))).
 				Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(output)
 		}
 	}

@@ -34,7 +34,8 @@ func scanBlocksAVX512(estimates []float32, blocks, table []byte, terms *scanTerm
 	nibbleShift, byteShift := archsimd.BroadcastUint16x32(nibbleShiftFactor), archsimd.BroadcastUint16x32(byteShiftFactor)
 	maxValues, minValues := archsimd.BroadcastFloat32x16(math.MaxFloat32), archsimd.BroadcastFloat32x16(-math.MaxFloat32)
 	zeroSums, steps := archsimd.BroadcastFloat32x16(terms.zeroSum), archsimd.BroadcastFloat32x16(terms.step)
-	weights, tailWeights := archsimd.BroadcastFloat32x16(terms.weight), archsimd.BroadcastFloat32x16(terms.tailWeight)
+	weights, tailWeights := archsimd.BroadcastFloat32x16(terms.weight), archsimd.BroadcastFloat32x16(terms.tail.weight)
+	usualNorms, excessWeights := archsimd.BroadcastFloat32x16(terms.tail.usualNorm), archsimd.BroadcastFloat32x16(terms.tail.excessWeight)
 	units, bases, scaleMask := archsimd.BroadcastFloat32x16(terms.unit), archsimd.BroadcastFloat32x16(terms.base), archsimd.BroadcastUint32x16(0xffff0000)
 	for block := range outputs {
 		factors, codePairs := cast.Pointer[[2][BlockRowCount]float32](&linePairs[0]), linePairs[1:][:len(tables)]
@@ -47,9 +48,10 @@ func scanBlocksAVX512(estimates []float32, blocks, table []byte, terms *scanTerm
 		}
 		low, high := separateRows(words.GetLo().Add(words.GetHi()), odd.GetLo().Add(odd.GetHi()))
 		halves := archsimd.LoadFloat32x16(&factors[0]).AsUint32x16()
+		norms := halves.ShiftAllLeft(16).AsFloat32x16()
 		archsimd.Uint16x16{}.SetLo(low).SetHi(high).ExtendToUint32().AsInt32x16().ConvertToFloat32().
 			Sub(zeroSums).Mul(steps).Mul(halves.And(scaleMask).AsFloat32x16()).
-			Add(archsimd.LoadFloat32x16(&factors[1]).Mul(weights)).Sub(halves.ShiftAllLeft(16).AsFloat32x16().Mul(tailWeights)).
+			Add(archsimd.LoadFloat32x16(&factors[1]).Mul(weights)).Sub(norms.Mul(tailWeights).Add(norms.Max(usualNorms).Sub(usualNorms).Mul(excessWeights))).
 			Mul(units).Add(bases).Min(maxValues).Max(minValues).Store(&outputs[block])
 		linePairs = linePairs[1+len(tables):]
 	}

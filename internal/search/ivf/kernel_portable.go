@@ -154,7 +154,7 @@ func scanBlocksPortable(estimates []float32, blocks, table []byte, terms *scanTe
 			for member, sum := range [4]int32{sum0, sum1, sum2, sum3} {
 				row := 4*quad + member
 				score := float32((float32(sum)-terms.zeroSum)*terms.step*expandBfloat16(halves[row][1])) + float32(biases[row]*terms.weight) -
-					float32(expandBfloat16(halves[row][0])*terms.tailWeight)
+					terms.tail.computeBound(expandBfloat16(halves[row][0]))
 				estimates[row] = max(-math.MaxFloat32, min(float32(score*terms.unit)+terms.base, math.MaxFloat32))
 			}
 		}

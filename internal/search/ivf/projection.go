@@ -19,6 +19,12 @@ type tailStatistics struct {
 	MaxCosine float32
 	// MaxShare is a share of a row's squared norm that few tails exceed.
 	MaxShare float32
+	// MaxNorm is a norm that few tails exceed.
+	MaxNorm float32
+}
+
+func (s tailStatistics) isValid() bool {
+	return min(s.MaxCosine, s.MaxShare, s.MaxNorm) >= 0 && max(s.MaxCosine, s.MaxShare) <= 1 && s.MaxNorm <= math.MaxFloat32
 }
 
 func newProjection(basis []int8, workingCount int, statistics tailStatistics) projection {

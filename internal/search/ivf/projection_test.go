@@ -50,7 +50,7 @@ func TestInvariantsWithAProjection(t *testing.T) {
 func TestSketchesEstimateTheCosineOfTails(t *testing.T) {
 	const dimension, pairCount = 768, 400
 	book := &Codebook{}
-	book.kernel, book.layout, book.tailStatistics = activeKernel, layout{128, 2, 56}, tailStatistics{1, 1}
+	book.kernel, book.layout, book.tailStatistics = activeKernel, layout{128, 2, 56}, tailStatistics{1, 1, 0}
 	book.center, book.basis = make([]float32, dimension), make([]int8, 1)
 	estimator, query, row, sketch := book.newTailEstimator(), book.newSplitVector(), book.newSplitVector(), make([]byte, book.sketchSize)
 	random := rand.New(rand.NewPCG(1, 1))

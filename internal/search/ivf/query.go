@@ -1,7 +1,5 @@
 package ivf
 
-import "math"
-
 // Probe is a list, with the collection's distance from the query to its centroid.
 type Probe struct {
 	List     uint32
@@ -82,7 +80,7 @@ func (q *Query) GetProbe(list uint32) Probe {
 // too low until RefineEstimate has corrected them. The estimate of an entry is finite. That of an unused row is arbitrary, and PutEntry may write such a row meanwhile.
 // Consecutive calls for one list can be cheaper than calls that alternate between lists.
 func (q *Query) EstimateBlocks(probe Probe, blocks []byte, estimates []float32) {
-	q.router.estimateBlocks(q.book.getListNode(probe.List), probe.Distance, q.router.distanceUnit, float32(q.tail.weight*q.tail.maxCosine), blocks, estimates)
+	q.router.estimateBlocks(q.book.getListNode(probe.List), probe.Distance, q.router.distanceUnit, q.tail.bound, blocks, estimates)
 }
 
 // RefineEstimate takes an output of EstimateBlocks with the sketch of its entry. The result is finite, and no lower.
@@ -90,10 +88,7 @@ func (q *Query) RefineEstimate(estimate float32, sketch []byte) float32 {
 	if len(sketch) == 0 {
 		return estimate
 	}
-	if refined := float64(estimate) + float64(q.tail.computeCorrection(q.book.kernel, sketch)*q.router.distanceUnit); refined < math.MaxFloat32 {
-		return float32(refined)
-	}
-	return math.MaxFloat32
+	return saturateFloat32(float64(estimate) + float64(q.tail.computeCorrection(q.book.kernel, sketch)*q.router.distanceUnit))
 }
 
 // MatchOwnEntry returns a mask of the rows of block whose entry is the one that EncodeRow gives the vector. The bits

@@ -108,7 +108,7 @@ func (r *router) expandNode(f *frontier, parent scoredNode) {
 	end := len(f.blocks) * BlockRowCount
 	f.estimates = slices.Grow(f.estimates, end-start)[:end]
 	estimates := f.estimates[start:]
-	r.estimateBlocks(parent.index, float32(parent.score), 1, -r.getRankWeight(), r.getChildBlocks(parent.index), estimates)
+	r.estimateBlocks(parent.index, float32(parent.score), 1, tailBound{weight: -r.getRankWeight()}, r.getChildBlocks(parent.index), estimates)
 	for row := children.nodeCount; row < len(estimates); row++ {
 		estimates[row] = float32(math.NaN())
 	}

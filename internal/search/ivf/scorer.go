@@ -138,8 +138,8 @@ func (s *scorer) convertScore(score float64) float32 {
 }
 
 // estimateBlocks writes base + unit*(the score of an entry less that of the node at index) for each entry of blocks.
-// base is unit times the node's score, plus any constant for dotObjective. tailWeight is that of scanTerms.
-func (s *scorer) estimateBlocks(index uint32, base float32, unit float64, tailWeight float32, blocks []byte, estimates []float32) {
+// base is unit times the node's score, plus any constant for dotObjective.
+func (s *scorer) estimateBlocks(index uint32, base float32, unit float64, tail tailBound, blocks []byte, estimates []float32) {
 	book, table := s.book, &s.sharedTable
 	if book.nodes[index].isLocal {
 		table = s.getLocalTable(index)
@@ -148,7 +148,7 @@ func (s *scorer) estimateBlocks(index uint32, base float32, unit float64, tailWe
 			base = saturateFloat32((s.localSquaredNorm + s.tailSquaredNorm) * unit)
 		}
 	}
-	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, tailWeight, saturateFloat32(unit), base}
+	s.terms = scanTerms{float32(2 * tableMean * float64(book.getCodeSize())), table.step, table.weight, saturateFloat32(unit), base, tail}
 	book.kernel.scanBlocks(estimates[:len(blocks)/book.getScannedSize()], blocks, table.entries, &s.terms)
 }
 

@@ -76,15 +76,16 @@ func estimateSearchCost(neighborhoods []neighborhood, candidate layout) float64 
 }
 
 func computeTailStatistics(neighborhoods []neighborhood, headCount int) tailStatistics {
-	var cosines, shares []float64
+	var cosines, shares, norms []float64
 	for _, n := range neighborhoods {
 		probe := n.probe.computeSplitDot(n.probe, headCount)
 		shares = append(shares, probe.tail/max(probe.head+probe.tail, minWorkingNorm))
+		norms = append(norms, math.Sqrt(max(probe.tail, 0)))
 		for _, row := range n.neighbors {
 			normProduct := math.Sqrt(max(probe.tail*row.computeSplitDot(row, headCount).tail, minWorkingNorm))
 			cosines = append(cosines, n.probe.computeSplitDot(row, headCount).tail/normProduct)
 		}
 	}
 	selectLimit := func(values []float64) float32 { return float32(max(0, min(selectQuantile(values, tailQuantile), 1))) }
-	return tailStatistics{selectLimit(cosines), selectLimit(shares)}
+	return tailStatistics{selectLimit(cosines), selectLimit(shares), float32(selectQuantile(norms, tailQuantile))}
 }

@@ -16,6 +16,10 @@ const (
 	sketchLevelStep  = 0.586
 	// meanSignedLevel is the expected product of a row's sign and a query's odd integer level, per unit of their cosine.
 	meanSignedLevel = 2.62
+	// maxUnrelatedCosine is about twice the error of a sketch.
+	maxUnrelatedCosine = 0.1
+	// The excess of a tail is sqrt(norm² - usualNorm²), which a scan approximates by excessSlope*(norm - usualNorm).
+	excessSlope = 2
 )
 
 // encodeSketch takes the row's split vector, whose scratch it overwrites.
@@ -25,12 +29,25 @@ func (c *Codebook) encodeSketch(sketch []byte, v *splitVector) {
 	putTailNorm(sketch, math.Sqrt(v.tailSquaredNorm))
 }
 
+// tailBound maps the norm of a row's tail to the most by which the tail is assumed to lower the row's score:
+// norm*weight + max(0, norm - usualNorm)*excessWeight.
+type tailBound struct{ weight, usualNorm, excessWeight float32 }
+
+func (b *tailBound) computeBound(norm float32) float32 {
+	excess := norm - b.usualNorm
+	if excess < 0 {
+		excess = 0
+	}
+	return float32(norm*b.weight) + float32(excess*b.excessWeight)
+}
+
 // tailEstimator accounts for the dot product of a query's tail with that of a row. A scan knows only the norms of the
-// two, and assumes that their cosine is maxCosine. The row's sketch then tells by how much the cosine is lower.
+// two, and assumes the bound. The row's sketch then tells by how much the product is lower.
 type tailEstimator struct {
-	// weight times the norm of a row's tail is by how much parallel tails lower the score.
-	weight, maxCosine float64
-	levels            sketchLevels
+	bound tailBound
+	// parallelWeight times the norm of a row's tail is by how much parallel tails lower the score.
+	parallelWeight float64
+	levels         sketchLevels
 	// cosineUnit is the cosine for which one level of agreement with a sketch stands.
 	cosineUnit, maxAgreement float64
 }
@@ -54,15 +71,21 @@ func (c *Codebook) newTailEstimator() tailEstimator {
 
 // setQuery overwrites the scratch of v.
 //
-// A tail that is longer than those of the training rows holds a subject which the basis lacks. The query's neighbors
-// share that excess, so it counts as parallel, and the search reads more sketches.
+// The part of a tail that exceeds those of the training rows holds a subject which the basis lacks. It counts as
+// parallel to the excess of a row, so that a search reads the sketches of drifted rows, and as unrelated to other rows.
 func (t *tailEstimator) setQuery(book *Codebook, v *splitVector) {
-	if t.weight = math.Sqrt(v.tailSquaredNorm); book.getQueryObjective() == distanceObjective {
-		t.weight *= 2
+	scale := 1.0
+	if book.getQueryObjective() == distanceObjective {
+		scale = 2
 	}
-	maxSquaredNorm := float64(float64(book.MaxShare) * (v.tailSquaredNorm + book.computeDot(v.head, v.head)))
-	usualShare := min(1, maxSquaredNorm/max(v.tailSquaredNorm, minWorkingNorm))
-	t.maxCosine = 1 - float64((1-float64(book.MaxCosine))*usualShare)
+	usualSquaredNorm := min(v.tailSquaredNorm, float64(float64(book.MaxShare)*(v.tailSquaredNorm+book.computeDot(v.head, v.head))))
+	usualNorm, excessNorm := math.Sqrt(usualSquaredNorm), math.Sqrt(v.tailSquaredNorm-usualSquaredNorm)
+	t.parallelWeight = scale * math.Sqrt(v.tailSquaredNorm)
+	t.bound = tailBound{
+		weight:       float32(scale * (float64(float64(book.MaxCosine)*usualNorm) + float64(maxUnrelatedCosine*excessNorm))),
+		usualNorm:    book.MaxNorm,
+		excessWeight: float32(scale * excessSlope * (1 - float64(book.MaxCosine)) * excessNorm),
+	}
 
 	count := 8 * book.sketchSize
 	step := sketchLevelStep * getDeviation(v.tailSquaredNorm, len(v.working))
@@ -76,8 +99,9 @@ func (t *tailEstimator) setQuery(book *Codebook, v *splitVector) {
 // computeCorrection returns what to add to the score that a scan has estimated. It is not negative.
 func (t *tailEstimator) computeCorrection(k *kernel, sketch []byte) float64 {
 	cosine := float64((t.maxAgreement - float64(2*k.sumDifferences(sketch, &t.levels))) * t.cosineUnit)
-	if cosine >= t.maxCosine {
-		return 0
+	norm := expandBfloat16(binary.LittleEndian.Uint16(sketch))
+	if correction := float64(t.bound.computeBound(norm)) - float64(t.parallelWeight*float64(norm)*cosine); correction > 0 {
+		return correction
 	}
-	return t.weight * float64(expandBfloat16(binary.LittleEndian.Uint16(sketch))) * (t.maxCosine - cosine)
+	return 0
 }
