@@ -237,6 +237,14 @@ func (c *fakeCluster) answerCall(nodeName string, request any) proto.Message {
 			}
 		}
 		return response
+	case *querypb.ScanRequest:
+		// No row matches.
+		coverage, _ := c.readSelection(nodeName, request.Selection)
+		response := &querypb.ScanResponse{Coverage: coverage}
+		for _, shardIndex := range coverage.Shards {
+			response.Pages = append(response.Pages, &querypb.ShardPage{Next: &querypb.ScanCursor{Shard: shardIndex + 1}})
+		}
+		return response
 	case *querypb.SearchRequest:
 		coverage, rows := c.readSelection(nodeName, request.Selection)
 		// Only one node has an index, and it needs a low target recall.

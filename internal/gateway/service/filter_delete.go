@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -42,8 +43,11 @@ type filterDelete struct {
 	hasExpectedID bool
 
 	mutex sync.Mutex
-	// positions is indexed by shard. It starts at the confirmed heads, so it also covers the deletes of earlier attempts.
-	positions    []uint64
+	// positions is indexed by shard. It covers the views of the scan, and so the writes of other calls and of earlier
+	// attempts that removed a match before the scan reached it.
+	positions []uint64
+	// isWritten is indexed by shard.
+	isWritten    []bool
 	deletedCount uint64
 }
 
@@ -59,7 +63,7 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	if err != nil {
 		return nil, err
 	}
-	d.positions = append(d.positions, heads...)
+	d.positions, d.isWritten = slices.Clone(heads), make([]bool, len(heads))
 	d.scan = fanout.Scan{Plan: fanout.NewPlan(target, heads), Options: &querypb.ScanRequest{Filter: request.Filter, OmitAttributes: true}, Limit: deleteBatchSize}
 	workers, workerContext := errgroup.WithContext(ctx)
 	for index, shardCount := uint32(0), target.Schema.ShardCount; index < deleteWorkerCount; index++ {
@@ -74,7 +78,7 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	}
 	response := &veclogv1.WriteResponse{Position: position.Encode(), DeletedCount: d.deletedCount}
 	for _, entry := range encode.NewWriteResponse(position).ShardPositions {
-		if entry.Position > heads[entry.Shard] {
+		if d.isWritten[entry.Shard] {
 			response.ShardPositions = append(response.ShardPositions, entry)
 		}
 	}
@@ -110,10 +114,19 @@ func (d *filterDelete) deleteRange(ctx context.Context, firstShard, endShard uin
 			deletes.Go(func() error { return d.deleteBatch(ctx, page.Rows) })
 		}
 		if err == nil {
+			d.addPositions(page.Position)
 			cursor = page.Next
 		}
 	}
 	return cmp.Or(deletes.Wait(), err)
+}
+
+func (d *filterDelete) addPositions(seen token.Token) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, entry := range seen.Entries {
+		d.positions[entry.Shard] = max(d.positions[entry.Shard], entry.Position)
+	}
 }
 
 // runStep gives step its own reservation, and repeats it while it fails retryably: the call as a whole would start again.
@@ -155,7 +168,9 @@ func (d *filterDelete) deleteBatch(ctx context.Context, matches []*querypb.Row) 
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		for index, result := range outcome.Results {
-			d.positions[prepared.writes[index].Shard] = max(d.positions[prepared.writes[index].Shard], result.Position)
+			shardIndex := prepared.writes[index].Shard
+			d.positions[shardIndex] = max(d.positions[shardIndex], result.Position)
+			d.isWritten[shardIndex] = d.isWritten[shardIndex] || !slices.Contains(outcome.UnwrittenShards, shardIndex)
 		}
 		d.deletedCount += uint64(len(matches) - len(outcome.SkippedRows))
 		return nil
