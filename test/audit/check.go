@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -11,7 +13,7 @@ type Rule string
 // The rules that CheckHistory applies.
 const (
 	RuleDurability    Rule = "durability"     // a position belongs to one row forever
-	RuleDeduplication Rule = "deduplication"  // a resent write keeps its positions
+	RuleDeduplication Rule = "deduplication"  // a resent write keeps its positions and skipped keys
 	RuleRefusal       Rule = "refusal"        // the log holds only acknowledged rows and rows with an unknown outcome
 	RuleWriteOrder    Rule = "write-order"    // a write follows every position returned before it began
 	RuleToken         Rule = "token"          // a read includes its tokens
@@ -28,6 +30,12 @@ const (
 	RuleFlush         Rule = "flush"          // flushed writes are below the checkpoint and in the object store
 	RuleRetryable     Rule = "retryable"      // a valid call fails only with a retryable error
 	RuleProtocol      Rule = "protocol"       // a response is well formed
+	RuleCondition     Rule = "condition"      // a row is written or skipped as its key's state at that position requires
+	RuleFilterDelete  Rule = "filter-delete"  // a delete by filter removes each key that matches throughout, and counts its rows
+	RuleScan          Rule = "scan"           // a scan returns once each key that matches throughout
+	RulePage          Rule = "page"           // offset and group_by select from the whole ranking
+	RuleAlias         Rule = "alias"          // a call uses the alias's current target, or that of its expected_id
+	RuleCopy          Rule = "copy"           // a snapshot or an undropped collection holds every write acknowledged before the call
 )
 
 const maxStaleness = time.Second
@@ -48,6 +56,10 @@ type call struct {
 	*Event
 	index     int
 	positions positions
+	// earlierPositions holds the positions that were returned before the first attempt of a write began.
+	earlierPositions positions
+	// requiredPositions holds the positions that a read must include.
+	requiredPositions positions
 }
 
 type checker struct {
@@ -56,12 +68,15 @@ type checker struct {
 	recall recallCounts
 	// firstIndexCreation is nil if there is none. Such calls are serial.
 	firstIndexCreation *call
+	aliasChanges       []*call
+	scans              map[int]*scanProgress // by Request.ScanID
 	violations         []Violation
 }
 
 // CheckHistory returns the violations in a history that holds every write of one collection.
 func CheckHistory(events []Event) []Violation {
-	c := &checker{}
+	c := &checker{scans: map[int]*scanProgress{}}
+	dropIndex := slices.IndexFunc(events, func(event Event) bool { return event.Request.Operation == Drop })
 	for index := range events {
 		current := &call{Event: &events[index], index: index}
 		current.positions = c.decodeToken(current, current.Response.Token)
@@ -70,12 +85,19 @@ func CheckHistory(events []Event) []Violation {
 		if current.Request.Operation == CreateIndex && c.firstIndexCreation == nil {
 			c.firstIndexCreation = current
 		}
-		if failure := current.Response.Failure; failure != nil && !failure.IsRetryable {
+		if current.Request.Operation == SetAlias {
+			c.aliasChanges = append(c.aliasChanges, current)
+		}
+		if id := getCollectionID(current.Response.Token); id != "" && id != cmp.Or(current.Request.ExpectedID, id) {
+			c.report(RuleAlias, current, "the call has used collection %s, but its expected_id is %s", id, current.Request.ExpectedID)
+		}
+		isDropped := dropIndex >= 0 && current.End >= events[dropIndex].Start
+		if failure := current.Response.Failure; failure != nil && !failure.IsRetryable && !isDropped {
 			c.report(RuleRetryable, current, "the error is not retryable: %s", failure.Message)
 		}
 	}
-	c.rebuildLog()
 	c.checkOrdering()
+	c.rebuildLog()
 	for _, current := range c.calls {
 		if current.Response.Failure == nil {
 			c.checkResult(current)

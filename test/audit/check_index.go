@@ -20,9 +20,6 @@ func (r recallCounts) getRecall() float64 {
 // checkApproximateSearch takes the rows that an exact search would have returned before the last hit.
 func (c *checker) checkApproximateSearch(read *call, omitted []Row) {
 	search, hits := &read.Request, read.Response.Rows
-	if search.IsExact || c.firstIndexCreation == nil || c.firstIndexCreation.Start > read.End {
-		c.report(RuleExact, read, "the answer is approximate, but the search is exact or the collection has no index")
-	}
 	if len(omitted) > 0 && len(hits) < search.TopK && search.MaxDistance == nil {
 		c.report(RuleContent, read, "there are only %d hits for top_k %d, and key %q matches too", len(hits), search.TopK, omitted[0].Key)
 	}

@@ -43,7 +43,12 @@ func (c *checker) checkOrdering() {
 		switch operation := current.Request.Operation; {
 		case operation.isWrite():
 			o.checkWrite(current)
-		case current.Response.Failure != nil || operation == CreateIndex || operation == DropIndex:
+		case operation == DeleteMatches:
+			current.earlierPositions = o.observed.getPositionsBefore(current.Start)
+			o.acknowledged = o.acknowledged.addPositions(current.End, current.positions)
+		case current.Response.Failure != nil || slices.Contains([]Operation{CreateIndex, DropIndex, SetAlias, ResolveAlias, Drop}, operation):
+		case operation == ReadCopy:
+			o.requirePositions(RuleCopy, current, o.acknowledged.getPositionsBefore(current.Start))
 		case operation == Flush:
 			o.requirePositions(RuleFlush, current, o.acknowledged.getPositionsBefore(current.Start))
 			o.flushed = o.flushed.addPositions(current.End, current.positions)
@@ -67,6 +72,7 @@ func (o *orderingChecker) checkWrite(write *call) {
 		o.firstAttempts[write.Request.Version] = write.Start
 	}
 	earlier := o.observed.getPositionsBefore(o.firstAttempts[write.Request.Version])
+	write.earlierPositions = earlier
 	for index, position := range write.getRowPositions() {
 		if shard := getShard(write.Request.Keys[index]); position != 0 && position <= earlier[shard] {
 			o.report(RuleWriteOrder, write, "row %d has position %d, but shard %d had reached %d", index, position, shard, earlier[shard])
@@ -91,19 +97,22 @@ func (o *orderingChecker) checkRead(read *call) {
 }
 
 func (o *orderingChecker) requirePositions(rule Rule, current *call, required positions) {
+	current.requiredPositions.merge(required)
 	for shard, position := range current.positions {
-		if position < required[shard] && coversShard(&current.Request, shard) {
+		if position < required[shard] && current.coversShard(shard) {
 			o.report(rule, current, "shard %d is at position %d, expected at least %d", shard, position, required[shard])
 			return
 		}
 	}
 }
 
-func coversShard(request *Request, shard int) bool {
-	switch request.Operation {
+func (c *call) coversShard(shard int) bool {
+	switch request := &c.Request; request.Operation {
+	case Scan:
+		return slices.ContainsFunc(c.Response.Rows, func(row Row) bool { return getShard(row.Key) == shard })
 	case Get:
 		return slices.ContainsFunc(request.Keys, func(key string) bool { return getShard(key) == shard })
-	case Export, ReadBucket:
+	case Export, ReadBucket, ReadCopy:
 		return shard == request.Shard
 	default:
 		return true

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// checkResult compares a successful read with the log replayed through the read's own token.
+// checkResult compares a successful call with the log replayed through the call's own token.
 func (c *checker) checkResult(read *call) {
 	switch read.Request.Operation {
 	case Search:
@@ -18,38 +18,48 @@ func (c *checker) checkResult(read *call) {
 		if !slices.IsSortedFunc(read.Response.Rows, compareIndexes) {
 			c.report(RuleResultOrder, read, "the rows are not in request order")
 		}
-	case Export, ReadBucket:
+	case Insert, Update, Delete:
+		c.checkSkippedKeys(read)
+	case Scan:
+		c.checkScanPage(read)
+	case ResolveAlias:
+		c.checkAliasTarget(read)
+	case Export, ReadBucket, ReadCopy:
 		c.checkRows(read, c.log.keys[read.Request.Shard])
 	case Count:
 		c.checkCount(read)
 	}
 }
 
-// checkVersions checks that each returned row is unique and current, and returns the set of their keys.
-func (c *checker) checkVersions(read *call) map[string]bool {
+// checkStates checks that each returned row is unique and current, and returns the set of their keys.
+func (c *checker) checkStates(read *call) map[string]bool {
 	returnedKeys := map[string]bool{}
 	for _, row := range read.Response.Rows {
 		if returnedKeys[row.Key] {
 			c.report(RuleUniqueKey, read, "key %q appears twice", row.Key)
 		}
 		returnedKeys[row.Key] = true
-		if expected := c.log.getVersions(row.Key, &read.positions); row.Version == absent || !slices.Contains(expected, row.Version) {
-			c.report(RuleContent, read, "key %q has version %d, expected one of %v", row.Key, row.Version, expected)
+		if expected := c.log.getStates(row.Key, &read.positions); row.Attributes == absent || !slices.Contains(expected, row.Attributes) {
+			c.report(RuleContent, read, "key %q has attributes %+v, expected one of %+v", row.Key, row.Attributes, expected)
 		}
 	}
 	return returnedKeys
 }
 
-func (c *checker) checkRows(read *call, keys []string) {
-	returnedKeys := c.checkVersions(read)
+func (c *checker) checkVectors(read *call) {
 	for _, row := range read.Response.Rows {
 		if row.VectorHash != hashVector(generateVector(row.Key, row.Version)) {
 			c.report(RuleContent, read, "the vector of key %q is not that of version %d", row.Key, row.Version)
 		}
 	}
+}
+
+func (c *checker) checkRows(read *call, keys []string) {
+	returnedKeys := c.checkStates(read)
+	c.checkVectors(read)
 	for _, key := range keys {
-		if expected := c.log.getVersions(key, &read.positions); !returnedKeys[key] && !slices.Contains(expected, absent) {
-			c.report(RuleContent, read, "key %q is missing, expected one of versions %v", key, expected)
+		if expected := c.log.getStates(key, &read.positions); !returnedKeys[key] && !slices.Contains(expected, absent) {
+			c.report(RuleContent, read, "key %q is missing, expected one of %+v", key, expected)
 		}
 		delete(returnedKeys, key)
 	}
@@ -60,12 +70,12 @@ func (c *checker) checkRows(read *call, keys []string) {
 
 func (c *checker) checkCount(read *call) {
 	var minCount, maxCount int
-	for key := range c.log.entries {
-		versions := c.log.getVersions(key, &read.positions)
-		if slices.Min(versions) != absent {
+	for key := range c.log.transitions {
+		states, filter := c.log.getStates(key, &read.positions), read.Request.Filter
+		if !slices.ContainsFunc(states, func(state Attributes) bool { return !filter.matchesRow(state) }) {
 			minCount++
 		}
-		if slices.Max(versions) != absent {
+		if slices.ContainsFunc(states, filter.matchesRow) {
 			maxCount++
 		}
 	}
@@ -78,18 +88,18 @@ func compareHits(a, b Row) int {
 	return cmp.Or(cmp.Compare(a.Distance, b.Distance), cmp.Compare(a.Key, b.Key))
 }
 
-// computeHit returns the hit of a row version, and whether it passes the search's filter and max_distance.
-func computeHit(search *Request, key string, version int) (Row, bool) {
-	if version == absent || version < search.MinVersion {
+// computeHit returns the hit of a key in a state, and whether it passes the search's filter and max_distance.
+func computeHit(search *Request, key string, state Attributes) (Row, bool) {
+	if !search.Filter.matchesRow(state) {
 		return Row{}, false
 	}
-	hit := Row{Key: key, Version: version, Distance: computeDistance(search.Vector, generateVector(key, version))}
+	hit := Row{Key: key, Attributes: state, Distance: computeDistance(search.Vector, generateVector(key, state.Version))}
 	return hit, search.MaxDistance == nil || hit.Distance <= *search.MaxDistance
 }
 
 func (c *checker) checkSearch(read *call) {
 	search, hits := &read.Request, read.Response.Rows
-	returnedKeys := c.checkVersions(read)
+	returnedKeys := c.checkStates(read)
 	if !slices.IsSortedFunc(hits, compareHits) {
 		c.report(RuleResultOrder, read, "the hits do not ascend by distance and key")
 	}
@@ -97,21 +107,28 @@ func (c *checker) checkSearch(read *call) {
 		c.report(RuleContent, read, "%d hits exceed top_k %d", len(hits), search.TopK)
 	}
 	for _, hit := range hits {
-		if expected, isMatch := computeHit(search, hit.Key, hit.Version); !isMatch || hit != expected {
+		if expected, isMatch := computeHit(search, hit.Key, hit.Attributes); !isMatch || hit != expected {
 			c.report(RuleContent, read, "hit is %+v, expected %+v (matches the search: %t)", hit, expected, isMatch)
 		}
 	}
+	if read.Response.IsApproximate && (search.IsExact || c.firstIndexCreation == nil || c.firstIndexCreation.Start > read.End) {
+		c.report(RuleExact, read, "the answer is approximate, but the search is exact or the collection has no index")
+	}
+	if search.Offset > 0 || search.GroupBy != "" {
+		c.checkPage(read)
+		return
+	}
 	var omitted []Row
-	for key := range c.log.entries {
-		isOmissible := func(version int) bool {
-			hit, isMatch := computeHit(search, key, version)
+	for key := range c.log.transitions {
+		isOmissible := func(state Attributes) bool {
+			hit, isMatch := computeHit(search, key, state)
 			return !isMatch || len(hits) >= search.TopK && compareHits(hit, hits[len(hits)-1]) > 0
 		}
-		if versions := c.log.getVersions(key, &read.positions); !returnedKeys[key] && !slices.ContainsFunc(versions, isOmissible) {
-			// Of the versions that the key can have, the farthest is the one that is certain to break a rule.
-			candidates := make([]Row, len(versions))
-			for index, version := range versions {
-				candidates[index], _ = computeHit(search, key, version)
+		if states := c.log.getStates(key, &read.positions); !returnedKeys[key] && !slices.ContainsFunc(states, isOmissible) {
+			// Of the states that the key can have, the farthest is the one that is certain to break a rule.
+			candidates := make([]Row, len(states))
+			for index, state := range states {
+				candidates[index], _ = computeHit(search, key, state)
 			}
 			omitted = append(omitted, slices.MaxFunc(candidates, compareHits))
 		}

@@ -77,7 +77,9 @@ var corruptions = []struct {
 	}},
 	{"wrong vector", RuleContent, func(h *corruptibleHistory) { (*h.findRows(Get))[0].VectorHash++ }},
 	{"wrong distance", RuleContent, func(h *corruptibleHistory) { (*h.findRows(Search))[0].Distance-- }},
-	{"ignored filter", RuleContent, func(h *corruptibleHistory) { h.findEvent(Search, 1).Request.MinVersion = 1 << 30 }},
+	{"ignored filter", RuleContent, func(h *corruptibleHistory) {
+		h.findEvent(Search, 1).Request.Filter = Predicate{Name: versionName, Bound: 1 << 30}
+	}},
 	{"wrong count", RuleContent, func(h *corruptibleHistory) { h.findEvent(Count, 0).Response.RowCount++ }},
 	{"duplicate hit", RuleUniqueKey, func(h *corruptibleHistory) { rows := *h.findRows(Search); rows[1] = rows[0] }},
 	{"unsorted hits", RuleResultOrder, func(h *corruptibleHistory) { slices.Reverse(*h.findRows(Search)) }},
@@ -169,9 +171,13 @@ func TestCheckerRejectsCorruptedHistories(t *testing.T) {
 			require.NoError(t, err)
 			history := &corruptibleHistory{t, events}
 			corruption.apply(history)
-			violations := CheckHistory(history.events)
-			require.True(t, slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == corruption.expected }),
-				"violations are %v, expected one of rule %s", violations, corruption.expected)
+			requireViolation(t, history.events, corruption.expected)
 		})
 	}
+}
+
+func requireViolation(t *testing.T, events []Event, expected Rule) {
+	violations := CheckHistory(events)
+	require.True(t, slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == expected }),
+		"violations are %v, expected one of rule %s", violations, expected)
 }

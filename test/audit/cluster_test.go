@@ -46,6 +46,7 @@ type devNode struct {
 }
 
 func startDevCluster(t *testing.T, flags ...string) *devCluster {
+	t.Setenv("PYTHONPATH", "../../clients/python/src")
 	cluster := &devCluster{directory: t.TempDir()}
 	cluster.objectStore = "file://" + filepath.Join(cluster.directory, "objects")
 	command := exec.Command(harness.GetBinary(t), append([]string{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -20,12 +21,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/gunnarsen-visual/veclog/client"
 )
 
 const (
 	maxFaultDuration = 5 * time.Second // longer than a lease and the takeover after it
 	// roundDuration is the time between two kills of the whole cluster.
 	roundDuration = 45 * time.Second
+	// maxCatalogueDuration is the time between the creation and the drop of a catalogue run's collection.
+	maxCatalogueDuration = 25 * time.Second
 )
 
 // TestGuaranteesUnderFaults runs an independent sequence of faults on each role. A round ends with SIGKILL
@@ -54,7 +59,9 @@ func runFaults(t *testing.T, hasIndex bool) {
 	cluster := startCluster(t, "--gateways", "2")
 
 	var faultCount atomic.Int64
-	events := recordHistory(t, cluster, Config{Seed: seed, HasIndex: hasIndex}, func(recorder *Recorder) error {
+	config := Config{Seed: seed, HasIndex: hasIndex, HasFaults: true}
+	events := recordHistory(t, cluster, config, func(recorder *Recorder) error {
+		defer startCatalogueRuns(t, cluster, config, min(duration/2, maxCatalogueDuration))()
 		random := rand.New(rand.NewPCG(seed, 0))
 		for deadline := time.Now().Add(duration); time.Now().Before(deadline); {
 			if err := runFaultRound(t, cluster, random, min(roundDuration, time.Until(deadline)), &faultCount); err != nil {
@@ -80,16 +87,41 @@ func hasCompactedSegment(ctx context.Context, bucket bucketTransport) bool {
 	return false
 }
 
+// startCatalogueRuns records one catalogue run after another, each on its own collection, until the returned function is called.
+func startCatalogueRuns(t *testing.T, cluster *devCluster, config Config, duration time.Duration) (stopRuns func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	config.HasCatalogue = true
+	var runs sync.WaitGroup
+	runs.Go(func() {
+		for ctx.Err() == nil && !t.Failed() {
+			config.Seed++
+			config.VectorType = []client.VectorType{client.Float32, client.Float16}[config.Seed%2]
+			events := recordHistory(t, cluster, config, func(*Recorder) error {
+				waitFor(ctx, duration)
+				return nil
+			})
+			t.Logf("catalogue seed %d; %s", config.Seed, SummarizeHistory(events))
+		}
+	})
+	return func() {
+		cancel()
+		runs.Wait()
+	}
+}
+
 // recordHistory runs scenario under load, and fails the test if the history has a violation.
 func recordHistory(t *testing.T, cluster *devCluster, config Config, scenario func(*Recorder) error) []Event {
-	t.Setenv("PYTHONPATH", "../../clients/python/src")
 	config.GRPCAddresses, config.HTTPAddresses = cluster.getGatewayFlags("--grpc-address"), cluster.getGatewayFlags("--http-address")
-	config.Python, config.ObjectStore = os.Getenv("VECLOG_TEST_PYTHON"), cluster.objectStore
+	if config.Python = os.Getenv("VECLOG_TEST_PYTHON"); config.VectorType != client.Float16 {
+		config.ObjectStore = cluster.objectStore
+	}
 	recorder, err := NewRecorder(t.Context(), config)
-	require.NoError(t, err)
+	if !assert.NoError(t, err) {
+		return nil
+	}
 	ctx, stopLoad := context.WithCancel(t.Context())
 	var load sync.WaitGroup
-	load.Go(func() { recorder.RunLoad(ctx) })
+	load.Go(func() { assert.NoError(t, recorder.RunLoad(ctx)) })
 	err = scenario(recorder)
 	stopLoad()
 	load.Wait()
@@ -104,7 +136,7 @@ func recordHistory(t *testing.T, cluster *devCluster, config Config, scenario fu
 		t.Error(violation)
 	}
 	if t.Failed() {
-		require.NoError(t, SaveHistory(filepath.Join(t.ArtifactDir(), "history.jsonl"), events))
+		assert.NoError(t, SaveHistory(filepath.Join(t.ArtifactDir(), fmt.Sprintf("history-%d.jsonl", config.Seed)), events))
 	}
 	return events
 }

@@ -42,23 +42,57 @@ const (
 	DropIndex   Operation = "drop-index"
 )
 
-func (o Operation) isWrite() bool { return o == Insert || o == Delete }
+// The operations of a catalogue run. A BatchSearch is recorded as its searches. ResolveAlias is a count through an alias.
+// ReadCopy exports one shard of a restored snapshot or an undropped collection, and has the times of the call that took that state.
+const (
+	Update        Operation = "update"
+	DeleteMatches Operation = "delete-by-filter"
+	Scan          Operation = "scan"
+	BatchSearch   Operation = "batch-search"
+	SetAlias      Operation = "set-alias"
+	ResolveAlias  Operation = "resolve-alias"
+	ReadCopy      Operation = "copy"
+	Drop          Operation = "drop"
+)
+
+// isWrite reports whether the operation writes Request.Keys.
+func (o Operation) isWrite() bool { return o == Insert || o == Update || o == Delete }
 
 // Request is what a client sent.
 type Request struct {
 	Operation Operation `json:"operation"`
 	// Version identifies a write and its resends. Each inserted row has it as its only attribute.
-	Version   int      `json:"version,omitempty"`
-	RequestID string   `json:"request_id,omitempty"`
-	Keys      []string `json:"keys,omitempty"` // distinct
-	// The fields of a search. It matches only rows whose version is at least MinVersion.
+	Version   int       `json:"version,omitempty"`
+	RequestID string    `json:"request_id,omitempty"`
+	Keys      []string  `json:"keys,omitempty"` // distinct
+	Condition Predicate `json:"condition,omitzero"`
+	MustExist bool      `json:"must_exist,omitempty"`
+	// An update sets the attribute SetName to Version.
+	SetName     string   `json:"set_name,omitempty"`
+	RemoveNames []string `json:"remove_names,omitempty"`
+
+	Filter Predicate `json:"filter,omitzero"`
+	// The fields of a search.
 	Vector      []float32 `json:"vector,omitempty"`
 	TopK        int       `json:"top_k,omitempty"`
-	MinVersion  int       `json:"min_version,omitempty"`
 	MaxDistance *float32  `json:"max_distance,omitempty"`
 	IsExact     bool      `json:"is_exact,omitempty"`
+	Offset      int       `json:"offset,omitempty"`
+	GroupBy     string    `json:"group_by,omitempty"`
+	GroupSize   int       `json:"group_size,omitempty"`
+	Searches    []Request `json:"-"` // of a BatchSearch
+	// The fields of a scan. ScanID is the same for all of its pages.
+	ScanID int    `json:"scan_id,omitempty"`
+	Limit  int    `json:"limit,omitempty"`
+	Cursor string `json:"cursor,omitempty"`
 
-	Shard    int           `json:"shard,omitempty"` // of Export and ReadBucket
+	// Collection, if set, replaces the name of the recorded collection.
+	Collection string `json:"collection,omitempty"`
+	// SetAlias makes Collection an alias of the collection Target, whose ID is ExpectedID.
+	Target     string `json:"target,omitempty"`
+	ExpectedID string `json:"expected_id,omitempty"`
+
+	Shard    int           `json:"shard,omitempty"` // of Export, ReadBucket and ReadCopy
 	Tokens   []string      `json:"tokens,omitempty"`
 	IsStrong bool          `json:"is_strong,omitempty"`
 	Timeout  time.Duration `json:"timeout"`
@@ -66,8 +100,8 @@ type Request struct {
 
 // Row is a returned row or search hit.
 type Row struct {
-	Key        string  `json:"key"`
-	Version    int     `json:"version"`
+	Key string `json:"key"`
+	Attributes
 	Distance   float32 `json:"distance,omitempty"`
 	VectorHash uint32  `json:"vector_hash,omitempty"`
 }
@@ -82,12 +116,16 @@ type Failure struct {
 
 // Response is what a client received.
 type Response struct {
-	Token         string   `json:"token,omitempty"`
-	Rows          []Row    `json:"rows,omitempty"`
-	IsApproximate bool     `json:"is_approximate,omitempty"`
-	RowCount      int      `json:"row_count,omitempty"`
-	Checkpoints   []uint64 `json:"checkpoints,omitempty"`
-	Failure       *Failure `json:"failure,omitempty"`
+	Token         string     `json:"token,omitempty"`
+	Rows          []Row      `json:"rows,omitempty"`
+	IsApproximate bool       `json:"is_approximate,omitempty"`
+	RowCount      int        `json:"row_count,omitempty"` // or deleted_count
+	SkippedKeys   []string   `json:"skipped_keys,omitempty"`
+	NextCursor    string     `json:"next_cursor,omitempty"`
+	Results       []Response `json:"-"`                       // of a BatchSearch
+	CollectionID  string     `json:"collection_id,omitempty"` // of ResolveAlias
+	Checkpoints   []uint64   `json:"checkpoints,omitempty"`
+	Failure       *Failure   `json:"failure,omitempty"`
 }
 
 // Event is one call. Start and End are readings of the recorder's monotonic clock.
@@ -143,19 +181,29 @@ func (p *positions) merge(other positions) {
 	}
 }
 
+const tokenHeaderSize, tokenChecksumSize = 9, 4
+
+// getCollectionID returns "" for an empty or malformed token.
+func getCollectionID(token string) string {
+	data, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil || len(data) < tokenHeaderSize {
+		return ""
+	}
+	return fmt.Sprintf("%016x", binary.LittleEndian.Uint64(data[1:]))
+}
+
 // decodeToken follows docs/formats/token.md. An empty token has only zero positions.
 func decodeToken(token string) (positions, error) {
-	const headerSize, checksumSize = 9, 4
 	var result positions
 	if token == "" {
 		return result, nil
 	}
 	invalid := fmt.Errorf("token %q is malformed", token)
 	data, err := base64.RawURLEncoding.DecodeString(token)
-	if err != nil || len(data) < headerSize+checksumSize {
+	if err != nil || len(data) < tokenHeaderSize+tokenChecksumSize {
 		return result, invalid
 	}
-	runs := bytes.NewReader(data[headerSize : len(data)-checksumSize])
+	runs := bytes.NewReader(data[tokenHeaderSize : len(data)-tokenChecksumSize])
 	var shard, position uint64
 	for runs.Len() > 0 {
 		skipCount, skipErr := binary.ReadUvarint(runs)
@@ -178,8 +226,8 @@ func decodeToken(token string) (positions, error) {
 
 func getShard(key string) int { return int(xxhash.Sum64String(key) % shardCount) }
 
-// generateVector returns the vector of a row version. Its components are small integers, so float32
-// distances are exact in any order of summation. A quarter of the rows share 16 vectors, which causes ties.
+// generateVector returns the vector of a row version. Its components are small integers, which float16 holds,
+// so float32 distances are exact in any order of summation. A quarter of the rows share 16 vectors, which causes ties.
 func generateVector(key string, version int) []float32 {
 	random := rand.New(rand.NewPCG(xxhash.Sum64String(key), uint64(version)))
 	if sharedIndex := random.Uint64N(64); sharedIndex < 16 {

@@ -32,7 +32,14 @@ type Config struct {
 	ObjectStore string
 	// HasIndex gives the collection an index, which is used only if --index-training-rows is below 500.
 	HasIndex bool
-	Seed     uint64
+	// HasCatalogue adds updates, conditions, deletes by filter, scans, result pages, alias switches and snapshots.
+	// The run then ends with a drop under load and an undrop, and erases its collections.
+	HasCatalogue bool
+	// HasFaults permits the gateways that have not confirmed an alias switch to miss it, as one without the meta nodes does.
+	HasFaults bool
+	// VectorType is float32 or float16. The latter excludes ObjectStore.
+	VectorType client.VectorType
+	Seed       uint64
 }
 
 // endpoint is a transport with the Event fields that identify it.
@@ -43,13 +50,17 @@ type endpoint struct {
 
 // Recorder sends calls to a collection of its own and records them.
 type Recorder struct {
-	start   time.Time
-	workers []*worker // the first uses raw gRPC
-	bucket  *endpoint // nil without Config.ObjectStore
+	config    Config
+	library   *client.Client // for administrative calls
+	lifecycle *lifecycle     // nil without Config.HasCatalogue
+	start     time.Time
+	workers   []*worker // the first uses raw gRPC
+	bucket    *endpoint // nil without Config.ObjectStore
 	// indexClient is nil without Config.HasIndex.
 	indexClient *endpoint
 
 	lastVersion atomic.Int64
+	lastScanID  atomic.Int64
 	lastToken   atomic.Pointer[string] // of any worker's latest successful call
 
 	mutex  sync.Mutex
@@ -63,25 +74,32 @@ func NewRecorder(ctx context.Context, config Config) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer library.Close()
-	collection, err := library.CreateCollection(ctx, client.Collection{
-		Name: name, Dimension: dimension, Metric: client.L2, ShardCount: shardCount, SealInterval: sealInterval,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("create collection %s: %w", name, err)
-	}
-	r := &Recorder{start: time.Now()}
-	if config.ObjectStore != "" {
-		store, err := objectstore.Open(config.ObjectStore, nil)
-		if err != nil {
-			return nil, err
-		}
-		r.bucket = &endpoint{transport: bucketTransport{store, collection.ID}, name: "file"}
-	}
-	if err := r.addWorkers(config, name); err != nil {
+	r := &Recorder{config: config, library: library, start: time.Now()}
+	if err := r.createCollection(ctx, name); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+func (r *Recorder) createCollection(ctx context.Context, name string) error {
+	config := r.config
+	collection, err := r.library.CreateCollection(ctx, client.Collection{
+		Name: name, Dimension: dimension, Metric: client.L2, ShardCount: shardCount, SealInterval: sealInterval, VectorType: config.VectorType,
+	})
+	if err != nil {
+		return fmt.Errorf("create collection %s: %w", name, err)
+	}
+	if config.ObjectStore != "" {
+		store, err := objectstore.Open(config.ObjectStore, nil)
+		if err != nil {
+			return err
+		}
+		r.bucket = &endpoint{transport: bucketTransport{store, collection.ID}, name: "file"}
+	}
+	if err = r.addWorkers(config, name); err == nil && config.HasCatalogue {
+		r.lifecycle, err = r.startLifecycle(ctx, collection)
+	}
+	return err
 }
 
 func (r *Recorder) addWorkers(config Config, collection string) error {
@@ -131,7 +149,7 @@ func openRawEndpoints(name string, addresses []string, collection string, open f
 	return endpoints, nil
 }
 
-// Close disconnects the clients. The collection stays, for inspection.
+// Close disconnects the clients.
 func (r *Recorder) Close() (err error) {
 	isClosed := map[transport]bool{}
 	for _, worker := range r.workers {
@@ -141,11 +159,25 @@ func (r *Recorder) Close() (err error) {
 			}
 		}
 	}
+	return errors.Join(err, r.library.Close())
+}
+
+// RunLoad sends calls until ctx ends, then waits for those in progress. A catalogue run continues until its drop has returned.
+func (r *Recorder) RunLoad(ctx context.Context) error {
+	if r.lifecycle == nil {
+		r.runWorkers(ctx)
+		return nil
+	}
+	loadContext, stopLoad := context.WithCancel(context.WithoutCancel(ctx))
+	var load sync.WaitGroup
+	load.Go(func() { r.runWorkers(loadContext) })
+	err := r.lifecycle.run(ctx)
+	stopLoad()
+	load.Wait()
 	return err
 }
 
-// RunLoad sends calls until ctx ends, then waits for those in progress.
-func (r *Recorder) RunLoad(ctx context.Context) {
+func (r *Recorder) runWorkers(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, worker := range r.workers {
 		group.Go(func() { worker.sendCalls(ctx) })
@@ -178,8 +210,11 @@ func countApproximateSearches(events []Event) (count int) {
 }
 
 // RecordFinalState requires a successful call of each kind from every client, then reads every shard from the
-// cluster and from the object store. It must not run beside RunLoad.
+// cluster and from the object store. A catalogue run reads its undropped collection instead. It must follow RunLoad.
 func (r *Recorder) RecordFinalState() error {
+	if r.lifecycle != nil {
+		return r.lifecycle.undropCollection()
+	}
 	for _, worker := range r.workers {
 		for _, operation := range []Operation{Insert, Delete, Search, Get, Count, Flush} {
 			if err := worker.sendUntilSuccess(worker.generateRequest(operation)); err != nil {
@@ -218,21 +253,48 @@ func (r *Recorder) recordCall(target *endpoint, request Request) Response {
 	if token := event.Response.Token; token != "" {
 		r.lastToken.Store(&token)
 	}
+	for _, part := range splitBatch(event) {
+		r.recordEvent(part)
+	}
+	return event.Response
+}
+
+// splitBatch returns one event for each search of a successful BatchSearch, and any other event as it is.
+func splitBatch(event Event) []Event {
+	batch, results := event.Request, event.Response.Results
+	if len(results) != len(batch.Searches) && event.Response.Failure == nil {
+		event.Response = newProtocolFailure("there are %d results, expected %d", len(results), len(batch.Searches))
+	}
+	if batch.Operation != BatchSearch || event.Response.Failure != nil {
+		return []Event{event}
+	}
+	events := make([]Event, len(results))
+	for index, search := range batch.Searches {
+		search.Collection, search.ExpectedID, search.Tokens, search.IsStrong = batch.Collection, batch.ExpectedID, batch.Tokens, batch.IsStrong
+		events[index] = event
+		events[index].Request, events[index].Response = search, results[index]
+	}
+	return events
+}
+
+func (r *Recorder) recordEvent(event Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.events = append(r.events, event)
-	return event.Response
 }
 
 // SummarizeHistory returns the numbers of successful and failed calls of each transport, as one line.
 func SummarizeHistory(events []Event) string {
 	successCounts, failureCounts := map[string]int{}, map[string]int{}
+	operationCounts := map[Operation]int{}
 	for _, event := range events {
 		if event.Response.Failure == nil {
 			successCounts[event.Transport]++
+			operationCounts[event.Request.Operation]++
 		} else {
 			failureCounts[event.Transport]++
 		}
 	}
-	return fmt.Sprintf("%d calls; succeeded: %v; failed: %v; approximate searches: %d", len(events), successCounts, failureCounts, countApproximateSearches(events))
+	return fmt.Sprintf("%d calls; succeeded: %v, %v; failed: %v; approximate searches: %d",
+		len(events), successCounts, operationCounts, failureCounts, countApproximateSearches(events))
 }

@@ -19,18 +19,6 @@ func (r *Request) getConsistency() string {
 	return "bounded"
 }
 
-func (r *Request) getFilter() string {
-	if r.MinVersion == 0 {
-		return ""
-	}
-	return fmt.Sprintf("attributes.version >= %d", r.MinVersion)
-}
-
-func getVersion(attributes map[string]any) int {
-	version, _ := attributes["version"].(float64)
-	return int(version)
-}
-
 // newUnknownOutcome describes a call that got no answer from a gateway.
 func newUnknownOutcome(request *Request, err error) Response {
 	failure := &Failure{Message: err.Error(), IsRetryable: true}

@@ -126,7 +126,7 @@ func (t bucketTransport) replaySegment(ctx context.Context, objectKey string, ro
 				return err
 			}
 			start, end := vectors.ValueOffsets(index)
-			rows[key] = Row{Key: key, Version: getVersion(decoded), VectorHash: hashVector(components[start:end])}
+			rows[key] = Row{Key: key, Attributes: parseAttributes(decoded), VectorHash: hashVector(components[start:end])}
 		}
 	}
 	return nil

@@ -37,33 +37,32 @@ func (t *goTransport) callMethod(ctx context.Context, request *Request) (Respons
 		options = append(options, client.WithStrongConsistency())
 	}
 	switch request.Operation {
-	case Insert:
-		var rows []client.Row
-		for _, key := range request.Keys {
-			rows = append(rows, client.Row{Key: key, Vector: generateVector(key, request.Version), Attributes: map[string]any{"version": request.Version}})
-		}
-		result, err := t.Insert(ctx, t.collection, rows)
-		return Response{Token: result.Position}, err
-	case Delete:
-		result, err := t.Delete(ctx, t.collection, request.Keys)
-		return Response{Token: result.Position}, err
+	case Insert, Update, Delete:
+		result, err := t.writeRows(ctx, request)
+		return Response{Token: result.Position, SkippedKeys: result.SkippedKeys}, err
 	case Search:
-		query := client.Query{Vector: request.Vector, TopK: request.TopK, Filter: request.getFilter(), MaxDistance: request.MaxDistance, Exact: request.IsExact}
-		result, err := t.Search(ctx, t.collection, query, options...)
-		response := Response{Token: result.Position, IsApproximate: !result.Exact}
-		for _, hit := range result.Hits {
-			response.Rows = append(response.Rows, Row{Key: hit.Key, Version: getVersion(hit.Attributes), Distance: hit.Distance})
+		result, err := t.Search(ctx, t.collection, buildQuery(request), options...)
+		return convertSearchResult(result), err
+	case BatchSearch:
+		var queries []client.Query
+		for _, search := range request.Searches {
+			queries = append(queries, buildQuery(&search))
+		}
+		results, err := t.BatchSearch(ctx, t.collection, queries, options...)
+		var response Response
+		for _, result := range results {
+			response.Results = append(response.Results, convertSearchResult(result))
 		}
 		return response, err
 	case Get:
 		result, err := t.Get(ctx, t.collection, request.Keys, options...)
-		response := Response{Token: result.Position}
-		for _, row := range result.Rows {
-			response.Rows = append(response.Rows, Row{Key: row.Key, Version: getVersion(row.Attributes), VectorHash: hashVector(row.Vector)})
-		}
-		return response, err
+		return Response{Token: result.Position, Rows: convertClientRows(result.Rows)}, err
+	case Scan:
+		query := client.ScanQuery{Filter: request.Filter.formatExpression(), Limit: request.Limit, Cursor: request.Cursor, IncludeVector: true}
+		result, err := t.Scan(ctx, t.collection, query, options...)
+		return Response{Token: result.Position, Rows: convertClientRows(result.Rows), NextCursor: result.NextCursor}, err
 	case Count:
-		result, err := t.Count(ctx, t.collection, options...)
+		result, err := t.CountByFilter(ctx, t.collection, request.Filter.formatExpression(), options...)
 		return Response{Token: result.Position, RowCount: int(result.RowCount)}, err
 	case Flush:
 		token, err := t.Flush(ctx, t.collection)
@@ -76,4 +75,52 @@ func (t *goTransport) callMethod(ctx context.Context, request *Request) (Respons
 	default:
 		return Response{}, fmt.Errorf("operation %q is not recorded through the Go client", request.Operation)
 	}
+}
+
+func (t *goTransport) writeRows(ctx context.Context, request *Request) (client.WriteResult, error) {
+	var options []client.WriteOption
+	if request.Condition.isSet() {
+		options = append(options, client.WithCondition(request.Condition.formatExpression()))
+	}
+	if request.MustExist {
+		options = append(options, client.WithMustExist())
+	}
+	switch request.Operation {
+	case Insert:
+		var rows []client.Row
+		for _, key := range request.Keys {
+			rows = append(rows, client.Row{Key: key, Vector: generateVector(key, request.Version), Attributes: map[string]any{versionName: request.Version}})
+		}
+		return t.Insert(ctx, t.collection, rows, options...)
+	case Update:
+		var rows []client.RowUpdate
+		for _, key := range request.Keys {
+			rows = append(rows, client.RowUpdate{Key: key, Set: map[string]any{request.SetName: request.Version}, Remove: request.RemoveNames})
+		}
+		return t.Update(ctx, t.collection, rows, options...)
+	default:
+		return t.Delete(ctx, t.collection, request.Keys, options...)
+	}
+}
+
+func buildQuery(search *Request) client.Query {
+	return client.Query{
+		Vector: search.Vector, TopK: search.TopK, Filter: search.Filter.formatExpression(), MaxDistance: search.MaxDistance, Exact: search.IsExact,
+		Offset: search.Offset, GroupBy: search.GroupBy, GroupSize: search.GroupSize,
+	}
+}
+
+func convertSearchResult(result client.SearchResult) Response {
+	response := Response{Token: result.Position, IsApproximate: !result.Exact}
+	for _, hit := range result.Hits {
+		response.Rows = append(response.Rows, Row{Key: hit.Key, Attributes: parseAttributes(hit.Attributes), Distance: hit.Distance})
+	}
+	return response
+}
+
+func convertClientRows(rows []client.Row) (converted []Row) {
+	for _, row := range rows {
+		converted = append(converted, Row{Key: row.Key, Attributes: parseAttributes(row.Attributes), VectorHash: hashVector(row.Vector)})
+	}
+	return converted
 }

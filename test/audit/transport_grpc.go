@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,35 +51,46 @@ func (t *grpcTransport) sendRequest(ctx context.Context, request *Request) Respo
 }
 
 func (t *grpcTransport) callMethod(ctx context.Context, request *Request) (Response, error) {
+	collection, id, filter := cmp.Or(request.Collection, t.collection), request.ExpectedID, request.Filter.formatExpression()
 	tokens, consistency := request.Tokens, request.getConsistency()
 	switch request.Operation {
-	case Insert:
-		attributes := &structpb.Struct{Fields: map[string]*structpb.Value{"version": structpb.NewNumberValue(float64(request.Version))}}
-		message := &veclogv1.InsertRequest{Collection: t.collection, RequestId: request.RequestID}
-		for _, key := range request.Keys {
-			message.Rows = append(message.Rows, &veclogv1.Row{Key: key, Vector: generateVector(key, request.Version), Attributes: attributes})
-		}
-		result, err := t.stub.Insert(ctx, message)
-		return Response{Token: result.GetPosition()}, err
-	case Delete:
-		result, err := t.stub.Delete(ctx, &veclogv1.DeleteRequest{Collection: t.collection, Keys: request.Keys, RequestId: request.RequestID})
-		return Response{Token: result.GetPosition()}, err
+	case Insert, Update, Delete, DeleteMatches:
+		result, err := t.writeRows(ctx, collection, request)
+		return Response{Token: result.GetPosition(), SkippedKeys: result.GetSkippedKeys(), RowCount: int(result.GetDeletedCount())}, err
 	case Search:
-		result, err := t.stub.Search(ctx, &veclogv1.SearchRequest{
-			Collection: t.collection, Vector: request.Vector, TopK: new(uint32(request.TopK)), Filter: request.getFilter(),
-			MaxDistance: request.MaxDistance, Exact: request.IsExact, Positions: tokens, Consistency: consistency,
-		})
-		response := Response{Token: result.GetPosition(), IsApproximate: !result.GetExact()}
-		for _, hit := range result.GetHits() {
-			response.Rows = append(response.Rows, Row{Key: hit.Key, Version: getVersion(hit.Attributes.AsMap()), Distance: hit.Distance})
+		message := buildSearchMessage(request)
+		message.Collection, message.ExpectedId, message.Positions, message.Consistency = collection, id, tokens, consistency
+		result, err := t.stub.Search(ctx, message)
+		return convertSearchResponse(result), err
+	case BatchSearch:
+		message := &veclogv1.BatchSearchRequest{Collection: collection, ExpectedId: id, Positions: tokens, Consistency: consistency}
+		for _, search := range request.Searches {
+			message.Searches = append(message.Searches, buildSearchMessage(&search))
+		}
+		batch, err := t.stub.BatchSearch(ctx, message)
+		var response Response
+		for _, result := range batch.GetResults() {
+			response.Results = append(response.Results, convertSearchResponse(result))
 		}
 		return response, err
 	case Get:
-		result, err := t.stub.Get(ctx, &veclogv1.GetRequest{Collection: t.collection, Keys: request.Keys, Positions: tokens, Consistency: consistency})
+		result, err := t.stub.Get(ctx, &veclogv1.GetRequest{Collection: collection, ExpectedId: id, Keys: request.Keys, Positions: tokens, Consistency: consistency})
 		return Response{Token: result.GetPosition(), Rows: convertRows(result.GetRows())}, err
+	case Scan:
+		result, err := t.stub.Scan(ctx, &veclogv1.ScanRequest{
+			Collection: collection, ExpectedId: id, Filter: filter, Limit: new(uint32(request.Limit)), Cursor: request.Cursor, IncludeVector: true,
+			Positions: tokens, Consistency: consistency,
+		})
+		return Response{Token: result.GetPosition(), Rows: convertRows(result.GetRows()), NextCursor: result.GetNextCursor()}, err
 	case Count:
-		result, err := t.stub.Count(ctx, &veclogv1.CountRequest{Collection: t.collection, Positions: tokens, Consistency: consistency})
+		result, err := t.stub.Count(ctx, &veclogv1.CountRequest{Collection: collection, ExpectedId: id, Filter: filter, Positions: tokens, Consistency: consistency})
 		return Response{Token: result.GetPosition(), RowCount: int(result.GetRowCount())}, err
+	case ResolveAlias:
+		result, err := t.stub.Count(ctx, &veclogv1.CountRequest{Collection: collection, Positions: tokens})
+		return Response{CollectionID: getCollectionID(result.GetPosition())}, err
+	case SetAlias:
+		_, err := t.stub.SetAlias(ctx, &veclogv1.SetAliasRequest{Alias: collection, Collection: request.Target})
+		return Response{}, err
 	case Flush:
 		result, err := t.stub.Flush(ctx, &veclogv1.FlushRequest{Collection: t.collection})
 		return Response{Token: result.GetPosition()}, err
@@ -96,9 +108,52 @@ func (t *grpcTransport) callMethod(ctx context.Context, request *Request) (Respo
 	}
 }
 
+func (t *grpcTransport) writeRows(ctx context.Context, collection string, request *Request) (*veclogv1.WriteResponse, error) {
+	id, condition := request.ExpectedID, request.Condition.formatExpression()
+	attributes := &structpb.Struct{Fields: map[string]*structpb.Value{cmp.Or(request.SetName, versionName): structpb.NewNumberValue(float64(request.Version))}}
+	switch request.Operation {
+	case Insert:
+		message := &veclogv1.InsertRequest{Collection: collection, ExpectedId: id, RequestId: request.RequestID, Condition: condition, MustExist: request.MustExist}
+		for _, key := range request.Keys {
+			message.Rows = append(message.Rows, &veclogv1.Row{Key: key, Vector: generateVector(key, request.Version), Attributes: attributes})
+		}
+		return t.stub.Insert(ctx, message)
+	case Update:
+		message := &veclogv1.UpdateRequest{Collection: collection, ExpectedId: id, RequestId: request.RequestID, Condition: condition}
+		for _, key := range request.Keys {
+			message.Rows = append(message.Rows, &veclogv1.RowUpdate{Key: key, Set: attributes, Remove: request.RemoveNames})
+		}
+		return t.stub.Update(ctx, message)
+	default:
+		return t.stub.Delete(ctx, &veclogv1.DeleteRequest{
+			Collection: collection, ExpectedId: id, RequestId: request.RequestID, Condition: condition, Keys: request.Keys, Filter: request.Filter.formatExpression(),
+		})
+	}
+}
+
+func buildSearchMessage(search *Request) *veclogv1.SearchRequest {
+	message := &veclogv1.SearchRequest{
+		Vector: search.Vector, TopK: new(uint32(search.TopK)), Filter: search.Filter.formatExpression(), MaxDistance: search.MaxDistance,
+		Exact: search.IsExact, Offset: uint32(search.Offset), GroupBy: search.GroupBy,
+	}
+	if search.GroupBy != "" {
+		message.GroupSize = new(uint32(search.GroupSize))
+	}
+	return message
+}
+
+func convertSearchResponse(result *veclogv1.SearchResponse) Response {
+	response := Response{Token: result.GetPosition(), IsApproximate: !result.GetExact()}
+	for _, hit := range result.GetHits() {
+		response.Rows = append(response.Rows, Row{Key: hit.Key, Attributes: parseAttributes(hit.Attributes.AsMap()), Distance: hit.Distance})
+	}
+	return response
+}
+
 func (t *grpcTransport) exportShard(ctx context.Context, request *Request) (response Response, err error) {
 	stream, err := t.stub.ExportShard(ctx, &veclogv1.ExportShardRequest{
-		Collection: t.collection, Shard: uint32(request.Shard), Positions: request.Tokens, Consistency: request.getConsistency(),
+		Collection: cmp.Or(request.Collection, t.collection), ExpectedId: request.ExpectedID, Shard: uint32(request.Shard),
+		Positions: request.Tokens, Consistency: request.getConsistency(),
 	})
 	for err == nil {
 		var message *veclogv1.ExportShardResponse
@@ -113,7 +168,7 @@ func (t *grpcTransport) exportShard(ctx context.Context, request *Request) (resp
 
 func convertRows(messages []*veclogv1.Row) (rows []Row) {
 	for _, row := range messages {
-		rows = append(rows, Row{Key: row.Key, Version: getVersion(row.Attributes.AsMap()), VectorHash: hashVector(row.Vector)})
+		rows = append(rows, Row{Key: row.Key, Attributes: parseAttributes(row.Attributes.AsMap()), VectorHash: hashVector(row.Vector)})
 	}
 	return rows
 }

@@ -2,16 +2,18 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 )
 
 // httpTransport makes one attempt of a call on one gateway, with the documented JSON field names.
 type httpTransport struct {
-	client        http.Client
-	collectionURL string
+	client              http.Client
+	address, collection string
 }
 
 type jsonRow struct {
@@ -22,7 +24,7 @@ type jsonRow struct {
 }
 
 func openHTTPTransport(address, collection string) (transport, error) {
-	return &httpTransport{http.Client{Transport: &http.Transport{}}, "http://" + address + "/v1/collections/" + collection}, nil
+	return &httpTransport{http.Client{Transport: &http.Transport{}}, address, collection}, nil
 }
 
 func (t *httpTransport) Close() error {
@@ -30,24 +32,52 @@ func (t *httpTransport) Close() error {
 	return nil
 }
 
-func buildJSONBody(request *Request) map[string]any {
+// buildOperationFields returns the fields that are specific to the request's operation.
+func buildOperationFields(request *Request) map[string]any {
 	body := map[string]any{}
 	switch request.Operation {
 	case Insert:
 		var rows []jsonRow
 		for _, key := range request.Keys {
-			rows = append(rows, jsonRow{Key: key, Vector: generateVector(key, request.Version), Attributes: map[string]any{"version": request.Version}})
+			rows = append(rows, jsonRow{Key: key, Vector: generateVector(key, request.Version), Attributes: map[string]any{versionName: request.Version}})
+		}
+		body["rows"], body["must_exist"] = rows, request.MustExist
+	case Update:
+		var rows []map[string]any
+		for _, key := range request.Keys {
+			rows = append(rows, map[string]any{"key": key, "set": map[string]any{request.SetName: request.Version}, "remove": append([]string{}, request.RemoveNames...)})
 		}
 		body["rows"] = rows
 	case Delete, Get:
 		body["keys"] = request.Keys
 	case Search:
 		body["vector"], body["top_k"], body["exact"] = request.Vector, request.TopK, request.IsExact
-		body["filter"], body["max_distance"] = request.getFilter(), request.MaxDistance
+		body["offset"], body["max_distance"] = request.Offset, request.MaxDistance
+		if request.GroupBy != "" {
+			body["group_by"], body["group_size"] = request.GroupBy, request.GroupSize
+		}
+	case BatchSearch:
+		var searches []map[string]any
+		for _, search := range request.Searches {
+			searches = append(searches, buildOperationFields(&search))
+		}
+		body["searches"] = searches
+	case Scan:
+		body["limit"], body["cursor"], body["include_vector"] = request.Limit, request.Cursor, true
 	}
+	for name, value := range map[string]string{"filter": request.Filter.formatExpression(), "condition": request.Condition.formatExpression(), "expected_id": request.ExpectedID} {
+		if value != "" {
+			body[name] = value
+		}
+	}
+	return body
+}
+
+func buildJSONBody(request *Request) map[string]any {
+	body := buildOperationFields(request)
 	if request.Operation.isWrite() {
 		body["request_id"] = request.RequestID
-	} else if request.Operation != Flush {
+	} else if request.Operation != Flush && request.Operation != DeleteMatches {
 		body["positions"], body["consistency"] = append([]string{}, request.Tokens...), request.getConsistency()
 	}
 	return body
@@ -57,7 +87,12 @@ func (t *httpTransport) postRequest(ctx context.Context, request *Request) (stat
 	if body, err = json.Marshal(buildJSONBody(request)); err != nil {
 		return 0, nil, err
 	}
-	message, err := http.NewRequestWithContext(ctx, http.MethodPost, t.collectionURL+"/"+string(request.Operation), bytes.NewReader(body))
+	operation := request.Operation
+	if operation == DeleteMatches {
+		operation = Delete
+	}
+	url := fmt.Sprintf("http://%s/v1/collections/%s/%s", t.address, cmp.Or(request.Collection, t.collection), operation)
+	message, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, err
 	}
@@ -87,18 +122,28 @@ func (t *httpTransport) sendRequest(ctx context.Context, request *Request) Respo
 func parseJSONResponse(body []byte) Response {
 	var result struct {
 		*Failure
-		Position string    `json:"position"`
-		Hits     []jsonRow `json:"hits"`
-		Rows     []jsonRow `json:"rows"`
-		IsExact  *bool     `json:"exact"`
-		RowCount int       `json:"row_count,string"`
+		Position     string            `json:"position"`
+		Hits         []jsonRow         `json:"hits"`
+		Rows         []jsonRow         `json:"rows"`
+		IsExact      *bool             `json:"exact"`
+		RowCount     int               `json:"row_count,string"`
+		DeletedCount int               `json:"deleted_count,string"`
+		SkippedKeys  []string          `json:"skipped_keys"`
+		NextCursor   string            `json:"next_cursor"`
+		Results      []json.RawMessage `json:"results"`
 	}
 	if err := json.Unmarshal(body, &result); err != nil {
 		return newProtocolFailure("response %q: %v", body, err)
 	}
-	response := Response{Token: result.Position, RowCount: result.RowCount, Failure: result.Failure, IsApproximate: result.IsExact != nil && !*result.IsExact}
+	response := Response{
+		Token: result.Position, RowCount: result.RowCount + result.DeletedCount, SkippedKeys: result.SkippedKeys, NextCursor: result.NextCursor,
+		Failure: result.Failure, IsApproximate: result.IsExact != nil && !*result.IsExact,
+	}
+	for _, search := range result.Results {
+		response.Results = append(response.Results, parseJSONResponse(search))
+	}
 	for _, row := range append(result.Hits, result.Rows...) {
-		response.Rows = append(response.Rows, Row{row.Key, getVersion(row.Attributes), row.Distance, hashVector(row.Vector)})
+		response.Rows = append(response.Rows, Row{row.Key, parseAttributes(row.Attributes), row.Distance, hashVector(row.Vector)})
 	}
 	return response
 }

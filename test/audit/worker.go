@@ -42,6 +42,9 @@ func (w *worker) sendRequest(request Request) Response {
 		request.Timeout = attemptTimeout
 		return w.recorder.recordCall(w.recorder.bucket, request)
 	}
+	if lifecycle := w.recorder.lifecycle; lifecycle != nil && w.isRaw() && request.Operation != Flush && request.Operation != ListShards {
+		request.Collection, request.ExpectedID = lifecycle.alias, lifecycle.targets[0].ID
+	}
 	return w.recorder.recordCall(w.endpoints[w.random.IntN(len(w.endpoints))], request)
 }
 
@@ -51,11 +54,17 @@ func (w *worker) sendCalls(ctx context.Context) {
 	if w.endpoints[0].name == "grpc" {
 		operations = append(operations, slices.Repeat([]Operation{Export, ListShards}, 5)...)
 	}
+	if w.recorder.config.HasCatalogue {
+		operations = append(operations, w.listCatalogueOperations()...)
+	}
 	for ; ctx.Err() == nil; time.Sleep(callInterval) {
 		request := w.generateRequest(operations[w.random.IntN(len(operations))])
-		if request.Operation.isWrite() {
+		switch {
+		case request.Operation.isWrite():
 			w.sendWrite(request)
-		} else {
+		case request.Operation == Scan:
+			w.sendScan(ctx, request)
+		default:
 			w.sendRequest(request)
 		}
 		if request.Operation == Flush && w.recorder.bucket != nil {
@@ -75,7 +84,10 @@ func (w *worker) sendWrite(request Request) {
 	}
 	firstAttempt := time.Now()
 	response := w.sendRequest(request)
-	if w.isRaw() && (response.Failure != nil && len(response.Failure.UnknownRows) > 0 || w.drawChance(10)) {
+	failure := response.Failure
+	// An error does not tell which of its acknowledged rows were skipped.
+	isUnknown := failure != nil && (len(failure.UnknownRows) > 0 || request.canSkipRows() && len(failure.RefusedRows) < len(request.Keys))
+	if w.isRaw() && (isUnknown || w.drawChance(10)) {
 		w.resends = append(w.resends, pendingResend{request, firstAttempt})
 	}
 	if response.Failure == nil && w.drawChance(30) {
@@ -120,9 +132,17 @@ func (w *worker) sendUntilSuccess(request Request) error {
 }
 
 func (w *worker) generateRequest(operation Operation) Request {
+	request := w.generatePlainRequest(operation)
+	if w.recorder.config.HasCatalogue {
+		w.setCatalogueFields(&request)
+	}
+	return request
+}
+
+func (w *worker) generatePlainRequest(operation Operation) Request {
 	request := Request{Operation: operation, Timeout: readTimeout}
 	switch operation {
-	case Insert, Delete:
+	case Insert, Update, Delete:
 		request.Keys, request.Version = w.generateKeys(), int(w.recorder.lastVersion.Add(1))
 		if w.isRaw() {
 			request.RequestID = fmt.Sprint("write-", request.Version)
@@ -130,7 +150,7 @@ func (w *worker) generateRequest(operation Operation) Request {
 			request.Timeout = recoveryTimeout
 		}
 		return request
-	case Flush, ListShards:
+	case Flush, ListShards, DeleteMatches:
 		return request
 	case Get:
 		request.Keys = w.generateKeys()
@@ -153,7 +173,7 @@ func (w *worker) setSearchFields(request *Request) {
 		request.TopK = 2 * keyCount
 	}
 	if w.drawChance(25) {
-		request.MinVersion = max(0, int(w.recorder.lastVersion.Load())-w.random.IntN(200))
+		request.Filter = Predicate{Name: versionName, Bound: max(1, int(w.recorder.lastVersion.Load())-w.random.IntN(200))}
 	}
 	if w.drawChance(15) {
 		request.MaxDistance = new(float32(w.random.IntN(3) * 400_000))

@@ -18,12 +18,13 @@ import (
 const maxPrintedViolations = 50
 
 func main() {
-	var config audit.Config
+	config := audit.Config{HasFaults: true}
 	pflag.StringSliceVar(&config.GRPCAddresses, "grpc-address", nil, "gRPC addresses of the gateways; without any, only check --history")
 	pflag.StringSliceVar(&config.HTTPAddresses, "http-address", nil, "HTTP addresses of the gateways")
 	pflag.StringVar(&config.Python, "python", "", "Python interpreter that can import veclog")
 	pflag.StringVar(&config.ObjectStore, "object-store", "", "URL of the cluster's object store, to read flushed rows from")
 	pflag.BoolVar(&config.HasIndex, "index", false, "give the collection an index; query nodes need --index-training-rows below 500")
+	pflag.BoolVar(&config.HasCatalogue, "catalogue", false, "add updates, conditions, deletes by filter, scans, result pages, aliases and snapshots, and end with a drop and an undrop")
 	pflag.Uint64Var(&config.Seed, "seed", 1, "seed of the calls")
 	duration := pflag.Duration("duration", time.Minute, "duration of the load; SIGINT or SIGTERM ends it earlier")
 	historyPath := pflag.String("history", "history.jsonl", "file that holds the recorded calls")
@@ -51,9 +52,9 @@ func recordAndCheck(config audit.Config, duration time.Duration, historyPath str
 	fmt.Println("recording from", time.Now().Format(time.RFC3339Nano))
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	recorder.RunLoad(ctx)
+	err = recorder.RunLoad(ctx)
 	stopSignals()
-	err = errors.Join(recorder.RecordFinalState(), recorder.Close())
+	err = errors.Join(err, recorder.RecordFinalState(), recorder.Close())
 	return errors.Join(err, audit.SaveHistory(historyPath, recorder.GetHistory()), checkHistory(recorder.GetHistory()))
 }
 
