@@ -102,6 +102,35 @@ func TestRefusedInsertsShrinkTheWindowAndAllSucceed(t *testing.T) {
 	require.Zero(t, window.usedBytes)
 }
 
+func TestResendWaitsForTheWindow(t *testing.T) {
+	var c *Client
+	var attemptCount atomic.Int64
+	c = connectToFakeGateway(t, func(context.Context, any) (any, error) {
+		// Other inserts fill the window while the first attempt is in flight.
+		window := c.newWindowSlot("photos", 0).window
+		window.mutex.Lock()
+		defer window.mutex.Unlock()
+		window.usedBytes += 2 * maxWindowBytes
+		attemptCount.Add(1)
+		return nil, newRetryableError(codes.ResourceExhausted, time.Millisecond, &veclogv1.ErrorDetail{RefusedRows: []uint32{0}})
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var inserts errgroup.Group
+	inserts.Go(func() error {
+		_, err := c.Insert(ctx, "photos", []Row{{Key: "a"}})
+		return err
+	})
+	window := c.newWindowSlot("photos", 0).window
+	require.Eventually(t, func() bool {
+		window.mutex.Lock()
+		defer window.mutex.Unlock()
+		return window.waiters.Len() > 0 || attemptCount.Load() > 1
+	}, time.Minute, time.Millisecond)
+	cancel()
+	require.Error(t, inserts.Wait())
+	require.EqualValues(t, 1, attemptCount.Load())
+}
+
 func TestInsertWithoutRetriesIsRefusedUnsentWhileTheWindowIsFull(t *testing.T) {
 	c := connectToFakeGateway(t, func(context.Context, any) (any, error) {
 		return nil, status.Error(codes.Internal, "the insert was sent")

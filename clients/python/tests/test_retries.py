@@ -119,6 +119,22 @@ def test_refused_inserts_all_succeed() -> None:
     assert positions == [POSITION] * insert_count
 
 
+def test_each_attempt_holds_a_slot_and_reports_its_outcome(monkeypatch: pytest.MonkeyPatch) -> None:
+    window, used_bytes = InsertWindow(BlockingScheduler()), list[int]()
+    monkeypatch.setattr("veclog._writer.InsertWindow", lambda _: window)
+
+    def handle_insert(_: bytes, context: grpc.ServicerContext) -> bytes:
+        used_bytes.append(window._used_bytes)
+        refusal = Failure(ALL_REFUSED.code, api.ErrorDetail(retryable=True), timedelta(milliseconds=1))
+        return set_failure(context, refusal) if len(used_bytes) < 3 else SUCCESS
+
+    with connect_to_gateway(Insert=handle_insert) as client:
+        client.insert("photos", ["a"], np.zeros((1, 256), np.float32))
+    assert used_bytes[0] >= 1024
+    assert used_bytes == [used_bytes[0]] * 3
+    assert (window._decrease_count, window._used_bytes) == (2, 0)
+
+
 def test_insert_is_refused_unsent_while_the_window_is_full(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("veclog._insert_window._MAX_LIMIT_BYTES", 0)
     clock_readings = itertools.count(time.monotonic(), 3600)
