@@ -19,6 +19,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/token"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
@@ -134,4 +135,21 @@ func TestWriteThatCommitsAfterAFreezeIsNotAcknowledged(t *testing.T) {
 	require.Empty(t, requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
 	_, err = gateway.client.Insert(t.Context(), request)
 	require.Equal(t, []uint32{0}, requireErrorDetail(t, err, codes.Unavailable).RefusedRows)
+}
+
+// A client takes NOT_FOUND without row lists to mean that nothing was written, but an undrop can return these rows.
+func TestWriteThatCommitsDuringADropHasUnknownRows(t *testing.T) {
+	gateway := startGateway(t, 1<<30)
+	gateway.setFaults(fakeFaults{beforeAppend: func(string) {
+		gateway.mutex.Lock()
+		defer gateway.mutex.Unlock()
+		gateway.updateCatalog(func(next *metastore.Snapshot) {
+			next.CollectionSnapshots = map[uint64]*metapb.CollectionSnapshot{1: {}}
+		})
+		gateway.cached = gateway.latest
+	}})
+	_, err := gateway.client.Insert(t.Context(), buildInsertRequest(3))
+	require.Equal(t, []uint32{0, 1, 2}, requireErrorDetail(t, err, codes.NotFound).UnknownRows)
+	_, err = gateway.client.Insert(t.Context(), buildInsertRequest(3))
+	require.Empty(t, requireErrorDetail(t, err, codes.NotFound).UnknownRows)
 }

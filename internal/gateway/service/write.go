@@ -183,7 +183,7 @@ func (w *Writer) finishWrite(prepared *preparedWrite, results []logclient.Append
 	// Log nodes that a recovery took for lost may have committed the write, which its copy would lack.
 	if err := w.Collections.CheckNotFrozen(target); err != nil {
 		w.releaseWrite(prepared, false)
-		return nil, err
+		return nil, listUnknownRows(err, len(prepared.rows), results)
 	}
 	acknowledged := token.Token{CollectionID: target.Schema.Id, Entries: make([]token.Entry, 0, len(writes))}
 	acknowledgedRowCount := 0

@@ -14,6 +14,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 )
 
@@ -78,6 +79,16 @@ func buildWriteError(schema *metapb.Collection, rows []record.Row, writes []logc
 		result.RetryDelay = retryDelay
 	}
 	return result
+}
+
+// listUnknownRows adds all rows to the error of a write that is not acknowledged, unless the log has refused every shard
+// of it. An undrop or a recovery can return such rows.
+func listUnknownRows(err error, rowCount int, results []logclient.AppendResult) *apierror.Error {
+	failure := apierror.Convert(err)
+	if slices.ContainsFunc(results, func(result logclient.AppendResult) bool { return result.Err == nil || result.Err.MayCommit }) {
+		failure.UnknownRows = backend.ListIndexes(rowCount)
+	}
+	return failure
 }
 
 // countWrittenRows returns the number of rows that request would write.
