@@ -17,6 +17,8 @@ from google.rpc import error_details_pb2, status_pb2
 
 import veclog
 from veclog import veclog_pb2 as api
+from veclog._insert_window import InsertWindow
+from veclog._scheduler import BlockingScheduler
 from veclog._token import Token, encode_token
 
 
