@@ -36,18 +36,21 @@ func (c *checker) checkSkippedKeys(write *call) {
 
 // scanProgress sums over the pages of one scan.
 type scanProgress struct {
-	first        *call
-	positions    positions
+	// The views of all pages lie between these positions.
+	start, end   positions
 	returnedKeys map[string]bool
 }
 
 func (c *checker) checkScanPage(page *call) {
 	request := &page.Request
 	if c.scans[request.ScanID] == nil {
-		c.scans[request.ScanID] = &scanProgress{first: page, returnedKeys: map[string]bool{}}
+		c.scans[request.ScanID] = &scanProgress{start: page.requiredPositions, returnedKeys: map[string]bool{}}
 	}
 	scan := c.scans[request.ScanID]
-	scan.positions.merge(page.positions)
+	scan.end.merge(page.positions)
+	for shard, position := range page.requiredPositions {
+		scan.start[shard] = min(scan.start[shard], position)
+	}
 	c.checkVectors(page)
 	if len(page.Response.Rows) > request.Limit {
 		c.report(RuleScan, page, "%d rows exceed limit %d", len(page.Response.Rows), request.Limit)
@@ -69,7 +72,7 @@ func (c *checker) checkScanPage(page *call) {
 	isMismatch := func(state Attributes) bool { return !request.Filter.matchesRow(state) }
 	for shard, keys := range c.log.keys {
 		for _, key := range keys {
-			if !scan.returnedKeys[key] && !c.log.canHaveState(key, scan.first.requiredPositions[shard], scan.positions[shard], isMismatch) {
+			if !scan.returnedKeys[key] && !c.log.canHaveState(key, scan.start[shard], scan.end[shard], isMismatch) {
 				c.report(RuleScan, page, "key %q matches throughout the scan, but no page has it", key)
 			}
 		}

@@ -77,6 +77,18 @@ func runFaults(t *testing.T, hasIndex bool) {
 	t.Logf("seed %d; %d faults; %s", seed, faultCount.Load(), SummarizeHistory(events))
 }
 
+// TestCatalogueWithoutFaults requires every gateway to follow an alias switch.
+func TestCatalogueWithoutFaults(t *testing.T) {
+	cluster := startDevCluster(t, "--meta-nodes", "1", "--log-nodes", "1", "--flush-nodes", "1", "--gateways", "2")
+	events := recordHistory(t, cluster, Config{Seed: 1, HasCatalogue: true}, func(recorder *Recorder) error {
+		return waitUntil("3 alias switches and 3 deletes by filter have succeeded", func() bool {
+			counts := countSuccesses(recorder.GetHistory())
+			return counts[SetAlias] >= 3 && counts[DeleteMatches] >= 3
+		})
+	})
+	t.Log(SummarizeHistory(events))
+}
+
 func hasCompactedSegment(ctx context.Context, bucket bucketTransport) bool {
 	for shard := range shardCount {
 		keys, _ := bucket.store.List(ctx, bucket.getShardPrefix(shard))

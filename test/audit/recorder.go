@@ -283,18 +283,26 @@ func (r *Recorder) recordEvent(event Event) {
 	r.events = append(r.events, event)
 }
 
-// SummarizeHistory returns the numbers of successful and failed calls of each transport, as one line.
+func countSuccesses(events []Event) map[Operation]int {
+	counts := map[Operation]int{}
+	for _, event := range events {
+		if event.Response.Failure == nil {
+			counts[event.Request.Operation]++
+		}
+	}
+	return counts
+}
+
+// SummarizeHistory returns the numbers of successful and failed calls of each transport and operation, as one line.
 func SummarizeHistory(events []Event) string {
 	successCounts, failureCounts := map[string]int{}, map[string]int{}
-	operationCounts := map[Operation]int{}
 	for _, event := range events {
 		if event.Response.Failure == nil {
 			successCounts[event.Transport]++
-			operationCounts[event.Request.Operation]++
 		} else {
 			failureCounts[event.Transport]++
 		}
 	}
 	return fmt.Sprintf("%d calls; succeeded: %v, %v; failed: %v; approximate searches: %d",
-		len(events), successCounts, operationCounts, failureCounts, countApproximateSearches(events))
+		len(events), successCounts, countSuccesses(events), failureCounts, countApproximateSearches(events))
 }
