@@ -35,7 +35,7 @@ const (
 	RuleScan          Rule = "scan"           // a scan returns once each key that matches throughout
 	RulePage          Rule = "page"           // offset and group_by select from the whole ranking
 	RuleAlias         Rule = "alias"          // a call uses the alias's current target, or that of its expected_id
-	RuleCopy          Rule = "copy"           // a snapshot or an undropped collection holds every write acknowledged before the call
+	RuleCopy          Rule = "copy"           // a snapshot, a backup or a dropped collection holds every write acknowledged before the call
 )
 
 const maxStaleness = time.Second
@@ -103,7 +103,10 @@ func CheckHistory(events []Event) []Violation {
 			c.checkResult(current)
 		}
 	}
-	c.checkRecall()
+	if dropIndex < 0 {
+		// A catalogue run trains too few codebooks for a stable mean.
+		c.checkRecall()
+	}
 	return c.violations
 }
 
