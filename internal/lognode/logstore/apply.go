@@ -105,7 +105,6 @@ func (g *Group) accountBytes(sign int64, slots ...entrySlot) (count int64) {
 		}
 	}
 	if count > 0 {
-		g.liveBytes.Add(total)
 		g.store.liveBytes.Add(total)
 	}
 	return count

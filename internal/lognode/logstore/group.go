@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -29,7 +28,6 @@ type Group struct {
 	key       uint64
 	id        shard.GroupID
 	replicaID uint64
-	liveBytes atomic.Int64
 
 	// Only the encode functions of wal.Log.Append, which are serialized, access these fields.
 	// latestState is the last HardState passed to Append, and queuedState the last one encoded.
@@ -56,9 +54,6 @@ func (g *Group) ID() shard.GroupID { return g.id }
 
 // ReplicaID returns this replica's Raft node ID.
 func (g *Group) ReplicaID() uint64 { return g.replicaID }
-
-// GetLiveBytes returns the approximate size in the WAL of the snapshot and the entries.
-func (g *Group) GetLiveBytes() int64 { return g.liveBytes.Load() }
 
 // InitialState implements raft.Storage. The ConfState is that of the snapshot. The commit index is
 // at least the snapshot's index, but may be lower than it was before a restart.
