@@ -27,8 +27,8 @@ const (
 	referenceSpread = 16
 	spreadExponent  = 0.2
 	minSpreadFactor = 2.5
-	// maxMisfit bounds the growth of the probe factor for a query that is unlike the codebook's training rows.
-	maxMisfit = 3
+	// maxRelativeResidual bounds the growth of the probe factor for a query that is unlike the codebook's training rows.
+	maxRelativeResidual = 3
 	// minRescoringStep is large enough to overlap the cache misses of the vectors.
 	minRescoringStep = 16
 	// Duplicates of the query are rescored in steps, so that the hits so far exclude most of them from the sort.
@@ -66,7 +66,7 @@ type DistanceFunc func(query []float32, vectors [][]byte, distances []float32)
 type Searcher struct {
 	finder           matchFinder
 	computeDistances DistanceFunc
-	// probeFactor is that of the query, times its misfit.
+	// probeFactor is that of the query, times its relative residual.
 	probeFactor float64
 	// hits holds the rescored rows. It is sorted and cut to TopK after each step.
 	hits             []replica.Hit
@@ -99,7 +99,7 @@ func (s *Searcher) Search(ctx context.Context, views Views, query *Query) (Resul
 	finder.startQuery(views, query)
 	defer finder.finishQuery()
 	s.hits, s.rescoredRowCount = s.hits[:0], 0
-	s.probeFactor = query.ProbeFactor * min(finder.refiner.scanner.query.GetMisfit(), maxMisfit)
+	s.probeFactor = query.ProbeFactor * min(finder.refiner.scanner.query.GetRelativeResidual(), maxRelativeResidual)
 	finder.scanLists(initialProbeCount)
 
 	// These rows are rescored whatever their number and estimates, so a row's own vector always finds it.

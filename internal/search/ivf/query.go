@@ -45,9 +45,9 @@ func (q *Query) Prepare(v []float32) {
 	q.probes, q.routedListCount, q.hasOwnEntry = q.probes[:0], 0, false
 }
 
-// GetMisfit returns how many times worse the vector's list describes it than the lists describe nearly all training
+// GetRelativeResidual returns how many times worse the vector's list describes it than the lists describe nearly all training
 // rows, and at least 1. The neighbors of such a vector are spread over more lists.
-func (q *Query) GetMisfit() float64 {
+func (q *Query) GetRelativeResidual() float64 {
 	router := &q.encoder.router
 	return max(1, computeResidualRatio(router.getLists(1)[0].score, router.rootScore)/float64(q.book.maxResidualRatio))
 }

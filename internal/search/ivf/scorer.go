@@ -9,10 +9,10 @@ import (
 const (
 	// tableRange is the greatest sum of four signed components that a table represents, in standard deviations of a component.
 	tableRange = 7
-	// Under Dot, the best rows of a node are assumed to lie dotOptimism radii from its centroid in the query's direction.
-	dotOptimism = 0.25
+	// Under Dot, the best rows of a node are assumed to lie dotRadiusWeight radii from its centroid in the query's direction.
+	dotRadiusWeight = 0.25
 	// Under Cosine, the centroid of a wide node is near the origin, and so nearer to most queries than any of its rows.
-	// Its rank includes cosineRadiusWeight times its squared radius. That is harmful under L2, where norms can differ.
+	// Its rank includes cosineRadiusWeight times its squared radius. That lowers the recall under L2, where norms can differ.
 	cosineRadiusWeight = 0.4
 )
 
@@ -98,7 +98,7 @@ func (s *scorer) mapDotQuery() {
 func (s *scorer) prepareValues() {
 	unit, squaredNorm := s.book.kernel.roundToFixedPoint(s.fixedHead, s.head)
 	if s.objective == dotObjective {
-		s.dotScale, s.rankWeight = -unit, float32(-dotOptimism*math.Sqrt(squaredNorm))
+		s.dotScale, s.rankWeight = -unit, float32(-dotRadiusWeight*math.Sqrt(squaredNorm))
 	} else {
 		s.dotScale, s.rootScore = -2*unit, squaredNorm+s.tailSquaredNorm
 	}

@@ -42,7 +42,7 @@ func (b *tailBound) computeBound(norm float32) float32 {
 }
 
 // tailEstimator accounts for the dot product of a query's tail with that of a row. A scan knows only the norms of the
-// two, and assumes the bound. The row's sketch then tells by how much the product is lower.
+// two, and assumes the bound. The row's sketch then estimates by how much the product is lower.
 type tailEstimator struct {
 	bound tailBound
 	// parallelWeight times the norm of a row's tail is by how much parallel tails lower the score.
