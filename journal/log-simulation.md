@@ -27,6 +27,7 @@ replica serves, so no state of one leadership reaches the next.
 | **Acknowledged rows unreachable** (1 of 30,000) | After a start without volumes, a peer's record of any other store counted as proof that the successor held replicas. A peer that had left the node's groups still had the record of an earlier disk, and two real disks were quarantined | Only a record of the successor counts |
 | A new collection never gets a quorum (4 of 20,000) | A reinstated disk that had not yet stored its initial voter refused to create it, although its successor could not have | It creates the voters of collections that were placed before the successor's registration |
 | No leader while the previous one is lost (1 of 1,000,000) | The leader failed after it had committed a removal. Only the removed replica knew of the commit, and it had the longest log. It did not campaign, and refused the vote that the others still needed | Pre-votes carry the sender's last applied entry. A replica that stores it commits it, once its election has stalled for 2 s |
+| **Two leaderships in one term** (1 of 280,000) | With asynchronous storage, Raft sends vote requests before the new term is durable. A candidate with a stalled disk won on the others' votes, sent entries, crashed, and won the same term with a shorter log. A follower's late acknowledgement then counted for another entry | Vote requests wait for the sync, which adds one sync to an election |
 | Two voters instead of three for a while (1 of 30,000) | A leader removed a voter as lost, on a probe response from before its disk's reinstatement, and with that voter's own acknowledgement. It needed a second lost disk to matter | Not changed. The simulation now counts a repair as unfinished while a node has an outdated view of a disk |
 
 Options for the first:
@@ -59,6 +60,8 @@ A million schedules took 2 CPU hours, 22 minutes on at most 8 cores of a shared 
 27.5 million confirmed heads. One failed, with the missing leader above, and passes with its fix. 1,826 ended early at an undetectable old disk.
 The slowest convergence took 22 s; the slow cases that were examined were repeated recoveries and backlogs of conditional writes on six keys.
 That run preceded zone-local reads, ordered recovery, and the schedules with a producer's close or a long pause.
+
+Another 280,000 schedules included those. One failed, with the two leaderships above. Its fix changes the timing of every election, so that seed does not verify it.
 
 ## Cost of the split
 

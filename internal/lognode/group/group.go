@@ -186,7 +186,14 @@ func (g *Group) routeMessage(message *raftpb.Message) error {
 			g.stepMessage(response)
 		}
 	default:
-		g.messenger.sendMessage(message)
+		if message.GetType() == raftpb.MsgVote {
+			// The other voters alone can elect a candidate. If its new term were not yet durable, it could win that term
+			// again after a crash and write other entries. The same Ready holds the term's storage update.
+			g.pendingWriteCount++
+			g.worker.output.responses = append(g.worker.output.responses, storageResponses{group: g, messages: []*raftpb.Message{message}})
+		} else {
+			g.messenger.sendMessage(message)
+		}
 	}
 	return nil
 }

@@ -90,3 +90,12 @@ func TestRestartedLeaderHelpsOnlyTheLongestLogToWin(t *testing.T) {
 	g.election.leaderlessTicks = fastElectionTicks + 1
 	require.True(t, admit(raftpb.MsgVote, 2, 5), "replica 3 is absent")
 }
+
+func TestVoteRequestWaitsUntilItsTermIsDurable(t *testing.T) {
+	g := newIdleGroup(t)
+	g.worker.output = &Output{}
+	request := &raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(uint64(1)), To: new(uint64(2))}
+	require.NoError(t, g.routeMessage(request))
+	require.Empty(t, g.worker.output.messages)
+	require.Equal(t, []*raftpb.Message{request}, g.worker.output.responses[0].messages)
+}
