@@ -103,6 +103,7 @@ var catalogueCorruptions = []struct {
 	{"skip from an older state", "conditional delete", RuleCondition, func(e *Event, keys []string) { e.Request.Keys, e.Response.SkippedKeys = keys[:1], keys[:1] }},
 	{"skip outside its token", "must exist", RuleCondition, func(e *Event, _ []string) { e.Response.Token = encodeToken(7) }},
 	{"skipped row written", "conditional insert", RuleRefusal, func(e *Event, keys []string) { e.Response.SkippedKeys = keys[2:3] }},
+	{"write of a call that found no collection", "second update", RuleRefusal, func(e *Event, _ []string) { e.Response = Response{Failure: &Failure{}} }},
 	{"resend with another outcome", "resend", RuleDeduplication, func(e *Event, _ []string) { e.Response.SkippedKeys = e.Request.Keys[:2] }},
 	{"unrequested skipped key", "update", RuleProtocol, func(e *Event, keys []string) { e.Response.SkippedKeys = keys[3:] }},
 	{"count that ignores its filter", "count", RuleContent, func(e *Event, _ []string) { e.Response.RowCount = 4 }},

@@ -20,7 +20,13 @@ type logEntry struct {
 // isFailedRow reports whether the call has not told the outcome of the row. An error has no skipped_keys.
 func (c *call) isFailedRow(index int) bool {
 	failure := c.Response.Failure
-	return failure != nil && (c.Request.canSkipRows() || !failure.IsRetryable || slices.Contains(failure.RefusedRows, index) || slices.Contains(failure.UnknownRows, index))
+	return failure != nil && (c.Request.canSkipRows() || c.isRefusedRow(index) || slices.Contains(failure.UnknownRows, index))
+}
+
+// isRefusedRow includes every row of an error that is not retryable and lists none.
+func (c *call) isRefusedRow(index int) bool {
+	failure := c.Response.Failure
+	return failure != nil && (slices.Contains(failure.RefusedRows, index) || !failure.IsRetryable && len(failure.RefusedRows)+len(failure.UnknownRows) == 0)
 }
 
 func (c *call) isSkippedRow(index int) bool {
@@ -89,7 +95,7 @@ func (b *logBuilder) addWrite(write *call) {
 		switch {
 		case position != 0 || failure == nil && write.isSkippedRow(index):
 			b.addOutcome(write, row, position)
-		case failure != nil && slices.Contains(failure.RefusedRows, index):
+		case write.isRefusedRow(index):
 		case write.isFailedRow(index):
 			if b.unknownRows[row] == nil {
 				b.unknownRows[row] = write

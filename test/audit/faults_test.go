@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/test/harness"
 )
 
 const (
@@ -77,10 +78,10 @@ func runFaults(t *testing.T, hasIndex bool) {
 	t.Logf("seed %d; %d faults; %s", seed, faultCount.Load(), SummarizeHistory(events))
 }
 
-// TestCatalogueWithoutFaults requires every gateway to follow an alias switch.
+// TestCatalogueWithoutFaults requires every gateway to follow an alias switch. Its seed starts with a backup.
 func TestCatalogueWithoutFaults(t *testing.T) {
 	cluster := startDevCluster(t, "--meta-nodes", "1", "--log-nodes", "1", "--flush-nodes", "1", "--gateways", "2")
-	events := recordHistory(t, cluster, Config{Seed: 1, HasCatalogue: true}, func(recorder *Recorder) error {
+	events := recordHistory(t, cluster, Config{Seed: backupPeriod, HasCatalogue: true}, func(recorder *Recorder) error {
 		return waitUntil("3 alias switches and 3 deletes by filter have succeeded", func() bool {
 			counts := countSuccesses(recorder.GetHistory())
 			return counts[SetAlias] >= 3 && counts[DeleteMatches] >= 3
@@ -124,6 +125,7 @@ func startCatalogueRuns(t *testing.T, cluster *devCluster, config Config, durati
 // recordHistory runs scenario under load, and fails the test if the history has a violation.
 func recordHistory(t *testing.T, cluster *devCluster, config Config, scenario func(*Recorder) error) []Event {
 	config.GRPCAddresses, config.HTTPAddresses = cluster.getGatewayFlags("--grpc-address"), cluster.getGatewayFlags("--http-address")
+	config.Binary = harness.GetBinary(t)
 	if config.Python = os.Getenv("VECLOG_TEST_PYTHON"); config.VectorType != client.Float16 {
 		config.ObjectStore = cluster.objectStore
 	}

@@ -43,7 +43,7 @@ const (
 )
 
 // The operations of a catalogue run. A BatchSearch is recorded as its searches. ResolveAlias is a count through an alias.
-// ReadCopy exports one shard of a restored snapshot or an undropped collection, and has the times of the call that took that state.
+// ReadCopy exports one shard of a restored or undropped collection, and has the times of the call that took that state.
 const (
 	Update        Operation = "update"
 	DeleteMatches Operation = "delete-by-filter"

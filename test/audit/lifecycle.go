@@ -14,12 +14,14 @@ import (
 const (
 	// maxSnapshotAge lets compaction and garbage collection replace a snapshot's segments before its restore.
 	maxSnapshotAge = 6 * time.Second
+	// One in backupPeriod copies of the collection is a backup, and the others are snapshots.
+	backupPeriod = 3
 	// readsPerSwitch is the number of calls through the alias after each switch.
 	readsPerSwitch = 10
 )
 
 // lifecycle administers the collection of a catalogue run: it switches an alias between that and an empty collection,
-// restores snapshots, and finally drops and undrops it.
+// restores snapshots and backups, and finally drops and undrops it.
 type lifecycle struct {
 	*Recorder
 	// targets holds the recorded collection, then the empty one.
@@ -49,17 +51,21 @@ func waitFor(ctx context.Context, duration time.Duration) {
 // run ends with the drop, which begins when ctx ends.
 func (l *lifecycle) run(ctx context.Context) error {
 	var switches sync.WaitGroup
-	var aliasErr, snapshotErr error
+	var aliasErr, copyErr error
 	switches.Go(func() { aliasErr = l.switchAliasPeriodically(ctx) })
 	random := rand.New(rand.NewPCG(l.config.Seed, 0))
-	for index := 0; snapshotErr == nil && (index == 0 || ctx.Err() == nil); index++ {
+	for index := 0; copyErr == nil && (index == 0 || ctx.Err() == nil); index++ {
 		waitFor(ctx, time.Duration(random.Int64N(int64(time.Second))))
-		snapshotErr = l.restoreSnapshot(ctx, fmt.Sprint("snapshot-", index), time.Duration(random.Int64N(int64(maxSnapshotAge))))
+		if name := fmt.Sprint("copy-", index); l.config.Binary != "" && (l.config.Seed+uint64(index))%backupPeriod == 0 {
+			copyErr = l.restoreBackup(name)
+		} else {
+			copyErr = l.restoreSnapshot(ctx, name, time.Duration(random.Int64N(int64(maxSnapshotAge))))
+		}
 	}
 	switches.Wait()
 	l.dropStart = time.Since(l.start)
 	l.recordEvent(Event{Transport: "go", Start: l.dropStart, End: l.dropStart, Request: Request{Operation: Drop}})
-	return errors.Join(aliasErr, snapshotErr, l.library.DropCollectionWithID(context.WithoutCancel(ctx), l.targets[0].Name, l.targets[0].ID))
+	return errors.Join(aliasErr, copyErr, l.library.DropCollectionWithID(context.WithoutCancel(ctx), l.targets[0].Name, l.targets[0].ID))
 }
 
 // switchAlias returns the gateway that has confirmed the switch.

@@ -37,6 +37,8 @@ type Config struct {
 	HasCatalogue bool
 	// HasFaults permits the gateways that have not confirmed an alias switch to miss it, as one without the meta nodes does.
 	HasFaults bool
+	// Binary is the path of the veclog command, with which a catalogue run also restores backups. It is optional.
+	Binary string
 	// VectorType is float32 or float16. The latter excludes ObjectStore.
 	VectorType client.VectorType
 	Seed       uint64
@@ -296,13 +298,18 @@ func countSuccesses(events []Event) map[Operation]int {
 // SummarizeHistory returns the numbers of successful and failed calls of each transport and operation, as one line.
 func SummarizeHistory(events []Event) string {
 	successCounts, failureCounts := map[string]int{}, map[string]int{}
+	var slowest Event
 	for _, event := range events {
+		if event.End-event.Start > slowest.End-slowest.Start {
+			slowest = event
+		}
 		if event.Response.Failure == nil {
 			successCounts[event.Transport]++
 		} else {
 			failureCounts[event.Transport]++
 		}
 	}
-	return fmt.Sprintf("%d calls; succeeded: %v, %v; failed: %v; approximate searches: %d",
-		len(events), successCounts, countSuccesses(events), failureCounts, countApproximateSearches(events))
+	return fmt.Sprintf("%d calls; succeeded: %v, %v; failed: %v; approximate searches: %d; slowest: %s %s, %v",
+		len(events), successCounts, countSuccesses(events), failureCounts, countApproximateSearches(events),
+		slowest.Transport, slowest.Request.Operation, (slowest.End - slowest.Start).Round(time.Millisecond))
 }

@@ -111,7 +111,7 @@ func (t *httpTransport) sendRequest(ctx context.Context, request *Request) Respo
 		return newUnknownOutcome(request, err)
 	}
 	switch statusCode {
-	case http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+	case http.StatusOK, http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		if response := parseJSONResponse(body); (response.Failure == nil) == (statusCode == http.StatusOK) {
 			return response
 		}

@@ -60,6 +60,8 @@ func (w *worker) sendCalls(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(callInterval) {
 		request := w.generateRequest(operations[w.random.IntN(len(operations))])
 		switch {
+		case request.Operation.isWrite() && w.recorder.config.HasCatalogue && len(w.resends) >= maxCatalogueResendCount:
+			w.resendWrites()
 		case request.Operation.isWrite():
 			w.sendWrite(request)
 		case request.Operation == Scan:

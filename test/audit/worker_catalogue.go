@@ -8,6 +8,9 @@ import (
 const (
 	// boundRange is the number of recent versions among which a bound is drawn. It is about the lifetime of a row.
 	boundRange = 150
+	// maxCatalogueResendCount limits a worker's writes with an unknown outcome. Those left at the drop stay unknown, and the
+	// possible states of a key grow with the cube of their number.
+	maxCatalogueResendCount = 3
 	// maxPageFailureCount is the number of failed calls after which a scan is abandoned.
 	maxPageFailureCount = 20
 )
