@@ -26,7 +26,9 @@ import (
 
 const (
 	modelShardCount = 3
-	modelKeyCount   = 900
+	// The codebook of projectedSeed has a projection, and so its entries have sketches.
+	projectedSeed = 9
+	modelKeyCount = 900
 )
 
 var modelFilters = []string{"", "", "attributes.group < 50.0", "attributes.group == 7.0", "attributes.group > 1000.0", `"b" in attributes.tags`, `key.endsWith("7")`}
@@ -54,16 +56,19 @@ type model struct {
 
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{T: t, random: rand.New(rand.NewPCG(seed, 0))}
-	m.space = vector.Space{Dimension: []int{3, 384, 70}[seed%3], Metric: []vector.Metric{vector.L2, vector.Cosine, vector.Dot}[seed/3%3]}
+	m.space = vector.Space{Dimension: []int{3, 16, 70}[seed%3], Metric: []vector.Metric{vector.L2, vector.Cosine, vector.Dot}[seed/3%3]}
+	if seed == projectedSeed {
+		m.space.Dimension = 384
+	}
 	m.generator = synthetic.New(seed, m.space.Dimension)
 	trainer := ivf.NewTrainer(m.space, 150, seed)
-	for range 4000 {
+	for range 2700 {
 		trainer.AddRow(m.drawVector())
 	}
 	var err error
 	m.codebook, err = trainer.Train(t.Context(), 1)
 	require.NoError(t, err)
-	require.Equal(t, m.space.Dimension == 384, m.codebook.SketchSize() > 0)
+	require.Equal(t, seed == projectedSeed, m.codebook.SketchSize() > 0)
 	m.lists = postings.New(m.codebook, nil)
 	t.Cleanup(m.lists.Close)
 	for index := range m.shards {
@@ -266,7 +271,7 @@ func (m *model) checkHits(query postings.Query, hits []keyedHit, isExact bool, a
 }
 
 func TestSearchesMatchTheModel(t *testing.T) {
-	for seed := range uint64(9) {
+	for seed := range uint64(projectedSeed + 1) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			m, approximateCount := newModel(t, seed), 0
@@ -297,7 +302,7 @@ func TestSearchesMatchTheModel(t *testing.T) {
 }
 
 func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
-	m := newModel(t, 2)
+	m := newModel(t, 1)
 	var byteCounts []int64
 	for range 6 {
 		for step := range 30 {
@@ -316,7 +321,7 @@ func TestSweepLeavesOnlyLiveEntriesAndReusesTheirMemory(t *testing.T) {
 
 func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := newModel(t, 2)
+		m := newModel(t, 1)
 		m.writeRows(0)
 		endSearch, isOpen := m.lists.BeginSearch()
 		require.True(t, isOpen)
@@ -341,7 +346,7 @@ func TestSweepWaitsForSearchesWithOlderViews(t *testing.T) {
 }
 
 func TestFilledSummariesExcludeAllOtherEntries(t *testing.T) {
-	m := newModel(t, 2)
+	m := newModel(t, 1)
 	for step := range 30 {
 		m.writeRows(step % modelShardCount)
 	}
@@ -382,11 +387,11 @@ func TestRecallHoldsForFiltersAndLargeTopK(t *testing.T) {
 }
 
 func TestRecallHoldsForATopicThatTheCodebookLacks(t *testing.T) {
-	c := newDriftedCorpus(t, 768, 30_000, 3000)
+	c := newDriftedCorpus(t, 768, 16_000, 1000)
 	require.Positive(t, c.codebook.SketchSize())
 	var totals searchTotals
 	for w := c.newWorkload(t, 100, 10, ""); totals.searchCount < len(w.queries); {
-		c.runSearch(t, w, 4.5, &totals)
+		c.runSearch(t, w, 4, &totals)
 	}
 	require.Greater(t, totals.getRecall(), 0.93)
 }

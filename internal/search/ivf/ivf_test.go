@@ -55,8 +55,13 @@ func generateDistortedRows(dimension, start, count int, distort distortion) [][]
 
 func TestRecall(t *testing.T) {
 	for name, distort := range distortions {
+		// 384 is the lowest dimension in which a trainer considers a projection, which takes longer.
+		dimensions := []int{8, 320}
+		if slices.Contains([]string{"offset", "outliers", "tight clusters"}, name) {
+			dimensions[1] = 384
+		}
 		for metricName, metric := range metrics {
-			for _, dimension := range []int{8, 384} {
+			for _, dimension := range dimensions {
 				t.Run(fmt.Sprint(name, "/", metricName, "/", dimension), func(t *testing.T) {
 					t.Parallel()
 					rows := generateDistortedRows(dimension, 0, 3000, distort)

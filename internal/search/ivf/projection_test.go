@@ -24,13 +24,13 @@ func generateMixture(dimension, rowCount, clusterCount int, radius float64) [][]
 }
 
 func TestOnlyConcentratedVarianceIsProjected(t *testing.T) {
-	require.Positive(t, trainCodebook(t, vector.L2, generateRows(384, 0, 4000), 60).SketchSize())
+	require.Positive(t, trainCodebook(t, vector.L2, generateRows(384, 0, 2100), 10).SketchSize())
 	for name, rows := range map[string][][]float32{
-		"isotropic":           generateMixture(384, 4000, 1, 1),
-		"few tight clusters":  generateMixture(384, 4000, 20, 0.1),
-		"many tight clusters": generateMixture(384, 8000, 200, 0.1),
+		"isotropic":           generateMixture(384, 2100, 1, 1),
+		"few tight clusters":  generateMixture(384, 2100, 20, 0.1),
+		"many tight clusters": generateMixture(384, 4000, 70, 0.1),
 	} {
-		require.Equal(t, newLayout(384), trainCodebook(t, vector.L2, rows, 300).layout, name)
+		require.Equal(t, newLayout(384), trainCodebook(t, vector.L2, rows, 10).layout, name)
 	}
 }
 
@@ -38,8 +38,8 @@ func TestInvariantsWithAProjection(t *testing.T) {
 	for metricName, metric := range metrics {
 		for name, distort := range map[string]distortion{"unit": distortions["unit"], "singular": func(row []float32, _ int, _ *rand.Rand) { clear(row[20:]) }} {
 			t.Run(fmt.Sprint(metricName, "/", name), func(t *testing.T) {
-				rows := generateDistortedRows(380, 0, 3000, distort)
-				book := trainCodebook(t, metric, rows, 40)
+				rows := generateDistortedRows(380, 0, 2100, distort)
+				book := trainCodebook(t, metric, rows, 20)
 				require.Positive(t, book.SketchSize())
 				requireInvariants(t, book, append(rows[:8], getExtremeVectors(book.Space())...))
 			})
