@@ -39,3 +39,15 @@ At 10 million, filtered searches waited 2-3 s on a saturated machine, while the 
 A restarted node builds its columns again at their first use. Storing their keys in the metadata would avoid that, and is not done.
 
 An accepted row's block is no longer verified during the search, only if it becomes a hit. That had been 30% of the time spent on matches.
+
+## With short codes
+
+One run on a shared machine, at a factor that gives 0.954 without a filter; calibration aims at 0.965. A search that needs half of the lists now takes all, without ordering them.
+
+| Passing | All | 50% | 10% | 1% | 0.1% | 0.01% |
+|---|---|---|---|---|---|---|
+| Independent: ms (recall) | 0.17 (0.954) | 0.32 (0.951) | 0.39 (0.958) | 0.48 (0.965) | | 4.3 (1) |
+| The extreme values of one component | | | 0.43 (0.955) | 1.9 (0.982) | 3.4 (0.992) | |
+
+The target of five times is still **missed** where a search visits half of the lists or more: 11 times at a correlated 1%, and 25 times at 0.01%. Those take 0.7 µs a list, mostly to load its summaries.
+A second column with one byte of each summary's quantile would read 7 cache lines a list instead of 25. By calculation that leaves 7 and 11 times, so it was not built. The target needs an index from values to entries.

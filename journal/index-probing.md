@@ -53,3 +53,34 @@ The exact scan reads one shard at a time: holding all views for its 10 to 25 s w
 
 Real queries make the factor follow the traffic, and also make the cost follow it. After 8 s of queries from another distribution,
 searches of a 10-million-row collection scanned 222,000 rows instead of about 90,000; recalibration is the likely cause, but I did not confirm it.
+
+## A lighter tail for wide searches
+
+The rule above overspends on hard queries and selective filters, so the distribution does not quite keep its shape. The probe count is now the factor times the mean rank to a power, equal at a rank of 16.
+Each row has the factor that gives 0.96 without a filter, with short codes. Cells are recall (lists), over 2,000 queries without a filter and 500 with one.
+
+| Power | Generator | 10% | 1% | 1%, correlated | Text | 10% | 1% | 1%, correlated |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 0.961 (86) | 0.975 (163) | 0.990 (360) | 0.996 (3,201) | 0.960 (137) | 0.967 (275) | 0.987 (1,102) | 0.990 (2,368) |
+| **0.8** | 0.963 (81) | 0.962 (126) | 0.967 (226) | 0.983 (1,875) | 0.960 (102) | 0.954 (169) | 0.959 (488) | 0.957 (1,081) |
+| 0.7 | 0.963 (79) | 0.954 (112) | 0.940 (176) | 0.966 (1,813) | 0.961 (96) | 0.949 (150) | 0.940 (350) | 0.912 (640) |
+| 0.6 | 0.961 (77) | 0.944 (102) | 0.911 (143) | 0.954 (1,802) | 0.961 (93) | 0.946 (136) | 0.922 (265) | 0.860 (435) |
+
+A scan is cheaper now, so the rescoring margin fell too. At a power of 0.7, lowering it by 0.4 and 0.8 standard errors took the generator from 65 rescored rows to 51 and 42, for 3% and 18% more entries.
+Text went from 81 to 60 and 47, for 0% and 7%.
+
+## Drift
+
+Queries of a topic that the codebook lacks had a recall of 0.71-0.73 at the usual factor, and 0.87-0.88 at a factor of 8, with 10,000 and 100,000 such rows beside 1 million.
+Their lists say little about their neighbors. A query's *misfit* is the ratio of the unexplained to the explained part of its squared norm, over a quantile of that ratio in training. It multiplies the factor.
+
+| Rule | Unseen topic | Text without drift |
+|---|---|---|
+| None | 0.71-0.73 | 0.951 from 11,793 entries |
+| From the 90th percentile, up to 4 times | 0.97-0.98 | 0.945 from 14,289: hard queries already scan far, and multiplying them is waste |
+| **From the 99th, up to 3 times** | 0.97-0.98 at a limit of 3.5 | 1% of the queries are widened |
+
+Real drift was milder. With one of six clusters of the text withheld from training, its queries had 0.944 against 0.953 without any widening, and scanned 2.6 times the entries.
+
+In the whole system (1 million rows, 10,000 rows/s, 500 searches/s, a quarter from the unseen topic, 70 s, a limit of 3.5, one run on a shared machine), the worst 10 s had **0.955**, where they had 0.904. Rows under 10 s old had 0.969, and findable p99 was 75 ms.
+The price is time: with 100,000 drifted rows such a query reads 60,000-70,000 sketches and rescores over 2,000 rows, which took 8-18 ms on that machine.
