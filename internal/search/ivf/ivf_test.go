@@ -55,7 +55,7 @@ func generateDistortedRows(dimension, start, count int, distort distortion) [][]
 
 func TestRecall(t *testing.T) {
 	for name, distort := range distortions {
-		// 384 is the lowest dimension in which a trainer considers a projection, which takes longer.
+		// A trainer considers a projection only above 320 dimensions, which takes longer.
 		dimensions := []int{8, 320}
 		if slices.Contains([]string{"offset", "outliers", "tight clusters"}, name) {
 			dimensions[1] = 384
