@@ -41,3 +41,9 @@ archive still recognized it, because log time stops with the cluster, so the tes
 
 We assumed that Linux's ephemeral ports start at 32768. On other test machines they started lower, and most starts of 100 nodes
 failed with "address already in use". The allocator now reads the range and prefers blocks outside it; 12 of 12 starts then succeeded.
+
+## A copy that dialed the original
+
+`TestCopyOfDataDirectoryRunsBesideOriginal` failed in 4 of about 30 runs on a loaded machine, always on an etcd client port. The first guess, a stale client of another test, was wrong.
+On a restart etcd replays each member's old announcement into memory, though not into the database that we had rewritten. Until that member announced itself again,
+nodes discovered its old address in the member list. A member now reloads the addresses from its database after catching up, before it accepts clients.

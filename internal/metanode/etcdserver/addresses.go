@@ -3,6 +3,7 @@ package etcdserver
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +29,20 @@ func SetMemberAddresses(directory string, addressesByName map[string]MemberAddre
 		return updateMembers(transaction.Bucket(schema.Members.Name()), addressesByName)
 	})
 	return errors.Join(err, database.Close())
+}
+
+// RestoreClientURLs makes the member list in memory agree with the database, and reports whether it already did. A restart
+// replays old announcements into memory only, which undoes SetMemberAddresses. Repeat it until it reports true.
+func (m *Member) RestoreClientURLs() (wasEqual bool) {
+	stored, _ := schema.NewMembershipBackend(m.Server.Logger(), m.Server.Backend()).MustReadMembersFromBackend()
+	wasEqual = true
+	for _, member := range m.Server.Cluster().Members() {
+		if record := stored[member.ID]; record != nil && !slices.Equal(record.ClientURLs, member.ClientURLs) {
+			m.Server.Cluster().(*membership.RaftCluster).UpdateAttributes(member.ID, record.Attributes, membership.ApplyV2storeOnly)
+			wasEqual = false
+		}
+	}
+	return wasEqual
 }
 
 func updateMembers(bucket *bbolt.Bucket, addressesByName map[string]MemberAddresses) error {

@@ -174,6 +174,7 @@ func (m *Member) completeStart(ctx context.Context) error {
 		// Until a new member has caught up, its own member list does not show that it is a learner.
 		{"waiting to catch up with an etcd quorum", m.checkCaughtUp},
 		{"waiting for etcd to publish this member", m.checkPublished},
+		{"waiting for the stored addresses of the members", m.checkClientURLs},
 		{"waiting for promotion to a voting etcd member", m.promoteLearner},
 		{"waiting to apply the promotion", m.checkCaughtUp},
 	} {
@@ -199,6 +200,14 @@ func (m *Member) checkPublished(context.Context) error {
 	server := m.GetEtcd().Server
 	if self := server.Cluster().Member(server.MemberID()); self == nil || len(self.ClientURLs) == 0 {
 		return errors.New("the member list lacks the client address of this member")
+	}
+	return nil
+}
+
+// checkClientURLs keeps the nodes of a copied cluster from discovering the addresses of the original.
+func (m *Member) checkClientURLs(context.Context) error {
+	if !m.GetEtcd().RestoreClientURLs() {
+		return errors.New("the replayed member list had outdated client addresses")
 	}
 	return nil
 }
