@@ -5,9 +5,9 @@ import (
 	"sync"
 )
 
-const maxIdleBufferCount = 8
+const maxIdleBufferCount = 12
 
-// bufferStack holds as many buffers as have been in use at once. A sync.Pool would keep one for each processor and
+// bufferStack holds the most recently used buffers. A sync.Pool alone would keep one for each processor and
 // lose the idle ones at every garbage collection, and the next user would find cold memory in either case.
 type bufferStack[T any] struct {
 	newBuffer func() *T

@@ -2,11 +2,15 @@ package disk
 
 import (
 	"os"
+	"sync"
 	"syscall"
 )
 
 // removalStepSize takes a device about as long to discard as WritebackStepSize takes to write.
 const removalStepSize = 2 << 20
+
+// removalMutex lets a process take one step at a time. It is not a writeback slot, which would delay seals on a slow disk.
+var removalMutex sync.Mutex
 
 // RemoveFile is os.Remove, except that it frees a large file in steps if nothing else refers to it. A file system that
 // is mounted with "discard" would otherwise send one request for the whole file, and every WAL sync on the device
@@ -38,12 +42,12 @@ func truncateInSteps(file *os.File) error {
 	err = acquireExclusiveLease(file)
 	for size := info.Size(); size > 0 && err == nil; {
 		size = max(size-removalStepSize, 0)
-		writebackSlots <- struct{}{}
+		removalMutex.Lock()
 		// The sync commits the file system's journal, which sends the discards, and queues behind those of the last step.
 		if err = file.Truncate(size); err == nil {
 			err = file.Sync()
 		}
-		<-writebackSlots
+		removalMutex.Unlock()
 	}
 	return err
 }
