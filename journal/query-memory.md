@@ -84,3 +84,9 @@ stale shard and no lag, and no subscription paused.
 
 - A response is limited to 64 MiB and reads to 4,096, but their product has no limit of its own.
 - A mapped file is verified once. Silent corruption of the cache disk after that is found only at the next start.
+
+## The 85 MB again
+
+The test failed once more at a load average above 150, with 83 MB. Twelve replays of equal records peaked at 44 to 49 MiB, so the heap was not the cause, and the kernel merges no huge pages here.
+The allocator's free list was allowed 32 MiB on every node, although a 64 MiB node reserved 8. It reuses only buffers of the same size, so chunks of mixed sizes fill it, and 45 + 32 MiB is about the
+observed peak. The free list now has half of the reserve. That cause fits the numbers, but the failure itself was again not reproduced.

@@ -10,7 +10,7 @@ import (
 
 const (
 	minMappedChunkSize = 64 << 10
-	maxFreeListBytes   = 32 << 20
+	maxReserveBytes    = 64 << 20
 )
 
 // chunkAllocator implements replica.Allocator. Large buffers are anonymous mappings: on the Go heap,
@@ -21,8 +21,8 @@ type chunkAllocator struct {
 
 	mutex sync.Mutex
 	// freeBuffers holds mappings for reuse, oldest first, which saves their page faults.
-	freeBuffers [][]byte
-	freeBytes   int
+	freeBuffers             [][]byte
+	freeBytes, maxFreeBytes int
 }
 
 func (a *chunkAllocator) Allocate(size int) []byte {
@@ -69,7 +69,7 @@ func (a *chunkAllocator) putFreeBuffer(buffer []byte) (evicted [][]byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.freeBuffers = append(a.freeBuffers, buffer)
-	for a.freeBytes += len(buffer); a.freeBytes > maxFreeListBytes; {
+	for a.freeBytes += len(buffer); a.freeBytes > a.maxFreeBytes; {
 		oldest := a.freeBuffers[len(evicted)]
 		a.freeBytes -= len(oldest)
 		evicted = append(evicted, oldest)

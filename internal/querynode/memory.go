@@ -60,7 +60,8 @@ func newMemoryBudget(memoryLimit, maxSpillThreshold int64) *memoryBudget {
 	b.summaryLimit, b.responseLimit = memoryLimit/16, memoryLimit/16
 	b.growingLimit = b.spillThreshold + b.spillThreshold/4
 	// The reserve covers the allocator's free list, and the heap's overshoot while a collection runs.
-	b.heapLimit = memoryLimit - b.growingLimit - min(memoryLimit/8, maxFreeListBytes)
+	reserve := min(memoryLimit/8, maxReserveBytes)
+	b.heapLimit, b.allocator.maxFreeBytes = memoryLimit-b.growingLimit-reserve, int(reserve/2)
 	return b
 }
 
