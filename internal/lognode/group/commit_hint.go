@@ -37,9 +37,11 @@ func (e *election) applyCommitHint(message *raftpb.Message) {
 	if term, err := g.storage.Term(message.GetCommit()); err != nil || term != message.GetRejectHint() {
 		return
 	}
-	// A heartbeat is the only way to raise Raft's commit index. Its sender is not the leader.
+	// The storage can hold an entry that a pending write replaces. For an append, unlike a heartbeat, Raft compares
+	// Index and LogTerm with its own log before it commits. The sender is not the leader.
 	g.stepMessage(&raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: message.From, To: message.To, Term: new(g.raft.BasicStatus().GetTerm()), Commit: message.Commit,
+		Type: raftpb.MsgApp.Enum(), From: message.From, To: message.To, Term: new(g.raft.BasicStatus().GetTerm()),
+		Index: message.Commit, LogTerm: message.RejectHint, Commit: message.Commit,
 	})
 	_ = g.raft.ForgetLeader() // No role returns an error.
 }

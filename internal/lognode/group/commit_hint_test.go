@@ -53,3 +53,22 @@ func TestStalledElectionCommitsWhatAPeerHasApplied(t *testing.T) {
 	g.election.leaderlessTicks, g.state.membership.Members[0].Learner = 0, true
 	require.EqualValues(t, 3, applyHint(3, 0), "a learner has no campaign to interrupt")
 }
+
+func TestCommitHintIgnoresAStoredEntryThatRaftHasReplaced(t *testing.T) {
+	// The first index replaces the hinted entry, and the second truncates the log before it.
+	for _, replacedIndex := range []uint64{3, 2} {
+		g := newStoredGroup(t)
+		g.election.leaderlessTicks = fastElectionTicks + 1
+		previousTerm, err := g.storage.Term(replacedIndex - 1)
+		require.NoError(t, err)
+		// No round follows, so the storage keeps its entries of term 2, as on a stalled disk.
+		g.stepMessage(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(uint64(3)), Index: new(replacedIndex - 1), LogTerm: &previousTerm,
+			Entries: []*raftpb.Entry{{Index: &replacedIndex, Term: new(uint64(3))}},
+		})
+		g.election.applyCommitHint(&raftpb.Message{
+			Type: raftpb.MsgPreVote.Enum(), From: new(uint64(2)), To: new(uint64(1)), Commit: new(uint64(3)), RejectHint: new(uint64(2)),
+		})
+		require.EqualValues(t, 1, g.raft.BasicStatus().GetCommit(), "replaced index %d", replacedIndex)
+	}
+}
