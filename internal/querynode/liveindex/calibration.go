@@ -12,27 +12,57 @@ import (
 const (
 	// calibrationQueryCount gives a standard error of about 0.004 at a recall of 0.96.
 	calibrationQueryCount = 512
-	// Measurements take at most calibrationCPUShare of the node's cores, and are at least minCalibrationInterval apart.
+	// Measurements take at most calibrationCPUShare of the node's cores. They are at least minCalibrationInterval apart,
+	// unless half of the measured rows can have been replaced.
 	calibrationCPUShare    = 0.02
 	minCalibrationInterval = 30 * time.Second
 	calibrationRetryDelay  = 2 * time.Second
 )
 
+// calibrationSchedule describes the previous measurement.
+type calibrationSchedule struct {
+	endTime time.Time
+	// minDelay keeps the measurements within calibrationCPUShare.
+	minDelay time.Duration
+	// liveRowCount and writeCount are those of the loaded shards at its start.
+	liveRowCount, writeCount int64
+}
+
+// isDue does not trust a measurement of rows that are gone. The first one is optimistic even without drift, because the
+// codebook fits its training rows better than later ones (journal/audit.md).
+func (s calibrationSchedule) isDue(now time.Time, writeCount int64) bool {
+	elapsed := now.Sub(s.endTime)
+	return elapsed >= s.minDelay && (elapsed >= minCalibrationInterval || 2*(writeCount-s.writeCount) > s.liveRowCount)
+}
+
+// countWrites returns the sum of the applied positions.
+func countWrites(shards []*Shard) (writeCount int64) {
+	for _, s := range shards {
+		if view, isLoaded := s.acquireView(); isLoaded {
+			writeCount += int64(view.Applied())
+			view.Release()
+		}
+	}
+	return writeCount
+}
+
 // calibratePeriodically measures the recall of a new codebook at once. It repeats that while searches arrive.
 func (g *generation) calibratePeriodically() {
 	c := g.collection
-	var nextTime time.Time
+	var schedule calibrationSchedule
 	for wait.Sleep(g.ctx, checkInterval) == nil {
 		metadata := c.metadata.Load()
 		if !c.isLeader.Load() || c.serving.Load() != g || metadata.GetCodebook().GetId() != g.id {
 			continue
 		}
-		workers := getUrgentWorkers()
+		workers, shards := getUrgentWorkers(), c.listShards()
+		current := calibrationSchedule{endTime: time.Now(), writeCount: countWrites(shards)}
+		current.liveRowCount, _ = countLiveRows(shards)
 		if metadata.Calibration.GetCodebookId() == g.id {
-			if nextTime.IsZero() {
-				nextTime = time.Now().Add(minCalibrationInterval)
+			if schedule.endTime.IsZero() {
+				schedule = current
 			}
-			if time.Now().Before(nextTime) || c.searchCount.Load() < calibrationQueryCount/8 {
+			if !schedule.isDue(time.Now(), current.writeCount) || c.searchCount.Load() < calibrationQueryCount/8 {
 				continue
 			}
 			workers = getRoutineWorkers()
@@ -43,7 +73,8 @@ func (g *generation) calibratePeriodically() {
 			wait.Sleep(g.ctx, max(calibrationRetryDelay, duration))
 		}
 		coreTime := float64(duration) * float64(workers.Count)
-		nextTime = time.Now().Add(max(minCalibrationInterval, time.Duration(coreTime/calibrationCPUShare/float64(processors.GetComputeWorkerCount()))))
+		current.endTime, current.minDelay = time.Now(), time.Duration(coreTime/calibrationCPUShare/float64(processors.GetComputeWorkerCount()))
+		schedule = current
 	}
 }
 
