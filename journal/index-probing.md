@@ -84,3 +84,11 @@ Real drift was milder. With one of six clusters of the text withheld from traini
 
 In the whole system (1 million rows, 10,000 rows/s, 500 searches/s, a quarter from the unseen topic, 70 s, a limit of 3.5, one run on a shared machine), the worst 10 s had **0.955**, where they had 0.904. Rows under 10 s old had 0.969, and findable p99 was 75 ms.
 The price is time: with 100,000 drifted rows such a query reads 60,000-70,000 sketches and rescores over 2,000 rows, which took 8-18 ms on that machine.
+
+## Queries that predate the rows
+
+The test of retraining on drift failed once, with 0.923 for queries of the new topic. The first measurement of the new codebook had used only the sampled searches, which were of the old topics, and those had become easy.
+Over 9 runs the new topic had 0.932-0.960, with a mean of 0.947. The misfit adds a second way to this fault: widened queries would lower the factor for all others.
+
+A measurement now has a second group of stored rows, and takes the lower recall at each factor. Over 12 runs the new topic had 0.952-0.968, with a mean of 0.960. That doubles the exact searches of a measurement,
+which stays within its share of the CPU by running half as often. Pooling the groups would have halved the error instead of removing it.

@@ -12,7 +12,7 @@ Text is 505,000 mpnet embeddings, images 51,000 ViT embeddings, and the generato
 
 | Scanned entries (probes) | Generator | Text | Images |
 |---|---|---|---|
-| 6√N lists in all 768 dimensions | not run | 10,169 (73) | 795 (17) |
+| 6√N lists in all 768 dimensions | 17,016 (64) | 10,169 (73) | 795 (17) |
 | In 256 principal components | 15,910 (70) | 10,431 (78) | 797 (18) |
 | In 128 | 15,204 (75) | 13,830 (107) | 807 (19) |
 | A second list for each row (SOAR, lambda 1.5) | 12,798 (35) | 5,823 (21) | 788 (9) |

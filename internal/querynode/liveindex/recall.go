@@ -18,6 +18,8 @@ const (
 	recallHitCount = 10
 	// neighborCount leaves enough neighbors after those that are overwritten during a measurement.
 	neighborCount = 3 * recallHitCount
+	// minSeparateQueryCount gives a standard error of about 0.008.
+	minSeparateQueryCount = 128
 )
 
 var (
@@ -65,6 +67,7 @@ func measureRecall(g *generation, workers parallel.Workers) (recallCurve, error)
 	for _, values := range g.collection.queries.takeQueries() {
 		m.queries = append(m.queries, sampleQuery{vector: values})
 	}
+	searchedCount := len(m.queries)
 	m.addStoredQueries()
 	if err := workers.RunEach(g.ctx, len(shards), func(index int) error { return m.scanShard(shards[index]) }); err != nil {
 		return recallCurve{}, err
@@ -73,9 +76,23 @@ func measureRecall(g *generation, workers parallel.Workers) (recallCurve, error)
 		return recallCurve{}, errNoShards
 	}
 
+	// Searches may predate a change of the rows or of the traffic, and stored rows need not resemble searches. So both
+	// must reach the recall, unless the searches are too few to be measured apart.
+	if searchedCount < minSeparateQueryCount {
+		return m.measureCurve(workers, m.queries)
+	}
+	searched, searchedErr := m.measureCurve(workers, m.queries[:searchedCount])
+	stored, storedErr := m.measureCurve(workers, m.queries[searchedCount:])
+	for index, recall := range stored.recalls {
+		searched.recalls[index] = min(searched.recalls[index], recall)
+	}
+	return searched, cmp.Or(searchedErr, storedErr)
+}
+
+func (m *recallMeasurement) measureCurve(workers parallel.Workers, queries []sampleQuery) (recallCurve, error) {
 	missCounts, expectedSum := make([]int, len(measuredProbeFactors)), 0
-	err := workers.RunEach(g.ctx, len(m.queries), func(index int) error {
-		queryMissCounts, expectedCount, err := m.countMisses(&m.queries[index])
+	err := workers.RunEach(m.ctx, len(queries), func(index int) error {
+		queryMissCounts, expectedCount, err := m.countMisses(&queries[index])
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		expectedSum += expectedCount
@@ -93,12 +110,13 @@ func measureRecall(g *generation, workers parallel.Workers) (recallCurve, error)
 	return curve, err
 }
 
-// addStoredQueries completes the sample with the vectors of random rows.
+// addStoredQueries adds the vectors of calibrationQueryCount random rows.
 func (m *recallMeasurement) addStoredQueries() {
+	queryCount := len(m.queries) + calibrationQueryCount
 	views := m.acquireViews()
 	defer views.release()
 	candidates := slices.DeleteFunc(slices.Clone(views.slots), func(s postings.ShardView) bool { return s.View == nil || s.View.LiveRowCount() == 0 })
-	for attempt := 0; len(candidates) > 0 && len(m.queries) < calibrationQueryCount && attempt < 4*calibrationQueryCount; attempt++ {
+	for attempt := 0; len(candidates) > 0 && len(m.queries) < queryCount && attempt < 4*calibrationQueryCount; attempt++ {
 		view := candidates[rand.IntN(len(candidates))].View
 		if row, isLive := view.ChooseRow(rand.Uint64()); isLive && new(replica.RowVerifier).VerifyRow(row) == nil {
 			m.queries = append(m.queries, sampleQuery{vector: slices.Clone(row.GetVector()), sourceKey: slices.Clone(row.GetKey())})
