@@ -138,7 +138,12 @@ func (a *administrator) checkSchemaVersion(ctx context.Context, schema *metapb.C
 	} else if len(schema.AttributeDeclarations) == 0 {
 		return nil
 	}
-	err := a.Catalog.RequireFeatureVersion(ctx, feature.Version2, subject)
+	return waitForFeatureVersion2(ctx, a.Catalog, subject)
+}
+
+// waitForFeatureVersion2 returns FailedPrecondition, which names subject, if a node does not support that version.
+func waitForFeatureVersion2(ctx context.Context, catalog backend.Catalog, subject string) error {
+	err := catalog.RequireFeatureVersion(ctx, feature.Version2, subject)
 	if errors.Is(err, metastore.ErrConflict) {
 		return apierror.New(codes.FailedPrecondition, "%v", err)
 	}

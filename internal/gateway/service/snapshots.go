@@ -16,7 +16,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/flushpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -58,10 +57,7 @@ func (r *Recovery) syncCatalog(ctx context.Context) (*metastore.Snapshot, error)
 	if _, err := r.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
-	err := r.Catalog.RequireFeatureVersion(ctx, feature.Version2, "a snapshot or a restore")
-	if errors.Is(err, metastore.ErrConflict) {
-		return nil, apierror.New(codes.FailedPrecondition, "%v", err)
-	}
+	err := waitForFeatureVersion2(ctx, r.Catalog, "a snapshot or a restore")
 	return r.Catalog.Snapshot(), err
 }
 

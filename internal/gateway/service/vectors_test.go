@@ -83,3 +83,10 @@ func TestDeclarationsNeedFeatureVersion2(t *testing.T) {
 	err := a.checkSchemaVersion(t.Context(), &metapb.Collection{AttributeDeclarations: []*metapb.AttributeDeclaration{{Name: "a", Type: "string"}}})
 	require.ErrorContains(t, err, "attribute_types")
 }
+
+func TestAliasesNeedFeatureVersion2(t *testing.T) {
+	a := &administrator{Cluster: &backend.Cluster{Catalog: version1Catalog{}}}
+	_, err := a.setAlias(t.Context(), &veclogv1.SetAliasRequest{Alias: "a", Collection: "b"})
+	require.ErrorContains(t, err, "an alias needs version 2")
+	require.Equal(t, codes.FailedPrecondition, apierror.Convert(err).Code)
+}
