@@ -164,3 +164,87 @@ a paused zone and a paused machine; the object store paused for 22 s; and one an
 One change followed, to the [surge rule](overload-latency.md#a-surge-with-bursty-completions), so the run on one machine was repeated at `fa17d3c`: seed 61, 8 minutes, 595 faults,
 321,099 calls and no violation. On separate machines that commit ran only under [the benchmark's checker](separate-machine-faults.md#fourth-run-a-zone-cut-without-headroom).
 After the last code change, a meta node's [wait for a quorum](multi-process-tests.md#oversubscribed-test-runs) (`14eddf6`), it was repeated again: seed 62, 5 minutes, 365 faults, 169,217 calls and no violation.
+
+## Fourth pass
+
+This pass covers updates, conditions, scans, aliases, snapshots and result pages. Its author wrote none of them, but read the
+conditional writes' gateway and log code before writing the checks. All runs shared a 32-core machine with a load average of 80 to 350.
+
+### Promises of the new calls
+
+| Promise | Checked by |
+|---|---|
+| An update is atomic for each key, keeps the vector and the other attributes, and never creates a row | `condition`, `content` |
+| A condition or `must_exist` is decided on the state just before its write; a missing attribute skips; `position` covers a skip's cause; `skipped_keys` is in request order | `condition`, `protocol` |
+| A retry returns the first outcome, on any gateway and after a failover; a skipped or refused row is not written | `deduplication`, `refusal` |
+| A delete by filter removes each key that matches throughout, spares one that stopped matching, and counts its rows | `filter-delete`, `content` |
+| A count by filter equals the log; a scan returns once each key that matches throughout, with its cursor on any gateway | `content`, `scan` |
+| `offset` and `group_by` select from the whole ranking; each search of a batch keeps a search's promises | `page`, and the rules of a search |
+| A switched alias takes effect at once; `expected_id` selects an earlier target; tokens of other targets are ignored | `alias`, `retryable`. Under faults, only the gateway that confirmed the switch must follow it at once |
+| A snapshot, a backup or a dropped collection holds every earlier write, through compaction and garbage collection | `copy`, `content`, `write-order` |
+| float16 collections and packed records return the stored values | `content`, with values that float16 holds exactly |
+| Not checked: a key repeated in one request, rounding, bfloat16, `output_attributes`, schedules, expiry, incremental backups, a restore into another cluster | Their authors' tests only |
+
+The checker now replays attributes instead of versions. A delete by filter does not name its keys, so each gap in its range of positions makes the
+matching keys possibly absent, and its token makes those that matched throughout certainly absent. In one history, 36 of 9,658 keys of gets had more than one possible
+state. The new calls run on collections of their own, so the earlier run keeps its workload and its exact count of gaps.
+
+33 corruptions of a scripted history must each fail their rule. Seven faults were also put into the server, one at a time:
+
+| Server fault | Result of one run without node faults |
+|---|---|
+| The log accepts stale conditional writes | `condition` |
+| A retry lacks its skipped rows | `write-order` |
+| A snapshot does not seal; a drop does not seal | `copy`; `copy` |
+| A cursor skips a row | `scan` |
+| A delete by filter does not evaluate its filter again | `content` |
+| Its position omits the scan's views (the second finding below) | Not detected; the race is too narrow |
+
+### Findings of the fourth pass
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| **A write that committed during a drop was reported as refused**, by both clients, and `undrop` returned its rows. The gateway sent `NOT_FOUND` without row lists | Both first runs of 2 minutes | The error lists `unknown_rows`. `TestWriteThatCommitsDuringADropHasUnknownRows` |
+| A delete by filter returned a position before a concurrent delete that its scan had seen, so a read with that position could return the match | From the code | The position covers the scan's views. `TestDeleteByFilterCoversTheWritesThatItsScanSaw` |
+| **The recall fell to 0.86 after a calibration**, and would have stayed there for 30 s | 1 of 14 runs failed the limit of 0.93 | Below |
+
+The recall of 500 searches on a new collection, 14 times for each row:
+
+| Commit | Mean | Standard deviation | Lowest |
+|---|---|---|---|
+| `0ec2c9b`, before the changes to the index | 0.985 | 0.004 | 0.974 |
+| `e10b4b0` | 0.963 | 0.016 | 0.927 |
+| With a new measurement once half of the rows can have been replaced, twice | 0.974, 0.972 | 0.014, 0.011 | 0.931, 0.949 |
+
+A codebook's first measurement is of its training rows, which this load replaces within a second. That is the likely cause, but it was not isolated.
+Searches used to probe more than their aim of 0.965 needs, which hid it. The fix shortens the dip and does not remove it: in the fault test itself, 18 runs gave
+0.967, with a standard deviation of 0.009 and at least 0.946. Keeping the higher probe factor until the second measurement would remove it, but would slow every new codebook for 30 s.
+
+Two mistakes were the checker's. It required a scan page to equal the log at its token, but a page can read a shard twice, and the manual promises only a state between the
+required positions and the token. And one run stalled for two minutes, probably because writes that stayed unknown at the drop multiplied the possible states. A worker now
+holds at most three, and the stall has not recurred. The short catalogue runs do not apply the recall rule.
+
+| Seed, index, duration of the faults | Faults | Calls of the plain run | Catalogue runs, their calls | Violations |
+|---|---|---|---|---|
+| 31, none, 3 minutes | 215 | 70,281 | 4, 22,156 | 0 |
+| 41, indexed, 3 minutes | 206 | 43,237 | 5, 26,429 | 0 |
+| 51, none, 3 minutes, from here on with backups | 209 | 36,705 | 5, 21,025 | 0 |
+| 61, indexed, 3 minutes | 197 | 40,337 | 5, 24,920 | 0 |
+| 31, none, 4 minutes | 276 | 63,854 | 7, 43,180 | 0 |
+| 71, indexed, 3 minutes | 226 | 62,282 | 6, 50,564 | 0 |
+
+All of these had the first fix, and the log's zone-local reads and ordered recovery. The cluster has one zone, so they do not cover a consumer's choice between zones.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| Larger recall samples (`333b4a5`, `26d2d6b`, `bc380b2`) | As strict. Every threshold is unchanged, and each sample includes more queries, so a true recall below the threshold fails more surely |
+| `26d2d6b` also moved `TestRecallHoldsForATopicThatTheCodebookLacks` from 384 to 768 dimensions | As strict. The test requires a sketch, which 384 dimensions no longer have. Without that requirement it passes at 384 too, with 0.992 |
+| `TestListsThatDoNotFitRefuseNoWrite` writes up to 10 instead of 3.5 times the training rows (`04dc78e`) | As strict: the same memory limit and assertions, and it still requires an eviction. The commit also lowers `subspaceIterationCount` from 12 to 8, which its message omits |
+| The clients' resend tests (`21446d7`) | **Weaker; now restored.** The old tests bounded resends end to end. The new ones test the window alone, and none required a resend to pass through it, or the Python client to report a refusal to it. `TestResendWaitsForTheWindow` and `test_each_attempt_holds_a_slot_and_reports_its_outcome` do |
+| The shedder's tests (`cc2eb40`) | **Weaker at that commit, as strict since `81b28c7`.** The latency limit under overload went from 100 to 620 ms, and is 100 ms again. The other limits are equal, except for a delay of 37 instead of 37.5 ms. The surge test now waits for a refusal, not for an internal state, and two tests are new |
+| The archive `format-2` was written again (`bc380b2`) | Acceptable: it was first stored after `a00c133`, and no release wrote it. Both format-1 archives have the blob hashes that they have in `a00c133`. The assertions are unchanged |
+| Two log tests sized for packed records (`2dabdb5`) | As strict. The backlog test permits 14% more rows under the same byte limit, and requires 14% more before the refusal. The WAL test uses values that are not stored in 16 bits |
+| `TestOpenAPIListsEveryCall` (`f4058e9`) | As strict: five named calls must be absent from HTTP, and every other present |
+| `TestResumeContinuesOnlyItsOwnRestore` (`f4058e9`) | As strict for the new design. Two assertions had no subject left: a restore inserts no rows, and an unfinished one is invisible, which the test now requires. An unfinished restore of other data is now abandoned instead of refused; the test requires the right rows and the removal of its objects |
