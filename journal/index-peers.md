@@ -90,3 +90,24 @@ One process rotated between the variants, for nine passes each. A figure is the 
 | Loading the router's centroids together / not in advance | 1.00, 1.00, 1.01 / 1.03 |
 
 None gained more than the noise. Loading 16 runs together gave 0.91, 0.97, 0.93 and 0.99, and the scan now does that.
+
+## With short codes
+
+veclog now has [codes over principal components](index-projection.md), and the comparison is a committed tool, `tools/index_peers`. **The target is still missed.**
+The machine was a 32-vCPU Zen 5 VM at a load average of 30 to 330. veclog's median at recall 0.95 varied from 840 to 4,000 searches/s between peers, so only the ratios mean anything, and they are noisier than those above.
+Each cell is the median ratio of five pairs of passes. The binary preceded the last change of the tails' bound, which does not affect such queries.
+
+| Recall | 0.85 | 0.9 | 0.95 | 0.98 | 0.99 |
+|---|---|---|---|---|---|
+| Generator: ScaNN, PCA to 192, 2 dimensions a block, SOAR | 1.07 | 0.77 | 0.76 | 0.88 | |
+| ScaNN, PCA to 128, 1 dimension a block, SOAR | 0.93 | 0.77 | 0.79 | 0.83 | |
+| Faiss `PCAR128,IVF4096,PQ128x4fs,RFlat` | 1.64 | 1.36 | 1.51 | 1.60 | 1.67 |
+| Faiss `HNSW32` | 1.66 | 1.90 | 2.45 | 2.65 | 2.29 |
+| Text: ScaNN, PCA to 256, 2 dimensions a block, SOAR | 0.85 | 0.52 | 0.59 | 0.48 | 0.56 |
+| Faiss `PCAR192,IVF4096,PQ192x4fs,RFlat` | 1.94 | 1.74 | 1.68 | 2.87 | 2.20 |
+| Faiss `HNSW32` | 1.08 | 1.03 | 0.91 | 0.87 | 1.00 |
+
+ScaNN did not reach 0.99 on the generator with up to 160 rescored rows. FastScan had only an HNSW coarse quantizer and its default `implem`, so it was tuned less than above, and OPQ and `HNSW32,SQ8` were not repeated.
+
+At 0.95 on text, ScaNN reads 15 long lists with a prefetch instruction, and rescores from bfloat16. veclog chooses and opens 78 short ones, and rescores from float32. A second list for each row is the largest remaining
+difference, and does not fit 145 bytes a row.

@@ -72,23 +72,23 @@ Text went from 81 to 60 and 47, for 0% and 7%.
 ## Drift
 
 Queries of a topic that the codebook lacks had a recall of 0.71-0.73 at the usual factor, and 0.87-0.88 at a factor of 8, with 10,000 and 100,000 such rows beside 1 million.
-Their lists say little about their neighbors. A query's *misfit* is the ratio of the unexplained to the explained part of its squared norm, over a quantile of that ratio in training. It multiplies the factor.
+Their lists say little about their neighbors. A query's *relative residual* is the ratio of the unexplained to the explained part of its squared norm, over a quantile of that ratio in training. It multiplies the factor.
 
 | Rule | Unseen topic | Text without drift |
 |---|---|---|
 | None | 0.71-0.73 | 0.951 from 11,793 entries |
 | From the 90th percentile, up to 4 times | 0.97-0.98 | 0.945 from 14,289: hard queries already scan far, and multiplying them is waste |
-| **From the 99th, up to 3 times** | 0.97-0.98 at a limit of 3.5 | 1% of the queries are widened |
+| **From the 99th, up to 3 times** | 0.96-0.97 | 1% of the queries are widened |
 
 Real drift was milder. With one of six clusters of the text withheld from training, its queries had 0.944 against 0.953 without any widening, and scanned 2.6 times the entries.
 
 In the whole system (1 million rows, 10,000 rows/s, 500 searches/s, a quarter from the unseen topic, 70 s, a limit of 3.5, one run on a shared machine), the worst 10 s had **0.955**, where they had 0.904. Rows under 10 s old had 0.969, and findable p99 was 75 ms.
-The price is time: with 100,000 drifted rows such a query reads 60,000-70,000 sketches and rescores over 2,000 rows, which took 8-18 ms on that machine.
+The price is time: with 100,000 drifted rows such a query reads 70,000 sketches and rescores 2,000 rows, which took 9 ms on that machine.
 
 ## Queries that predate the rows
 
 The test of retraining on drift failed once, with 0.923 for queries of the new topic. The first measurement of the new codebook had used only the sampled searches, which were of the old topics, and those had become easy.
-Over 9 runs the new topic had 0.932-0.960, with a mean of 0.947. The misfit adds a second way to this fault: widened queries would lower the factor for all others.
+Over 9 runs the new topic had 0.932-0.960, with a mean of 0.947. The relative residual adds a second way to this fault: widened queries would lower the factor for all others.
 
 A measurement now has a second group of stored rows, and takes the lower recall at each factor. Over 12 runs the new topic had 0.952-0.968, with a mean of 0.960. That doubles the exact searches of a measurement,
 which stays within its share of the CPU by running half as often. Pooling the groups would have halved the error instead of removing it.
