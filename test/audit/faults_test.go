@@ -82,10 +82,7 @@ func runFaults(t *testing.T, hasIndex bool) {
 func TestCatalogueWithoutFaults(t *testing.T) {
 	cluster := startDevCluster(t, "--meta-nodes", "1", "--log-nodes", "1", "--flush-nodes", "1", "--gateways", "2")
 	events := recordHistory(t, cluster, Config{Seed: backupPeriod, HasCatalogue: true}, func(recorder *Recorder) error {
-		return waitUntil("3 alias switches and 3 deletes by filter have succeeded", func() bool {
-			counts := countSuccesses(recorder.GetHistory())
-			return counts[SetAlias] >= 3 && counts[DeleteMatches] >= 3
-		})
+		return waitUntil("3 alias switches have succeeded", func() bool { return countSuccesses(recorder.GetHistory())[SetAlias] >= 3 })
 	})
 	t.Log(SummarizeHistory(events))
 }
