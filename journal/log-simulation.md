@@ -42,6 +42,7 @@ Options for the first:
 
 The first version of the commit hint compared it with a copy of the commit index that is 0 after a restart. Each pre-vote then interrupted
 the receiver's campaign, and 4% of the schedules never elected a leader. It was not merged.
+The second compared the hint with the storage, and a review found that [unsafe](upgrade-check.md#review-of-the-five-log-fixes).
 
 ## Errors of the simulation itself
 
