@@ -26,13 +26,18 @@ type calibrationSchedule struct {
 	minDelay time.Duration
 	// liveRowCount and writeCount are those of the loaded shards at its start.
 	liveRowCount, writeCount int64
+	isFirst                  bool
 }
 
 // isDue does not trust a measurement of rows that are gone. The first one is optimistic even without drift, because the
-// codebook fits its training rows better than later ones (journal/audit.md).
-func (s calibrationSchedule) isDue(now time.Time, writeCount int64) bool {
-	elapsed := now.Sub(s.endTime)
-	return elapsed >= s.minDelay && (elapsed >= minCalibrationInterval || 2*(writeCount-s.writeCount) > s.liveRowCount)
+// codebook fits its training rows better than later ones, so its replacement does not wait for minDelay (journal/audit.md).
+func (s calibrationSchedule) isDue(current calibrationSchedule) bool {
+	elapsed := current.endTime.Sub(s.endTime)
+	replacedCount := current.writeCount - s.writeCount - max(current.liveRowCount-s.liveRowCount, 0)
+	if 2*replacedCount > s.liveRowCount {
+		return s.isFirst || elapsed >= s.minDelay
+	}
+	return elapsed >= max(s.minDelay, minCalibrationInterval)
 }
 
 // countWrites returns the sum of the applied positions.
@@ -56,13 +61,13 @@ func (g *generation) calibratePeriodically() {
 			continue
 		}
 		workers, shards := getUrgentWorkers(), c.listShards()
-		current := calibrationSchedule{endTime: time.Now(), writeCount: countWrites(shards)}
+		current := calibrationSchedule{endTime: time.Now(), writeCount: countWrites(shards), isFirst: metadata.Calibration.GetCodebookId() != g.id}
 		current.liveRowCount, _ = countLiveRows(shards)
-		if metadata.Calibration.GetCodebookId() == g.id {
+		if !current.isFirst {
 			if schedule.endTime.IsZero() {
 				schedule = current
 			}
-			if !schedule.isDue(time.Now(), current.writeCount) || c.searchCount.Load() < calibrationQueryCount/8 {
+			if !schedule.isDue(current) || c.searchCount.Load() < calibrationQueryCount/8 {
 				continue
 			}
 			workers = getRoutineWorkers()
