@@ -220,6 +220,9 @@ A codebook's first measurement is of its training rows, which this load replaces
 Searches used to probe more than their aim of 0.965 needs, which hid it. The fix shortens the dip and does not remove it: in the fault test itself, 24 runs gave
 0.967, with a standard deviation of 0.009 and at least 0.946. Keeping the higher probe factor until the second measurement would remove it, but would slow every new codebook for 30 s.
 
+After `8199f59` doubled the cost of a measurement, and with it the delay before the next, 15 runs gave 0.958, 0.010 and at least 0.936. A codebook's first measurement is therefore replaced without
+that delay, and growth no longer counts as replacement. 16 runs then gave 0.963, 0.006 and at least 0.954. The machine's load differed between these series.
+
 Two mistakes were the checker's. It required a scan page to equal the log at its token, but a page can read a shard twice, and the manual promises only a state between the
 required positions and the token. And one run stalled for two minutes, probably because writes that stayed unknown at the drop multiplied the possible states. A worker now
 holds at most three, and the stall has not recurred. The short catalogue runs do not apply the recall rule.
@@ -232,7 +235,7 @@ holds at most three, and the stall has not recurred. The short catalogue runs do
 | 61, indexed, 3 minutes | 197 | 40,337 | 5, 24,920 | 0 |
 | 31, none, 4 minutes | 276 | 63,854 | 7, 43,180 | 0 |
 | 71, indexed, 3 minutes | 226 | 62,282 | 6, 50,564 | 0 |
-| 91, indexed, 4 minutes, with all three fixes | 295 | 99,691 | 8, 82,201 | 0 |
+| 91, indexed, 4 minutes, at `00d1d2d` | 295 | 99,691 | 8, 82,201 | 0 |
 
 All of these had the first fix, and the log's zone-local reads and ordered recovery. The cluster has one zone, so they do not cover a consumer's choice between zones.
 
