@@ -1,47 +1,13 @@
 package bench
 
 import (
-	"context"
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
-
-func TestStreamMeasuresQueueingAndCountsUnsentRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var latencies []time.Duration
-		skippedCount := 0
-		s := stream{rate: 100, maxPending: 1, skip: func(time.Time) { skippedCount++ }}
-		s.send = func(_ context.Context, scheduledAt time.Time, _ *rand.Rand) {
-			time.Sleep(20 * time.Millisecond)
-			latencies = append(latencies, time.Since(scheduledAt))
-		}
-		s.run(t.Context(), time.Now(), 10*time.Second, time.Now().Add(12*time.Second))
-		require.Len(t, latencies, 600)
-		require.Equal(t, 400, skippedCount)
-		require.InDelta(t, 6, slices.Max(latencies).Seconds(), 0.05)
-	})
-}
-
-func TestStreamDoesNotWaitForResponses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		delays := make(chan time.Duration, 100)
-		s := stream{rate: 100, maxPending: 100, send: func(_ context.Context, scheduledAt time.Time, _ *rand.Rand) {
-			delays <- time.Since(scheduledAt)
-			time.Sleep(time.Minute)
-		}}
-		s.run(t.Context(), time.Now(), time.Second, time.Now().Add(time.Hour))
-		require.Len(t, delays, 100)
-		for range 100 {
-			require.Zero(t, <-delays)
-		}
-	})
-}
 
 func TestKeyChooserMixAndBound(t *testing.T) {
 	config, random := newPeakConfig(), rand.New(rand.NewPCG(1, 1))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/admin/devcluster"
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 )
 
 // FaultEvent is one injected fault.
@@ -159,4 +160,8 @@ func attributeDelays(events []FaultEvent, samples []Sample) []FaultEvent {
 		}
 	}
 	return events
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	return wait.Sleep(ctx, time.Until(deadline))
 }

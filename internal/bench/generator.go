@@ -15,6 +15,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker/load"
+	"github.com/gunnarsen-visual/veclog/internal/bench/openloop"
 )
 
 const (
@@ -102,28 +103,28 @@ func (g *generator) run(ctx context.Context, start time.Time) {
 	config := g.config
 	maxSearches := min(config.MaxPendingRequests, maxPendingSearches)
 	var group sync.WaitGroup
-	for index, s := range []stream{
+	for index, s := range []openloop.Stream{
 		g.newWriteStream(config.RowRate*config.SingleRowFraction, 1),
 		g.newWriteStream(config.RowRate*(1-config.SingleRowFraction), config.BatchSize),
-		{rate: config.SearchRate, maxPending: maxSearches, send: g.sendSearch, skip: g.recordFailedSearch},
-		{rate: config.ProbeRate, maxPending: maxSearches, send: g.sendProbe, skip: g.recordMiss},
+		{Rate: config.SearchRate, MaxPending: maxSearches, Send: g.sendSearch, Skip: g.recordFailedSearch},
+		{Rate: config.ProbeRate, MaxPending: maxSearches, Send: g.sendProbe, Skip: g.recordMiss},
 		g.newUpdateStream(config.UpdateRate*config.SingleRowFraction, 1),
 		g.newUpdateStream(config.UpdateRate*(1-config.SingleRowFraction), config.BatchSize),
 	} {
-		s.seed = config.Seed<<2 + uint64(index)
-		group.Go(func() { s.run(ctx, start, config.Duration, start.Add(config.Duration+sendGracePeriod)) })
+		s.Seed = config.Seed<<2 + uint64(index)
+		group.Go(func() { s.Run(ctx, start, config.Duration, start.Add(config.Duration+sendGracePeriod)) })
 	}
 	group.Wait()
 }
 
-func (g *generator) newWriteStream(rowRate float64, rowCount int) stream {
-	return stream{
-		rate:       rowRate / float64(rowCount),
-		maxPending: min(g.config.MaxPendingRequests, 1+maxPendingVectorBytes/(4*g.config.Dimension*rowCount)),
-		send: func(ctx context.Context, scheduledAt time.Time, random *rand.Rand) {
+func (g *generator) newWriteStream(rowRate float64, rowCount int) openloop.Stream {
+	return openloop.Stream{
+		Rate:       rowRate / float64(rowCount),
+		MaxPending: min(g.config.MaxPendingRequests, 1+maxPendingVectorBytes/(4*g.config.Dimension*rowCount)),
+		Send: func(ctx context.Context, scheduledAt time.Time, random *rand.Rand) {
 			g.sendWrite(ctx, scheduledAt, random, rowCount)
 		},
-		skip: func(scheduledAt time.Time) {
+		Skip: func(scheduledAt time.Time) {
 			g.recordFailure(g.ack, scheduledAt)
 			g.updateCounts(nil, func(counts *tally) { counts.UnsentRowCount += rowCount })
 		},
@@ -156,7 +157,7 @@ func (g *generator) sendWrite(ctx context.Context, scheduledAt time.Time, random
 	})
 }
 
-func (g *generator) newUpdateStream(rowRate float64, rowCount int) stream {
+func (g *generator) newUpdateStream(rowRate float64, rowCount int) openloop.Stream {
 	recordFailure := func(scheduledAt time.Time) {
 		g.recordFailure(g.update, scheduledAt)
 		g.updateCounts(nil, func(counts *tally) { counts.FailedUpdateCount++ })
@@ -171,7 +172,7 @@ func (g *generator) newUpdateStream(rowRate float64, rowCount int) stream {
 		g.update.recordLatency(time.Since(scheduledAt))
 		g.updateCounts(nil, func(counts *tally) { counts.UpdatedRowCount += rowCount - skippedCount })
 	}
-	return stream{rate: rowRate / float64(rowCount), maxPending: g.config.MaxPendingRequests, send: send, skip: recordFailure}
+	return openloop.Stream{Rate: rowRate / float64(rowCount), MaxPending: g.config.MaxPendingRequests, Send: send, Skip: recordFailure}
 }
 
 func (g *generator) observeFailedAttempt(failure *client.Error) {

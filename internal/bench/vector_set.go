@@ -65,6 +65,15 @@ func (c *Config) loadVectors() (err error) {
 	return err
 }
 
+// ReadVectors returns the vectors of a file as --vectors does, and their dimension.
+func ReadVectors(path string) (source checker.VectorSource, dimension int, err error) {
+	set, err := readVectorSet(path, "")
+	if err != nil {
+		return nil, 0, err
+	}
+	return set, len(set.rows[0]), nil
+}
+
 func readVectorSet(rowsPath, queriesPath string) (*vectorSet, error) {
 	set, reader := &vectorSet{}, vectorReader{isRead: map[uint64]bool{}}
 	extension := filepath.Ext(rowsPath)

@@ -1,4 +1,5 @@
-package bench
+// Package openloop sends requests at scheduled times that do not depend on earlier responses.
+package openloop
 
 import (
 	"context"
@@ -13,15 +14,15 @@ import (
 // maxDispatcherRate is the share of a schedule, in requests per second, that one goroutine keeps up with.
 const maxDispatcherRate = 50_000
 
-// stream is an open-loop schedule of one kind of request. Request i is due at a random time within
-// [i/rate, (i+1)/rate), whether or not the earlier ones have completed.
-type stream struct {
-	seed       uint64
-	rate       float64
-	maxPending int
-	send       func(ctx context.Context, scheduledAt time.Time, random *rand.Rand)
-	// skip receives each request that was still queued when the run ended.
-	skip func(scheduledAt time.Time)
+// Stream is an open-loop schedule of one kind of request. Request i is due at a random time within
+// [i/Rate, (i+1)/Rate), whether or not the earlier ones have completed.
+type Stream struct {
+	Seed       uint64
+	Rate       float64
+	MaxPending int
+	Send       func(ctx context.Context, scheduledAt time.Time, random *rand.Rand)
+	// Skip receives each request that was still queued when the run ended.
+	Skip func(scheduledAt time.Time)
 }
 
 type scheduledRequest struct {
@@ -29,24 +30,24 @@ type scheduledRequest struct {
 	scheduledAt time.Time
 }
 
-// run sends the requests due within duration of start and waits for them. It sends none after sendDeadline.
-func (s stream) run(ctx context.Context, start time.Time, duration time.Duration, sendDeadline time.Time) {
+// Run sends the requests due within duration of start and waits for them. It sends none after sendDeadline.
+func (s Stream) Run(ctx context.Context, start time.Time, duration time.Duration, sendDeadline time.Time) {
 	sendCtx, cancel := context.WithDeadline(ctx, sendDeadline)
 	defer cancel()
-	dispatcherCount := min(1+int(s.rate/maxDispatcherRate), s.maxPending, runtime.GOMAXPROCS(0))
+	dispatcherCount := min(1+int(s.Rate/maxDispatcherRate), s.MaxPending, runtime.GOMAXPROCS(0))
 	var dispatchers sync.WaitGroup
 	for dispatcherIndex := range uint64(dispatcherCount) {
 		dispatchers.Go(func() {
-			pool := workerPool{stream: s, finished: make(chan worker, s.maxPending/dispatcherCount)}
+			pool := workerPool{Stream: s, finished: make(chan worker, s.MaxPending/dispatcherCount)}
 			defer pool.stopWorkers()
-			jitter := rand.New(rand.NewPCG(s.seed, dispatcherIndex))
-			for index := dispatcherIndex; index < uint64(s.rate*duration.Seconds()); index += uint64(dispatcherCount) {
-				scheduledAt := start.Add(time.Duration((float64(index) + jitter.Float64()) / s.rate * float64(time.Second)))
-				if sleepUntil(ctx, scheduledAt) != nil {
+			jitter := rand.New(rand.NewPCG(s.Seed, dispatcherIndex))
+			for index := dispatcherIndex; index < uint64(s.Rate*duration.Seconds()); index += uint64(dispatcherCount) {
+				scheduledAt := start.Add(time.Duration((float64(index) + jitter.Float64()) / s.Rate * float64(time.Second)))
+				if wait.Sleep(ctx, time.Until(scheduledAt)) != nil {
 					return
 				}
 				if !pool.dispatchRequest(ctx, sendCtx, scheduledRequest{index + 1, scheduledAt}) {
-					s.skip(scheduledAt)
+					s.Skip(scheduledAt)
 				}
 			}
 		})
@@ -59,7 +60,7 @@ type worker chan scheduledRequest
 
 // workerPool reuses the goroutines of one dispatcher, because a new one must grow its stack for every gRPC call.
 type workerPool struct {
-	stream
+	Stream
 	// finished receives each worker after its request. Its capacity is the limit of workerCount.
 	finished chan worker
 	// idle is a stack, so that the workers in use stay few and in the CPU's caches.
@@ -111,12 +112,8 @@ func (p *workerPool) runWorker(ctx context.Context, requests worker) {
 	var source rand.PCG
 	random := rand.New(&source)
 	for request := range requests {
-		source.Seed(p.seed, request.index*0x9e3779b97f4a7c15)
-		p.send(ctx, request.scheduledAt, random)
+		source.Seed(p.Seed, request.index*0x9e3779b97f4a7c15)
+		p.Send(ctx, request.scheduledAt, random)
 		p.finished <- requests
 	}
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	return wait.Sleep(ctx, time.Until(deadline))
 }
