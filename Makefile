@@ -42,12 +42,13 @@ test-python: build
 	cd clients/python && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy && PYTHONPATH=src $(PYTHON) -m pytest
 	cd tools/embeddings && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
 	cd tools/index_peers && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
+	cd tools/vectordbbench && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
 
 generate-python:
 	$(PYTHON) -m grpc_tools.protoc --proto_path=veclog=api/veclogv1 --python_out=clients/python/src --pyi_out=clients/python/src api/veclogv1/veclog.proto
 
 lint: bin/tools/golangci-lint
-	@unformatted=$$(gofmt -l api client cmd internal test); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
+	@unformatted=$$(gofmt -l api client cmd internal test tools); test -z "$$unformatted" || { echo "gofmt: $$unformatted"; exit 1; }
 	$(GO) vet ./...
 	bin/tools/golangci-lint run
 
