@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
+	"github.com/gunnarsen-visual/veclog/internal/bench/vectorset"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
@@ -22,7 +23,7 @@ type Config struct {
 	SealInterval                         time.Duration
 	VectorsFile, QueriesFile             string
 	// vectors is the content of those files.
-	vectors                 *vectorSet
+	vectors                 *vectorset.Set
 	HasAttributes, HasIndex bool
 
 	Duration                                                      time.Duration
@@ -201,4 +202,18 @@ func checkRange[T int | float64 | time.Duration](flag string, value, minimum, ma
 		return nil
 	}
 	return fmt.Errorf("--%s is %v, expected %v to %v", flag, value, minimum, maximum)
+}
+
+// loadVectors reads VectorsFile, if it is set, and sets the dimension.
+func (c *Config) loadVectors() (err error) {
+	if c.VectorsFile == "" {
+		if c.QueriesFile != "" {
+			return fmt.Errorf("--queries is %q, but --vectors is not set", c.QueriesFile)
+		}
+		return nil
+	}
+	if c.vectors, err = vectorset.Read(c.VectorsFile, c.QueriesFile); err == nil {
+		c.Dimension = len(c.vectors.Rows[0])
+	}
+	return err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/bench/vectorset"
 )
 
 func TestPhaseOverridesOnlyItsOwnFlags(t *testing.T) {
@@ -75,8 +76,8 @@ func TestSmallVectorSetGivesDistinctRowsAndHeldOutQueries(t *testing.T) {
 	for _, expected := range []struct{ rowCount, queryCount int }{{198, 2}, {200, 3}} {
 		require.NoError(t, config.loadVectors())
 		require.Equal(t, 8, config.Dimension)
-		require.Len(t, config.vectors.rows, expected.rowCount)
-		require.Len(t, config.vectors.queries, expected.queryCount)
+		require.Len(t, config.vectors.Rows, expected.rowCount)
+		require.Len(t, config.vectors.Queries, expected.queryCount)
 
 		var vector [8]float32
 		isRow := map[[8]float32]bool{}
@@ -91,11 +92,11 @@ func TestSmallVectorSetGivesDistinctRowsAndHeldOutQueries(t *testing.T) {
 		}
 		writeVectors(t, filepath.Join(directory, "set-queries.jsonl"), vectors[190:]...)
 	}
-	require.InDeltaSlice(t, vectors[17], config.vectors.rows[17], 1e-6)
+	require.InDeltaSlice(t, vectors[17], config.vectors.Rows[17], 1e-6)
 }
 
 func TestInvalidVectorSetIsRefused(t *testing.T) {
-	vectors, directory := generateVectors(minVectorSetSize, 8), t.TempDir()
+	vectors, directory := generateVectors(vectorset.MinRowCount, 8), t.TempDir()
 	writeFile := func(name string, vectors ...[]float32) string {
 		return writeVectors(t, filepath.Join(directory, name+".jsonl"), vectors...)
 	}

@@ -1,4 +1,5 @@
-package bench
+// Package vectorset reads real vectors for benchmarks, and derives any number of further rows from them.
+package vectorset
 
 import (
 	"cmp"
@@ -20,25 +21,26 @@ import (
 )
 
 const (
-	minVectorSetSize = 100
+	// MinRowCount is the fewest distinct rows of a Set.
+	MinRowCount = 100
 	// A derived row is a stored row plus this multiple, give or take derivedOffsetSpread, of the difference of two others.
 	derivedOffset, derivedOffsetSpread = 0.3, 0.05
 )
 
-// vectorSet is a checker.VectorSource of distinct unit vectors from files.
-type vectorSet struct{ rows, queries [][]float32 }
+// Set is a checker.VectorSource of distinct unit vectors from files.
+type Set struct{ Rows, Queries [][]float32 }
 
 // FillRow writes the stored row at index or, beyond the last, a row derived from three random stored rows.
 // The offset of a derived row has the covariance of the set, unlike random noise.
-func (s *vectorSet) FillRow(output []float32, index uint64) {
-	rowCount := uint64(len(s.rows))
+func (s *Set) FillRow(output []float32, index uint64) {
+	rowCount := uint64(len(s.Rows))
 	if index < rowCount {
-		copy(output, s.rows[index])
+		copy(output, s.Rows[index])
 		return
 	}
 	random := rand.New(rand.NewPCG(index, index*0x9e3779b97f4a7c15))
 	addedIndex := random.Uint64N(rowCount)
-	base, added, subtracted := s.rows[random.Uint64N(rowCount)], s.rows[addedIndex], s.rows[(addedIndex+1+random.Uint64N(rowCount-1))%rowCount]
+	base, added, subtracted := s.Rows[random.Uint64N(rowCount)], s.Rows[addedIndex], s.Rows[(addedIndex+1+random.Uint64N(rowCount-1))%rowCount]
 	weight := float32(derivedOffset + float64(derivedOffsetSpread*(2*random.Float64()-1)))
 	for component := range output {
 		output[component] = base[component] + float32(weight*(added[component]-subtracted[component]))
@@ -47,47 +49,26 @@ func (s *vectorSet) FillRow(output []float32, index uint64) {
 }
 
 // FillQuery cycles through the held-out queries.
-func (s *vectorSet) FillQuery(output []float32, index uint64) {
-	copy(output, s.queries[index%uint64(len(s.queries))])
+func (s *Set) FillQuery(output []float32, index uint64) {
+	copy(output, s.Queries[index%uint64(len(s.Queries))])
 }
 
-// loadVectors reads VectorsFile, if it is set, and sets the dimension.
-func (c *Config) loadVectors() (err error) {
-	if c.VectorsFile == "" {
-		if c.QueriesFile != "" {
-			return fmt.Errorf("--queries is %q, but --vectors is not set", c.QueriesFile)
-		}
-		return nil
-	}
-	if c.vectors, err = readVectorSet(c.VectorsFile, c.QueriesFile); err == nil {
-		c.Dimension = len(c.vectors.rows[0])
-	}
-	return err
-}
-
-// ReadVectors returns the vectors of a file as --vectors does, and their dimension.
-func ReadVectors(path string) (source checker.VectorSource, dimension int, err error) {
-	set, err := readVectorSet(path, "")
-	if err != nil {
-		return nil, 0, err
-	}
-	return set, len(set.rows[0]), nil
-}
-
-func readVectorSet(rowsPath, queriesPath string) (*vectorSet, error) {
-	set, reader := &vectorSet{}, vectorReader{isRead: map[uint64]bool{}}
+// Read returns the vectors of rowsPath. If queriesPath is empty, the queries come from NAME-queries.EXT beside it, or else
+// are 1% of its rows. Errors name the flags of veclog bench.
+func Read(rowsPath, queriesPath string) (*Set, error) {
+	set, reader := &Set{}, vectorReader{isRead: map[uint64]bool{}}
 	extension := filepath.Ext(rowsPath)
 	defaultQueriesPath := strings.TrimSuffix(rowsPath, extension) + "-queries" + extension
 	_, err := os.Stat(defaultQueriesPath)
 	hasQueriesFile := queriesPath != "" || !errors.Is(err, fs.ErrNotExist)
-	if set.rows, err = reader.readNewVectors(rowsPath, minVectorSetSize); err != nil {
+	if set.Rows, err = reader.readNewVectors(rowsPath, MinRowCount); err != nil {
 		return nil, fmt.Errorf("--vectors %w", err)
 	}
 	if !hasQueriesFile {
-		rand.New(rand.NewPCG(1, 1)).Shuffle(len(set.rows), func(a, b int) { set.rows[a], set.rows[b] = set.rows[b], set.rows[a] })
-		queryCount := len(set.rows) / 100
-		set.queries, set.rows = set.rows[:queryCount], set.rows[queryCount:]
-	} else if set.queries, err = reader.readNewVectors(cmp.Or(queriesPath, defaultQueriesPath), 1); err != nil {
+		rand.New(rand.NewPCG(1, 1)).Shuffle(len(set.Rows), func(a, b int) { set.Rows[a], set.Rows[b] = set.Rows[b], set.Rows[a] })
+		queryCount := len(set.Rows) / 100
+		set.Queries, set.Rows = set.Rows[:queryCount], set.Rows[queryCount:]
+	} else if set.Queries, err = reader.readNewVectors(cmp.Or(queriesPath, defaultQueriesPath), 1); err != nil {
 		return nil, fmt.Errorf("--queries %w", err)
 	}
 	return set, nil
