@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/encoding"
 )
 
 const testRowCount, testDimension = 300, 8
@@ -109,4 +110,9 @@ func TestDecodeHitsReadsIDsAndRefusesTruncatedResponses(t *testing.T) {
 	require.Equal(t, []int{0, 300}, rows)
 	_, err = decodeHits(response[:15])
 	require.Error(t, err)
+}
+
+// grpc-go offers every linked compressor to the server. Qdrant then compresses each response, which costs it about half of its CPU.
+func TestGzipIsNotLinked(t *testing.T) {
+	require.Nil(t, encoding.GetCompressor("gzip"))
 }

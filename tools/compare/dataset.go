@@ -11,9 +11,9 @@ import (
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
-	"github.com/gunnarsen-visual/veclog/internal/bench"
 	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/bench/vectorset"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -38,12 +38,14 @@ type neighbor struct {
 	Distance float32
 }
 
-func openDataset(vectorsFile string, dimension int) (data *dataset, err error) {
-	data = &dataset{source: synthetic.New(1, dimension), dimension: dimension}
+func openDataset(vectorsFile string, dimension int) (*dataset, error) {
+	data := &dataset{source: synthetic.New(1, dimension), dimension: dimension}
 	if vectorsFile != "" {
-		if data.source, data.dimension, err = bench.ReadVectors(vectorsFile); err != nil {
+		set, err := vectorset.Read(vectorsFile, "")
+		if err != nil {
 			return nil, err
 		}
+		data.source, data.dimension = set, len(set.Rows[0])
 	}
 	data.queries = data.generateVectors(data.source.FillQuery, 0, queryCount)
 	return data, nil

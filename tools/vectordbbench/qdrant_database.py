@@ -9,6 +9,8 @@ from vectordb_bench.backend.clients.qdrant_cloud.config import QdrantIndexConfig
 from vectordb_bench.backend.clients.qdrant_cloud.qdrant_cloud import QdrantCloud
 
 COLLECTION = "vectordbbench"
+# Accept only uncompressed responses. Otherwise Qdrant compresses each one, which costs it about half of its CPU.
+GRPC_OPTIONS = {"grpc.compression_enabled_algorithms_bitset": 1}
 
 
 class QdrantDatabase(QdrantCloud):
@@ -29,6 +31,7 @@ class QdrantDatabase(QdrantCloud):
     @contextmanager
     def init(self) -> Iterator[None]:
         """Spread the processes over the nodes, since a node answers every search from its own replicas."""
-        self.db_config = {"url": self._urls[os.getpid() % len(self._urls)], "prefer_grpc": True, "timeout": 60}
+        url = self._urls[os.getpid() % len(self._urls)]
+        self.db_config = {"url": url, "prefer_grpc": True, "timeout": 60, "grpc_options": dict(GRPC_OPTIONS)}
         with super().init():
             yield
