@@ -26,7 +26,7 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 	if collection == nil {
 		return nil, nil, nil
 	}
-	freshTime := n.readClock() - maxStaleness
+	freshTime, waitTimeout := n.readClock()-maxStaleness, time.Duration(selection.WaitTimeoutMs)*time.Millisecond
 	// Most reads wait for no shard, and need no timer.
 	var waitContext context.Context
 	shards = make([]*servedShard, 0, min(len(shardIndexes), len(collection.shardIndexes)))
@@ -46,12 +46,12 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 		}
 		isSelected[shardIndex] = true
 		if !isReady {
-			if loader.shard.isFarBehind(freshTime) {
+			if loader.shard.isFarBehind(freshTime, waitTimeout) {
 				continue
 			}
 			if waitContext == nil {
 				var cancel context.CancelFunc
-				waitContext, cancel = context.WithTimeout(ctx, time.Duration(selection.WaitTimeoutMs)*time.Millisecond)
+				waitContext, cancel = context.WithTimeout(ctx, waitTimeout)
 				defer cancel()
 				defer prometheus.NewTimer(n.metrics.viewWaits).ObserveDuration()
 			}
@@ -64,11 +64,11 @@ func (n *queryNode) selectShards(ctx context.Context, selection *querypb.Selecti
 	return collection, shards, nil
 }
 
-// isFarBehind reports whether the shard has missed requiredFreshTime by so much that a read should go to the next
-// replica without waiting. Such a shard is replaying a backlog, which takes seconds.
-func (s *servedShard) isFarBehind(requiredFreshTime time.Duration) bool {
+// isFarBehind reports whether the shard has missed requiredFreshTime by more than both maxStaleness and waitTimeout.
+// Such a shard is replaying a backlog and is unlikely to qualify within waitTimeout, so the read goes to the next replica at once.
+func (s *servedShard) isFarBehind(requiredFreshTime, waitTimeout time.Duration) bool {
 	freshTime := s.getFreshTime()
-	return freshTime != replica.NeverFresh && freshTime < requiredFreshTime-maxStaleness
+	return freshTime != replica.NeverFresh && freshTime < requiredFreshTime-max(maxStaleness, waitTimeout)
 }
 
 // startCoverage returns an empty coverage for shards, which selectShards has returned for selection.

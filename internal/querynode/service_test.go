@@ -117,8 +117,29 @@ func TestReadDoesNotWaitForAShardThatIsFarBehind(t *testing.T) {
 	f.requireCurrentRows()
 	f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = true })
 	f.insertRow(makeKey(0, 0), 1)
-	time.Sleep(2 * maxStaleness)
+	f.suspendedTime.Add(int64(2 * time.Hour))
 	require.NotContains(t, f.getCoveredShards(f.selectHeads(time.Hour)), uint32(0))
+}
+
+func TestReadWaitsForAShardThatIsBehindByLessThanTheWaitTimeout(t *testing.T) {
+	f := newFixture(t).startNode()
+	f.requireCurrentRows()
+	f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = true })
+	f.insertRow(makeKey(0, 0), 1)
+	f.suspendedTime.Add(int64(time.Minute))
+	coveredShards := make(chan []uint32, 1)
+	go func() {
+		response, _ := f.node.Count(t.Context(), &querypb.CountRequest{Selection: f.selectHeads(time.Hour)})
+		coveredShards <- response.GetCoverage().GetShards()
+	}()
+	served := f.getShard(0)
+	f.waitUntil("the read waits or has returned", func() bool {
+		served.mutex.Lock()
+		defer served.mutex.Unlock()
+		return served.progressed != nil || len(coveredShards) > 0
+	})
+	f.log.updateShard(0, func(s *fakeShardLog) { s.isDeliveryStopped = false })
+	require.Equal(t, []uint32{0, 1}, <-coveredShards)
 }
 
 func TestInvalidSearchesAreRefused(t *testing.T) {

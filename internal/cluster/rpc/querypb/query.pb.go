@@ -29,6 +29,7 @@ type Selection struct {
 	Shards           []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	MinimumPositions []uint64 `protobuf:"varint,3,rep,packed,name=minimum_positions,json=minimumPositions,proto3" json:"minimum_positions,omitempty"`
 	// How long the node waits for views to qualify before it answers with those that do.
+	// It does not wait for a view that misses the freshness bound by more than both this timeout and 900 ms.
 	WaitTimeoutMs uint32 `protobuf:"varint,4,opt,name=wait_timeout_ms,json=waitTimeoutMs,proto3" json:"wait_timeout_ms,omitempty"`
 	// If not zero, a search or get whose rows take more bytes fails with OUT_OF_RANGE.
 	ReservedResponseSize uint32 `protobuf:"varint,5,opt,name=reserved_response_size,json=reservedResponseSize,proto3" json:"reserved_response_size,omitempty"`
