@@ -1,3 +1,6 @@
+// The simulations run on one goroutine, so the race detector would only slow them down.
+//go:build !race
+
 package admission
 
 import (
