@@ -346,8 +346,10 @@ func (s *testService) serveCall(ctx context.Context, methodName string, message 
 	return method.Serve(ctx, request)
 }
 
+// startGateway sets transfer timeouts that no test reaches. The idle timeout includes the time for which a gRPC client
+// encodes and compresses its request, which depends on the machine's speed.
 func startGateway(t testing.TB, maxInFlightBytes int64) *testGateway {
-	return startGatewayWithTimeouts(t, maxInFlightBytes, transfer.DefaultTimeouts)
+	return startGatewayWithTimeouts(t, maxInFlightBytes, transfer.Timeouts{Idle: time.Hour, Total: time.Hour})
 }
 
 func startGatewayWithTimeouts(t testing.TB, maxInFlightBytes int64, timeouts transfer.Timeouts) *testGateway {

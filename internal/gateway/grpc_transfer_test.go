@@ -32,7 +32,7 @@ func TestGRPCRequestsCountAgainstTheLimitWhileTheyArrive(t *testing.T) {
 
 		require.Contains(t, sendKey(limit).Message(), "keys[0]", "a lone request is decoded whatever the limit")
 		oversized := sendKey(2*limits.MaxMessageSize + 1)
-		require.Equal(t, codes.InvalidArgument, oversized.Code())
+		require.Equal(t, codes.InvalidArgument, oversized.Code(), oversized.Message())
 		require.Contains(t, oversized.Message(), "64 MiB")
 		require.Zero(t, gateway.GetUsedBytes("Get"))
 	}

@@ -122,7 +122,7 @@ func (c stalledCall) start(ctx context.Context, g *testGateway) (requireTimedOut
 func TestStalledTransferRefusesNoOtherCallAndEndsWithItsConnection(t *testing.T) {
 	for name, call := range stalledCalls {
 		t.Run(name, func(t *testing.T) {
-			gateway := startGatewayWithTimeouts(t, smallLimit, transfer.Timeouts{Idle: time.Hour, Total: time.Hour})
+			gateway := startGateway(t, smallLimit)
 			ctx, disconnect := context.WithCancel(t.Context())
 			defer disconnect()
 			call.start(ctx, gateway)
@@ -146,7 +146,7 @@ func TestUnreadResponsesFillThePoolAndThenCauseRetryableRefusals(t *testing.T) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
-			gateway := startGatewayWithTimeouts(t, limit, transfer.Timeouts{Idle: time.Hour, Total: time.Hour})
+			gateway := startGateway(t, limit)
 			get := gateway.insertRowsWithAttribute(rowCount, strings.Repeat("x", rowSize))
 			var request, response proto.Message = get, &veclogv1.GetResponse{}
 			var httpBody any = map[string]any{"keys": get.Keys}
