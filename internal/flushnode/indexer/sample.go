@@ -34,12 +34,21 @@ type sampler struct {
 	unclaimedRowCount int64
 	addedRowCount     int64
 	firstError        error
+	// activeClaimCount is the number of readers that have claimed rows and can still fail. claimEnded signals each decrease.
+	activeClaimCount int
+	claimEnded       sync.Cond
+}
+
+func newSampler(c *Collection, rowCount int64, addRow func([]float32)) *sampler {
+	s := &sampler{collection: c, addRow: addRow, unclaimedRowCount: rowCount}
+	s.claimEnded.L = &s.mutex
+	return s
 }
 
 // readSample passes at most rowCount vectors to addRow, and returns how many. A shard that cannot be read is replaced
 // by others, so there may be both an error and a full sample.
 func (c *Collection) readSample(ctx context.Context, manifests map[uint32]manifest.Manifest, rowCount int64, addRow func([]float32)) (int64, error) {
-	s := &sampler{collection: c, addRow: addRow, unclaimedRowCount: rowCount}
+	s := newSampler(c, rowCount, addRow)
 	shardIndexes := slices.Collect(maps.Keys(manifests))
 	rand.Shuffle(len(shardIndexes), func(i, j int) { shardIndexes[i], shardIndexes[j] = shardIndexes[j], shardIndexes[i] })
 	var readers errgroup.Group
@@ -67,11 +76,19 @@ func (s *sampler) isFullyClaimed() bool {
 	return s.unclaimedRowCount == 0
 }
 
+// claimRows returns how many of a shard's availableRowCount rows the sample takes. A shard is read only once, so it
+// claims fewer than all only when no other reader can still fail and return its claim.
 func (s *sampler) claimRows(availableRowCount int64) int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for availableRowCount > s.unclaimedRowCount && s.activeClaimCount > 0 {
+		s.claimEnded.Wait()
+	}
 	rowCount := min(availableRowCount, s.unclaimedRowCount)
-	s.unclaimedRowCount -= rowCount
+	if rowCount > 0 {
+		s.unclaimedRowCount -= rowCount
+		s.activeClaimCount++
+	}
 	return rowCount
 }
 
@@ -81,6 +98,10 @@ func (s *sampler) recordShard(claimedRowCount, addedRowCount int64, err error) {
 	s.unclaimedRowCount += claimedRowCount - addedRowCount
 	s.addedRowCount += addedRowCount
 	s.firstError = cmp.Or(s.firstError, err)
+	if claimedRowCount > 0 {
+		s.activeClaimCount--
+		s.claimEnded.Broadcast()
+	}
 }
 
 func (s *sampler) readShard(ctx context.Context, shardIndex uint32, segments []manifest.Segment) (claimedRowCount, addedRowCount int64, err error) {
