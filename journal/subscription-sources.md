@@ -47,3 +47,10 @@ upgraded leader moved its groups' consumers into their zones.
 | `link` | Kept, and now also excludes a follower. Only the consumer sees its own link |
 | `detectSlowDisk` and `outlier` | Not merged. The first needs no busy peer and moves all groups in 0.4 s; through `outlier`, a hung disk would hold writes for 1 to 2.4 s |
 | The gateway's `replicaHealth` and `monitorIsolation` | Not examined here |
+
+## Open problems
+
+- **The findable tail.** Against a00c133, the acknowledgement p99 improved in four of four pairs, and the findable p99 was worse in three: 61, 107, 76 and 481 ms against 62, 90, 62 and 226.
+  We did not separate the zone rule from the other changes. A follower may lag by 400 ms and still be in sync; a tighter bound is the next experiment.
+- **Congestion can be the consumer's.** On slow machines with three log nodes, up to 550 of 768 subscriptions had left their zone, and the log nodes' sends differed by a third or more.
+  A blocked send does not show which end is slow, and the override lasts a minute. The earlier diversion used the same signal.

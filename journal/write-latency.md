@@ -26,17 +26,17 @@ Temporary histograms with buckets 20% wide, in a 40 s run with two entries in fl
 ## Roofline
 
 An idle round trip takes 2 ms, so five take 10. Under load the tunnel between these machines makes it 4 ms at the median and 11 to 14 ms at p99, on a connection that
-carries nothing else. Five such trips, the slowest scan and a sync add up to 26 ms, against 29 to 34 measured. Our own queues therefore hold at most 3 to 8 ms of
+carries only probes. Five such trips, the slowest scan and a sync add up to 26 ms, against 29 to 34 measured. Our own queues therefore hold at most 3 to 8 ms of
 the median, and separate connections for large requests could not gain more. We did not build them.
 
 The p99 of one trip in place of its median already gives 35 ms, and a probe waits for the slowest of several paths. The stalls of 100 to 150 ms also appear on the probe
 connection while no timer is late, so they are the network's.
 
-The scan grows with the collection, because `peak-768` has no index. One slow query machine raised the median search from 15 to about 70 ms in a 60 s run, with a00c133 as with this build.
+The scan grows with the collection, because `peak-768` has no index. The median search took about 14 ms over 30 s and 25 ms over 60 s. On the slowest set it took 70 ms, with a00c133 as with this build.
 
 ## Options
 
-18 s runs on one set of machines; each cell lists both generators. The first three rows are one run each on another set, before packed records.
+18 s runs on one set of machines; each cell lists both generators. The first three rows are one run each on another set, before packed records, with two entries in flight.
 
 | Change | Findable p99, ms | Verdict |
 |---|---|---|
