@@ -41,6 +41,9 @@ carries its link's rate, and leaves out the gateways:
 - On set D, two log machines sent 35 to 90 MB/s at commit latencies around 1 s. With a zone's followers still behind, `outlier` had few successors, and groups moved back and forth.
 - On set E only one generator saw over 1 s. We did not trace it.
 
+The final build still fails the local test: 12 s, 23,000 rows refused and 74 elections, at a load average of 140 to 200. We had no idle machine, so we cannot separate a shortage of CPU
+from the bursts, which last five times as long at 200 Mbit/s.
+
 - **The late transfer** is inferred from the leader counts, not traced: the group was without a leader and then had the same one. The request to campaign can wait behind a backlog for longer than the
   transfer's 300 ms. The leader then appends again, and the successor deposes it with a log that cannot win. Everyone waited 0.5 to 1 s for that election.
 - **Held responses wasted the link.** While a follower's response waited for the pacer, each heartbeat made Raft repeat a 512 KiB probe. Those heartbeat responses are now dropped.
