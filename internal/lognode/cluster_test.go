@@ -29,6 +29,9 @@ import (
 const (
 	testTimeout   = 60 * time.Second
 	testDimension = 4
+	// testFailureTimeout exceeds the default, because the nodes of several clusters share one scheduler. Under the
+	// race detector, the reconnections after one false timeout delay further probes, and no write commits.
+	testFailureTimeout = 2 * time.Second
 )
 
 // clusterSlots limits the clusters that run at once. All share one scheduler and garbage collector, and with
@@ -61,6 +64,7 @@ func startTestCluster(t *testing.T, nodeCount int, configure func(*Config)) *tes
 	t.Cleanup(func() { <-clusterSlots })
 	c := &testCluster{t: t, meta: metatest.Start(t), config: DefaultConfig()}
 	c.config.WorkerCount, c.config.FileSize, c.config.CacheSize = 2, 1<<20, 4<<20
+	c.config.FailureTimeout = testFailureTimeout
 	if configure != nil {
 		configure(&c.config)
 	}

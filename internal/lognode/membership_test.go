@@ -75,7 +75,7 @@ func TestStoppingNodeWaitsForASuccessor(t *testing.T) {
 		follower.runtime.Faults.SetRules(faults.Rule{Point: wal.FaultPointSync, Action: faults.Hang})
 	}
 	// The followers fall behind and stop accepting leadership, until some time into the leadership transfers.
-	time.Sleep(5 * group.TickInterval)
+	time.Sleep(5*group.TickInterval + testFailureTimeout/2)
 	leader.cancel()
 	time.Sleep(group.TickInterval)
 	for _, follower := range followers {
