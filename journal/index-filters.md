@@ -36,7 +36,10 @@ At 10 million rows, 3,000 searches/s fell to 538-1,149 in three runs and never r
 
 Now a column is built from a hash table that is filled in stored order, and searches that need it wait. The first searches waited 0.4 s at 2 million rows.
 At 10 million, filtered searches waited 2-3 s on a saturated machine, while the build still took three passes over the lists; it now takes one.
-A restarted node builds its columns again at their first use. Storing their keys in the metadata would avoid that, and is not done.
+
+Waiting was then needed only to protect the build. Now a quarter of the workers may search without the column, each for up to 32,768 rows, and only the other searches wait. At 10 million rows the first
+24 searches took 83-126 ms, and the build 0.6-0.7 s, on an otherwise idle machine. The metadata names the columns, so a restarted node builds them with its lists.
+Building a column for every attribute in advance was rejected: 8 bytes a row each, for attributes that no filter may ever use.
 
 An accepted row's block is no longer verified during the search, only if it becomes a hit. That had been 30% of the time spent on matches.
 

@@ -1,7 +1,7 @@
 # The production load on one machine
 
-The target: 10 million x 768, 40,000 rows/s and 3,000 searches/s, with findable p99 of 50 ms and search p99 of 25 ms. It is **missed**.
-The load is held only if the object store is not on the logs' disk, and then with a findable p99 of 142 ms.
+The target: 10 million x 768, 40,000 rows/s and 3,000 searches/s, with findable p99 of 50 ms and search p99 of 25 ms. It was **missed** by the builds below:
+the load was held only if the object store was not on the logs' disk, and then with a findable p99 of 142 ms. Later work is in [production-disk.md](production-disk.md) and [production-latency.md](production-latency.md).
 
 ## Attempts
 

@@ -51,5 +51,8 @@ The file system is mounted with `discard`. With timestamps on every slow operati
 | A collection's garbage collection cycles are spread over the grace period | Discards of 80-400 MB/s in every 2 s, instead of 0 and 2,900 |
 | A file that nothing else refers to is truncated 2 MiB at a time, with a sync after each step | Beside a loop of direct writes and syncs on a shared VM, the slowest sync took 11, 16 and 17 ms with whole files, and 3, 40 and 6 ms with steps; 4, 18 and 4 ms without any removal |
 
+The steps first shared the two writeback slots of uploads, where a slow disk would make them delay seals. They now have their own mutex. Neither change was measured alone on the whole cluster.
+In the [final runs](production-latency.md) the disk took 573-601 MB/s at 0.2-0.6 ms, of which compaction wrote 102-127.
+
 Truncation would break a query node that still maps the object. A write lease (`F_SETLEASE`) succeeds only if no process has the file open or mapped, so the kernel decides.
 Reusing deleted objects as new ones would avoid discards altogether. It is not built: an object's size is unknown when it is created, and a mismatch needs a discard or new blocks again.
