@@ -37,7 +37,7 @@ The gateway's profile is flat too. It spends 0.4-0.5 ms on a search.
 | An SSE instruction in the loop that unpacks vectors | 7% of a query node's CPU | `ShiftAllRight` caused it. With `ShiftRight` the function left the profile's top 20, where the last has 0.8% |
 | Sweeps | Both mirrors sweep at once, for 6-11 s in every 45-55 s, with two workers each. In the last two runs, a typical second had a search p99 of 13-25 ms until second 40, and several had 29-62 ms after it; we did not record their sweeps | **None.** Mirrors that sweep in turn, or one worker that sweeps continuously, are the next things to try |
 | Calibration | 12% of the first query node's CPU while it runs | None |
-| Redirects between mirrors | 4-10% of the searches below saturation, and 30-50% above it. They follow the apply lag and cost one short call | None |
+| Redirects between mirrors | 4-19% of the searches below saturation, and 30-50% above it. They follow the apply lag and cost one short call | None |
 
 These switches changed within one run at 3 million rows, for 12 s each. A cell has two such periods. Events like those above decide each p99, so only the medians and the overload say anything.
 
