@@ -82,7 +82,7 @@ func newFixtureInStore(t *testing.T, shardCount uint32, storeURL string) *fixtur
 		require.NoError(t, err)
 		f.manifests = append(f.manifests, current)
 	}
-	require.NoError(t, f.Store.PutPlacement(t.Context(), f.Catalog.Snapshot(), f.schema.Id, placement))
+	f.PutPlacement(t, f.schema.Id, placement)
 	require.NoError(t, f.Catalog.CreateIndex(t.Context(), f.schema.Id, 0.95))
 	return f
 }

@@ -3,6 +3,7 @@
 package metatest
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,10 +67,18 @@ func (s *Server) OpenStore(t testing.TB) *metastore.Store {
 	return store
 }
 
-// PutPlacement stores a placement, as the coordinator would.
+// PutPlacement stores a placement, as the coordinator would. Like the coordinator it repeats the write after
+// metastore.ErrConflict, which is the result if an attempt that timed out was applied.
 func (s *Server) PutPlacement(t testing.TB, collectionID uint64, placement *metapb.Placement) {
 	t.Helper()
-	snapshot, err := s.Catalog.Sync(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, s.Store.PutPlacement(t.Context(), snapshot, collectionID, placement))
+	const maxAttemptCount = 5
+	for attemptCount := 1; ; attemptCount++ {
+		snapshot, err := s.Catalog.Sync(t.Context())
+		require.NoError(t, err)
+		err = s.Store.PutPlacement(t.Context(), snapshot, collectionID, placement)
+		if !errors.Is(err, metastore.ErrConflict) || attemptCount == maxAttemptCount {
+			require.NoError(t, err)
+			return
+		}
+	}
 }
