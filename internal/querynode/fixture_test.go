@@ -35,7 +35,7 @@ const (
 	testNodeName   = "query-0"
 	testShardCount = 2
 	testDimension  = 256
-	testTimeout    = 30 * time.Second
+	testTimeout    = 2 * time.Minute
 )
 
 // fixture runs a query node against real metadata and object storage and a fake log. The test acts as flush node.
@@ -44,6 +44,7 @@ type fixture struct {
 	meta           *metatest.Server
 	schema         *metapb.Collection
 	log            *fakeLog
+	metadataStore  metadataStore
 	faults         faults.Injector
 	objects        objectstore.Store
 	manifests      [testShardCount]manifest.Manifest
@@ -67,6 +68,7 @@ func (f *fixture) readClocks() clock.Instant {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, meta: metatest.Start(t), cacheDirectory: t.TempDir(), config: DefaultConfig(), memoryLimit: 4 << 30}
+	f.metadataStore = f.meta.Store
 	var err error
 	f.config.ObjectStore = "file://" + t.TempDir()
 	f.objects, err = objectstore.Open(f.config.ObjectStore, &f.faults)
@@ -99,7 +101,7 @@ func (f *fixture) startNode() *fixture {
 		readClocks: f.readClocks,
 		logger:     slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 		log:        f.log,
-		manifests:  f.meta.Store,
+		manifests:  f.metadataStore,
 		objects:    f.objects,
 		cache:      diskcache.New(f.cacheDirectory, f.objects, &f.faults, memory.segmentLimit),
 		memory:     memory,

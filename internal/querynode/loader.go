@@ -18,6 +18,8 @@ import (
 const (
 	// manifestReadTimeout is when a rebuild falls back on the latest watched manifest.
 	manifestReadTimeout = 2 * time.Second
+	// firstManifestReadTimeout applies while there is no manifest to fall back on. Its expiry counts as a failed load.
+	firstManifestReadTimeout = time.Minute
 	// reloadWaitTimeout is how long a handoff can be delayed by the wait for a reload slot.
 	reloadWaitTimeout = 200 * time.Millisecond
 )
@@ -94,7 +96,11 @@ func (l *shardLoader) Sleep(ctx context.Context, duration time.Duration) error {
 }
 
 func (l *shardLoader) ReadManifest(ctx context.Context) (manifest.Manifest, error) {
-	ctx, cancel := context.WithTimeout(ctx, manifestReadTimeout)
+	timeout := firstManifestReadTimeout
+	if l.loader.HasManifest() {
+		timeout = manifestReadTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return l.manifests.GetManifest(ctx, l.shard.id)
 }

@@ -77,6 +77,13 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	return nil
 }
 
+// metadataStore is the part of metastore.Store that a query node uses.
+type metadataStore interface {
+	GetManifest(context.Context, shard.ID) (manifest.Manifest, error)
+	WatchManifests(context.Context, func(shard.ID, manifest.Manifest))
+	UpdateIndex(ctx context.Context, collectionID uint64, update func(*metapb.Index) (isChanged bool)) error
+}
+
 // logReader is the part of logclient.Client that a query node uses.
 type logReader interface {
 	Subscribe(schema *metapb.Collection, shardIndex uint32, afterPosition uint64, consumer logclient.Consumer) logSubscription
@@ -100,7 +107,7 @@ type dependencies struct {
 	readClocks func() clock.Instant
 	logger     *slog.Logger
 	log        logReader
-	manifests  *metastore.Store
+	manifests  metadataStore
 	objects    objectstore.Store
 	cache      *diskcache.Cache
 	memory     *memoryBudget

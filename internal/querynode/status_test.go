@@ -1,12 +1,18 @@
 package querynode
 
 import (
+	"context"
 	"testing"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
@@ -51,4 +57,25 @@ func TestNodeIsNotReadyWhileShardLoads(t *testing.T) {
 	require.False(t, f.isReady.Load())
 	f.faults.SetRules()
 	f.waitUntil("the node is ready", f.isReady.Load)
+}
+
+// slowMetadataStore takes longer than manifestReadTimeout for each manifest read.
+type slowMetadataStore struct{ metadataStore }
+
+func (s slowMetadataStore) GetManifest(ctx context.Context, id shard.ID) (manifest.Manifest, error) {
+	if err := wait.Sleep(ctx, manifestReadTimeout+100*time.Millisecond); err != nil {
+		return manifest.Manifest{}, err
+	}
+	return s.metadataStore.GetManifest(ctx, id)
+}
+
+func TestSlowMetadataDelaysTheFirstLoadAndReadiness(t *testing.T) {
+	f := newFixture(t)
+	f.metadataStore = slowMetadataStore{f.metadataStore}
+	f.insertRow(makeKey(0, 0), 1)
+	f.sealShard(0)
+	f.startNode().waitUntil("the node is ready", f.isReady.Load)
+	require.Zero(t, testutil.ToFloat64(f.node.metrics.loadFailures))
+	require.EqualValues(t, 1, f.getShardStatus(0).Applied)
+	f.requireCurrentRows()
 }

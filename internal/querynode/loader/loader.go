@@ -108,6 +108,9 @@ func (l *Loader) retryOperation(ctx context.Context, name string, operation func
 	}) == nil
 }
 
+// HasManifest reports whether a rebuild can continue after Driver.ReadManifest fails.
+func (l *Loader) HasManifest() bool { return l.latestManifest.Version != 0 }
+
 func (l *Loader) observeManifest(m manifest.Manifest) {
 	if m.Version > l.latestManifest.Version {
 		l.latestManifest = m
@@ -126,7 +129,7 @@ func (l *Loader) rebuildReplica(ctx context.Context) error {
 	// causes another rebuild.
 	if m, err := l.driver.ReadManifest(ctx); err == nil {
 		l.observeManifest(m)
-	} else if l.latestManifest.Version == 0 {
+	} else if !l.HasManifest() {
 		return fmt.Errorf("read manifest: %w", err)
 	}
 	m := l.latestManifest
