@@ -18,3 +18,8 @@ belonged to gRPC's transports and connection attempts.
 
 **Decision.** The in-process clusters use 2 s; the multi-process tests keep the default. This moves the threshold and
 does not remove it. Not tried: timeouts that grow after a false suspicion, in the probes and in the log client's pings.
+
+## Independent reading of the test changes
+
+The longer timeouts in the log and query node fixtures bound only waits. The small-disk test is slightly weaker: after any counted peer failure it lets log-0 lead for a while,
+though it still requires another leader to answer and to give the expected refusal.

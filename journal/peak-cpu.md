@@ -98,3 +98,16 @@ split between applying rows and searching; with them the target of 4 is missed. 
 
 Three 120 s runs at 3653144 had an acknowledgement p99 of 9.3, 9.8 and 45.6 ms, and a findable p99 of 17, 17 and 73 ms; the docs held one run, with 12.4 and 23 ms. During the third and a
 15 s run after it, the vCPUs waited 214 s for the host, against under 1 s in the others. Its median was unchanged, at 5.2 ms. With `--unary-writes` the gateway took 1.6 to 1.8 cores, where the docs held 2.5.
+
+## Against a00c133, with packed records
+
+a00c133's generator drove a00c133 and b79466b alternately for 12 s, three times each, on a 32-vCPU VM.
+
+| | a00c133 | b79466b |
+|---|---|---|
+| `peak`: findable p99, ms | 17.5, 14.1, 14.5 | 13.5, 12.6, 12.6 |
+| Server CPU seconds | 72, 66, 67 | 79, 75, 75 |
+| `peak-768`: findable p99, ms | 56.3, 24.4, 21.6 | 20.4, 21.1, 19.7 |
+| Server CPU seconds | 108, 91, 92 | 108, 103, 97 |
+
+The median latency is 13 to 14% lower, and the median CPU 12% higher in both. Eight entries in flight and record packing are the likely causes; neither was measured alone.

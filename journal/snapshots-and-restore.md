@@ -71,3 +71,11 @@ Four snapshots during 40,000 rows/s at 768 dimensions over 256 shards took at mo
 
 A backup store has no `cluster.json`, so no version of restore takes it for a live store, and a run's last object lists its snapshots. Existing segments are read back in full on every run. Checking
 only their size would be faster, but would report a backup with a flipped bit as verified. Pruning old backups is not built: a scheduled backup after a mistake would delete the only good one.
+
+## On a quiet machine
+
+One run of `veclog bench recovery` restored 5.5 GB of segments at 1,125 MB/s from a snapshot, 780 through a gateway and 633 with `--target-store`. That is 1.6 to 2.9 times the
+120,000 rows/s that the same VM ingests, which bounds reinsertion, so the target of 5x is missed. A copy also carries superseded rows.
+
+The roofline is the disk, which takes the copy and, when query nodes do not map the store, their caches. 5x would need 1.9 GB/s, and [these disks](disk-bandwidth.md) sustain less.
+The store's own copy speed was not measured in that run, and no profile was taken.

@@ -26,6 +26,10 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 	snapshot := i.Catalog.Snapshot()
 	observations := health.Observations{Gateway: i.NodeName}
 	shardsByCollection := i.inspectCollections(ctx, snapshot, &observations)
+	// inspectCollections has synced the catalog, which may have lacked the latest nodes.
+	if latest := i.Catalog.Snapshot(); maps.Equal(latest.CollectionsByName, snapshot.CollectionsByName) {
+		snapshot = latest
+	}
 	// Replicas are read after the heads, so writes in between do not count as lag.
 	nodes := i.inspectNodes(ctx, snapshot.Nodes)
 
