@@ -74,3 +74,7 @@ used 3.41, 3.64 and 1.70 cores before and 2.77, 3.19 and 1.48 after. That shows 
 `logclient`, the gateway and the coordinator are modeled, not run. No run has a request ID's claim, a second collection
 or a drop. A round is atomic, so the races between a round and a head read on another goroutine remain
 the job of the race detector and the multi-process tests.
+
+## After the last fixes
+
+400,000 schedules passed at b79466b, which has every fix above.
