@@ -12,6 +12,8 @@ const (
 	Version1 Version = 1
 	// Version2 adds the formats that docs/formats/ marks with "feature version 2".
 	Version2 Version = 2
+	// Version3 adds the formats and messages that docs/formats/ and the internal protocols mark with "feature version 3".
+	Version3 Version = 3
 	// Latest is the highest version that this build supports, and the version of a new cluster.
-	Latest = Version2
+	Latest = Version3
 )
