@@ -126,7 +126,7 @@ func (p *Peer) getLoad() outlier.Load {
 		return outlier.Load{}
 	}
 	load := p.leaderLoad.Load()
-	return outlier.Load{MaxLatency: time.Duration(load.GetMaxLatencyNs()), CommittedBytes: load.GetCommittedBytes()}
+	return outlier.Load{MaxLatency: time.Duration(load.GetMaxLatencyNs()), CommittedBytes: load.GetCommittedBytes(), HasReleasedGroups: load.GetDelaysReturn()}
 }
 
 // HandleProbeResponse records the answer to a probe.

@@ -41,6 +41,8 @@ type Load struct {
 	// MaxLatency is the longest time from the admission of a write to its acknowledgement.
 	MaxLatency     time.Duration
 	CommittedBytes int64
+	// HasReleasedGroups is set for a peer that delays the return of its groups.
+	HasReleasedGroups bool
 }
 
 // Add includes the work of other.
@@ -52,6 +54,21 @@ func (l *Load) Add(other Load) {
 // IsFarSlowerThan reports whether peer commits a comparable volume much faster.
 func (l Load) IsFarSlowerThan(peer Load) bool {
 	return peer.CommittedBytes > l.CommittedBytes/throughputRatio && l.MaxLatency > latencyRatio*peer.MaxLatency+latencyMargin
+}
+
+// isOutlier reports whether most busy peers are far faster. One fast peer is no evidence: when a follower's link
+// is full, its own groups commit quickly, and all those that need it for their quorum are slow.
+func (l Load) isOutlier(peers []Load) bool {
+	fasterCount, busyCount := 0, 0
+	for _, peer := range peers {
+		if peer.CommittedBytes > l.CommittedBytes/throughputRatio {
+			busyCount++
+		}
+		if l.IsFarSlowerThan(peer) {
+			fasterCount++
+		}
+	}
+	return 2*fasterCount > busyCount
 }
 
 // GetMaxSuccessorBytes returns the CommittedBytes below which one of peers may take groups from this node.
@@ -71,6 +88,10 @@ type Detector struct {
 	// stepCount is the number of transfer steps since score was last 0.
 	stepCount               int
 	returnDelay, returnTime time.Duration
+	// releaseLatency is the latency at the last transfer. rollbackScore is the time for which a peer has since been nearly as slow.
+	releaseLatency, rollbackScore time.Duration
+	// isRolledBack lets the groups return before returnTime, and prevents transfers until then.
+	isRolledBack bool
 }
 
 // AddSample records the node's load since the previous call, and returns how many of its
@@ -80,9 +101,14 @@ func (d *Detector) AddSample(now time.Duration, sample Load, peers []Load, ledGr
 	d.samples[windowSampleCount-1] = sample
 	elapsed := min(now-d.lastSampleTime, maxSampleScore)
 	d.lastSampleTime = now
+	d.checkRollback(now, elapsed, peers)
+	if d.isRolledBack || !d.IsReturnDelayed(now) && !mayReleaseGroups(peers) {
+		d.score, d.stepCount = 0, 0
+		return 0
+	}
 	// The newest latency is compared with the peers' whole windows, so a stall that they share does not count.
 	current := Load{MaxLatency: sample.MaxLatency, CommittedBytes: d.GetLoad().CommittedBytes}
-	if ledGroupCount == 0 || !slices.ContainsFunc(peers, current.IsFarSlowerThan) {
+	if ledGroupCount == 0 || !current.isOutlier(peers) {
 		if d.score = max(d.score-elapsed/recoveryDivisor, 0); d.score == 0 {
 			d.stepCount = 0
 		}
@@ -93,10 +119,35 @@ func (d *Detector) AddSample(now time.Duration, sample Load, peers []Load, ledGr
 	}
 	d.score = scoreThreshold - stepInterval
 	d.postponeReturn(now)
+	d.releaseLatency, d.rollbackScore = d.GetLoad().MaxLatency, 0
 	// A slightly overloaded node loses a quarter of its groups. One that stays slow loses half, and then all.
 	divisor := 4 >> min(d.stepCount, 2)
 	d.stepCount++
 	return (ledGroupCount + divisor - 1) / divisor
+}
+
+// checkRollback sets isRolledBack once a peer has had over half of releaseLatency for scoreThreshold.
+func (d *Detector) checkRollback(now, elapsed time.Duration, peers []Load) {
+	switch {
+	case now >= d.returnTime:
+		d.isRolledBack = false
+	case slices.ContainsFunc(peers, func(peer Load) bool { return !peer.HasReleasedGroups && peer.MaxLatency > d.releaseLatency/2 }):
+		d.rollbackScore += elapsed
+		d.isRolledBack = d.isRolledBack || d.rollbackScore >= scoreThreshold
+	default:
+		d.rollbackScore = max(d.rollbackScore-elapsed, 0)
+	}
+}
+
+// mayReleaseGroups limits the nodes that have released groups to one, or to a third of this node and its peers if that is more.
+func mayReleaseGroups(peers []Load) bool {
+	releasedCount := 1
+	for _, peer := range peers {
+		if peer.HasReleasedGroups {
+			releasedCount++
+		}
+	}
+	return releasedCount <= max(1, (len(peers)+1)/3)
 }
 
 func (d *Detector) postponeReturn(now time.Duration) {
@@ -118,4 +169,6 @@ func (d *Detector) GetLoad() (load Load) {
 }
 
 // IsReturnDelayed reports whether the groups that prefer this node should stay with their present leaders.
-func (d *Detector) IsReturnDelayed(now time.Duration) bool { return now < d.returnTime }
+func (d *Detector) IsReturnDelayed(now time.Duration) bool {
+	return now < d.returnTime && !d.isRolledBack
+}

@@ -40,9 +40,14 @@ func simulateHour(seed uint64, getLatency latencyModel) simulationResult {
 			var sample Load
 			if latency := getLatency(now, index, counts[index]); counts[index] > 0 {
 				maxLatency = max(maxLatency, latency)
-				sample = Load{time.Duration(float64(latency) * math.Exp(0.4*random.NormFloat64())), int64(counts[index]) * groupBytes}
+				sample = Load{MaxLatency: time.Duration(float64(latency) * math.Exp(0.4*random.NormFloat64())), CommittedBytes: int64(counts[index]) * groupBytes}
 			}
-			peers := []Load{detectors[(index+1)%3].GetLoad(), detectors[(index+2)%3].GetLoad()}
+			var peers []Load
+			for _, peerIndex := range []int{(index + 1) % 3, (index + 2) % 3} {
+				load := detectors[peerIndex].GetLoad()
+				load.HasReleasedGroups = detectors[peerIndex].IsReturnDelayed(now)
+				peers = append(peers, load)
+			}
 			for range detectors[index].AddSample(now, sample, peers, counts[index]) {
 				transferGroup(index, (index+1+slices.IndexFunc(peers, detectors[index].GetLoad().IsFarSlowerThan))%3)
 			}
@@ -105,6 +110,19 @@ func TestIdlePeerIsNoEvidence(t *testing.T) {
 	hot := Load{MaxLatency: time.Second, CommittedBytes: 100 * groupBytes}
 	require.False(t, hot.IsFarSlowerThan(Load{}))
 	require.False(t, Load{MaxLatency: time.Second}.IsFarSlowerThan(Load{}))
-	require.False(t, hot.IsFarSlowerThan(Load{time.Millisecond, groupBytes}))
-	require.True(t, hot.IsFarSlowerThan(Load{time.Millisecond, 50 * groupBytes}))
+	require.False(t, hot.IsFarSlowerThan(Load{MaxLatency: time.Millisecond, CommittedBytes: groupBytes}))
+	require.True(t, hot.IsFarSlowerThan(Load{MaxLatency: time.Millisecond, CommittedBytes: 50 * groupBytes}))
+}
+
+func TestOneFastPeerAmongSlowOnesIsNoEvidence(t *testing.T) {
+	result := simulateHour(1, buildModel(func(_ time.Duration, nodeIndex, _ int) bool { return nodeIndex != 2 }))
+	require.Zero(t, result.transferCount)
+}
+
+func TestTransferThatOverloadsTheSuccessorIsRolledBack(t *testing.T) {
+	result := simulateHour(1, buildModel(func(now time.Duration, nodeIndex, groupCount int) bool {
+		return groupCount > groupsPerNode || nodeIndex == 0 && now < 1500*time.Millisecond
+	}))
+	require.Equal(t, 2, result.transferCount)
+	require.Less(t, result.slowTime, 4*time.Second)
 }
