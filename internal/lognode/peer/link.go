@@ -1,4 +1,4 @@
-// Package peer is the transport between log nodes: a stream of Raft messages and a stream of probes in each direction.
+// Package peer is the transport between log nodes: streams of appends, of other Raft messages and of probes in each direction.
 package peer
 
 import (
@@ -30,26 +30,26 @@ type Config struct {
 	GetSyncCounter func() *peerpb.SyncCounter
 }
 
-// Link holds the two outgoing streams to another log node. It implements group.Link.
+// Link holds the outgoing streams to another log node. It implements group.Link.
 type Link struct {
 	ctx    context.Context
 	config Config
 	peer   *group.Peer
 
-	messagesQueued, probeDue wait.Signal
+	// appends carries the messages for which isOrderedWithAppends is true, and control all others.
+	appends, control *sender
+	probeDue         wait.Signal
 
-	mutex       sync.Mutex
-	messages    []group.Message
-	queuedBytes int
-	queries     []*group.TermQuery
-	// cancelReplication ends the current Replicate call.
-	cancelReplication context.CancelFunc
+	mutex   sync.Mutex
+	queries []*group.TermQuery
 }
 
 // Connect returns a link whose streams run until ctx ends, and report their probes to peer.
 func Connect(ctx context.Context, config Config, peer *group.Peer) *Link {
-	l := &Link{ctx: ctx, config: config, peer: peer, messagesQueued: wait.NewSignal(), probeDue: wait.NewSignal(), cancelReplication: func() {}}
-	go l.repeatStream(l.sendQueuedMessages, func(error) { l.takeMessages() })
+	l := &Link{ctx: ctx, config: config, peer: peer, appends: newSender(config), control: newSender(config), probeDue: wait.NewSignal()}
+	for _, s := range []*sender{l.appends, l.control} {
+		go l.repeatStream(s.sendQueuedMessages, func(error) { s.takeMessages() })
+	}
 	go l.repeatStream(l.exchangeProbes, func(err error) {
 		peer.HandleProbeFailure(err)
 		group.CompleteQueries(l.takeQueries(), nil)

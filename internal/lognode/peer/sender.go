@@ -3,10 +3,12 @@ package peer
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
@@ -26,36 +28,72 @@ var entryDataField = codec.FindFieldNumber(&peerpb.MessageBatch{}, "entry_data")
 // frameSender sends one MessageBatch.
 type frameSender func(*codec.PayloadMessage) error
 
-// SendMessages implements group.Link.
-func (l *Link) SendMessages(messages []group.Message) {
-	size := len(messages) * messageOverheadBytes
-	for _, queued := range messages {
-		size += group.GetPayloadSize(queued.Raft)
-	}
-	l.mutex.Lock()
-	if l.queuedBytes < maxPeerQueueBytes {
-		l.messages = append(l.messages, messages...)
-		l.queuedBytes += size
-	}
-	l.mutex.Unlock()
-	l.messagesQueued.Notify()
+// sender is the queue of one Replicate stream.
+type sender struct {
+	config         Config
+	messagesQueued wait.Signal
+
+	mutex       sync.Mutex
+	messages    []group.Message
+	queuedBytes int
+	// cancelReplication ends the current Replicate call.
+	cancelReplication context.CancelFunc
 }
 
-func (l *Link) takeMessages() []group.Message {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	messages := l.messages
-	l.messages, l.queuedBytes = make([]group.Message, 0, len(messages)), 0
+func newSender(config Config) *sender {
+	return &sender{config: config, messagesQueued: wait.NewSignal(), cancelReplication: func() {}}
+}
+
+// isOrderedWithAppends is false for responses and votes. Behind the appends of the groups that this node leads,
+// they would add this node's send queue to the commit latency of the peer's groups.
+// A heartbeat stays in order, because its response makes Raft repeat an append that is still queued.
+func isOrderedWithAppends(message *raftpb.Message) bool {
+	messageType := message.GetType()
+	return messageType == raftpb.MsgApp || messageType == raftpb.MsgSnap || messageType == raftpb.MsgHeartbeat
+}
+
+// SendMessages implements group.Link.
+func (l *Link) SendMessages(messages []group.Message) {
+	l.control.queueMessages(messages, false)
+	l.appends.queueMessages(messages, true)
+}
+
+// ResetReplication implements group.Link.
+func (l *Link) ResetReplication() {
+	l.control.cancelCall()
+	l.appends.cancelCall()
+}
+
+// queueMessages queues the messages for which isOrderedWithAppends returns isOrdered.
+func (s *sender) queueMessages(messages []group.Message, isOrdered bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, message := range messages {
+		if isOrderedWithAppends(message.Raft) == isOrdered && s.queuedBytes < maxPeerQueueBytes {
+			s.messages = append(s.messages, message)
+			s.queuedBytes += group.GetPayloadSize(message.Raft) + messageOverheadBytes
+		}
+	}
+	if len(s.messages) > 0 {
+		s.messagesQueued.Notify()
+	}
+}
+
+func (s *sender) takeMessages() []group.Message {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	messages := s.messages
+	s.messages, s.queuedBytes = make([]group.Message, 0, len(messages)), 0
 	return messages
 }
 
 // sendQueuedMessages sends queued messages until the stream breaks.
-func (l *Link) sendQueuedMessages(ctx context.Context, client peerpb.PeerClient) error {
+func (s *sender) sendQueuedMessages(ctx context.Context, client peerpb.PeerClient) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l.mutex.Lock()
-	l.cancelReplication = cancel
-	l.mutex.Unlock()
+	s.mutex.Lock()
+	s.cancelReplication = cancel
+	s.mutex.Unlock()
 	call, err := client.Replicate(ctx)
 	if err != nil {
 		return err
@@ -66,27 +104,26 @@ func (l *Link) sendQueuedMessages(ctx context.Context, client peerpb.PeerClient)
 	send := func(frame *codec.PayloadMessage) error { return call.SendMsg(frame) }
 	for {
 		select {
-		case <-l.messagesQueued:
+		case <-s.messagesQueued:
 		case err := <-ended:
 			return err
 		}
-		for messages := l.takeMessages(); len(messages) > 0; {
-			if messages, err = l.sendBatch(send, messages); err != nil {
+		for messages := s.takeMessages(); len(messages) > 0; {
+			if messages, err = s.sendBatch(send, messages); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// ResetReplication implements group.Link.
-func (l *Link) ResetReplication() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.cancelReplication()
+func (s *sender) cancelCall() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cancelReplication()
 }
 
 // sendBatch sends a prefix of messages and returns the rest. A batch holds at most one snapshot.
-func (l *Link) sendBatch(send frameSender, messages []group.Message) ([]group.Message, error) {
+func (s *sender) sendBatch(send frameSender, messages []group.Message) ([]group.Message, error) {
 	count := 0
 	for size := 0; count < len(messages) && size < targetBatchBytes; count++ {
 		message := messages[count].Raft
@@ -98,7 +135,7 @@ func (l *Link) sendBatch(send frameSender, messages []group.Message) ([]group.Me
 			size = targetBatchBytes
 		}
 	}
-	batch := &peerpb.MessageBatch{Sender: l.config.Runtime.Name, SyncCounter: l.config.GetSyncCounter(), Messages: make([]*peerpb.Message, count)}
+	batch := &peerpb.MessageBatch{Sender: s.config.Runtime.Name, SyncCounter: s.config.GetSyncCounter(), Messages: make([]*peerpb.Message, count)}
 	encoded := make([]peerpb.Message, count)
 	frame := &codec.PayloadMessage{Header: batch, Field: entryDataField, Payloads: make([][]byte, 0, count)}
 	for index := range encoded {
