@@ -2,11 +2,13 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,6 +89,42 @@ func TestProductionBenchMeasuresEachPhaseOnOnePreload(t *testing.T) {
 	require.Equal(t, new(1.0), reports[1].Filtered)
 	require.Nil(t, reports[1].Unfiltered)
 	require.Positive(t, reports[1].CheckedKeyCount)
+}
+
+func TestBenchPartsStartTogetherAndMeasureRecallOfWholeCollection(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{ExtraFlags: map[string][]string{"query": {"--index-training-rows=2000"}}})
+	shared := " --collection shared --dimension 32 --shard-count 4 --seal-interval 300ms --address " + cluster.GetGRPCAddresses()[0]
+	_, _, err := runBench(t, "preload --rows 6000 --index --attributes"+shared)
+	require.NoError(t, err)
+	veclog := cluster.NewClient(client.Config{})
+	require.Eventually(t, func() bool {
+		index, err := veclog.DescribeIndex(harness.NewContext(t), "shared")
+		return err == nil && index.State == client.IndexReady
+	}, 2*time.Minute, 100*time.Millisecond)
+
+	// The second run finds the barrier's rows of the first.
+	for range 2 {
+		paths := []string{filepath.Join(t.TempDir(), "0.json"), filepath.Join(t.TempDir(), "1.json")}
+		runPart := func(part int) error {
+			commandLine := fmt.Sprintf("bench --json production --index=false --preload-rows 10 --parts 2 --part %d --duration 500ms --collection-recall-searches 20"+
+				" --phase=--filtered-search-fraction=0 --phase=--filtered-search-fraction=1", part)
+			output, err := harness.RunCommand(t, strings.Fields(commandLine+lightBenchLoad+shared)...)
+			return errors.Join(err, os.WriteFile(paths[part], []byte(output), 0o600))
+		}
+		firstError := make(chan error, 1)
+		go func() { firstError <- runPart(0) }()
+		require.Never(t, func() bool { return len(firstError) > 0 }, 3*time.Second, 100*time.Millisecond, "part 0 ended before part 1 started")
+		require.NoError(t, errors.Join(runPart(1), <-firstError))
+		reports, err := bench.MergeReportFiles(paths)
+		require.NoError(t, err)
+		require.Len(t, reports, 2)
+		require.Positive(t, reports[0].ApproximateSearchCount)
+		for _, report := range reports {
+			require.Equal(t, 2*20*10, report.RecallCounts["collection"].Expected)
+			require.Greater(t, *report.Collection, 0.8)
+		}
+	}
 }
 
 func TestBenchSharesCollectionAndDetectsMissingRow(t *testing.T) {

@@ -80,7 +80,7 @@ type targetProvider func(use func(*target) (*Report, error)) (*Report, error)
 
 // findRate returns the report of the fastest sustained trial, or of the first with an error or a violation.
 func (s capacitySearch) findRate(ctx context.Context, config Config, progress io.Writer) (*Report, error) {
-	if err := checkRange("trials", config.TrialCount, 1, 100); err != nil {
+	if err := config.validateCapacitySearch(); err != nil {
 		return nil, err
 	}
 	useNewTarget := func(use func(*target) (*Report, error)) (*Report, error) {

@@ -39,6 +39,7 @@ type Config struct {
 	ZipfExponent                                                  float64
 	KeyCount, PreloadRowCount                                     uint64
 	ExactCheckInterval                                            time.Duration
+	CollectionRecallSearchCount                                   int
 	StartUnixTime                                                 int64
 
 	ConnectionCount, MaxPendingRequests int
@@ -76,7 +77,7 @@ func newPeakConfig() Config {
 		SingleRowFraction: 0.5, OverwriteFraction: 0.1, DeleteFraction: 0.01, ZipfExponent: 1.1, ExactCheckInterval: time.Second,
 		TargetedSearchFraction: 0.5, FilterSelectivities: []float64{0.5, 0.1, 0.01},
 		ConnectionCount: 4, MaxPendingRequests: 16_384, RequestTimeout: 10 * time.Second, RetryWrites: true,
-		Cluster: newClusterConfig(),
+		PartCount: 1, CollectionRecallSearchCount: 100, Cluster: newClusterConfig(),
 	}
 }
 
@@ -119,6 +120,8 @@ func (c *Config) registerTrialFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.DriftFraction, "drift-fraction", c.DriftFraction, "fraction of the written rows and held-out queries from a topic that the preload lacks")
 	flags.Float64Var(&c.SingleRowFraction, "single-row-fraction", c.SingleRowFraction, "fraction of rows sent in single-row requests")
 	flags.DurationVar(&c.ExactCheckInterval, "exact-check-interval", c.ExactCheckInterval, "interval between the searches that are compared with every key after the load")
+	flags.IntVar(&c.CollectionRecallSearchCount, "collection-recall-searches", c.CollectionRecallSearchCount,
+		"searches that are compared with exact ones after the load, if --collection has an index")
 	flags.StringVar(&c.TimeSeriesFile, "time-series", c.TimeSeriesFile, "write one JSON object per second to this file")
 	flags.StringVar(&c.ProfileDirectory, "profile-dir", c.ProfileDirectory, "save a CPU profile of every node and of the generator in this directory")
 }
@@ -136,7 +139,13 @@ func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&c.PreloadRowCount, "preload-rows", c.PreloadRowCount, "rows inserted and flushed before the measurement")
 	flags.BoolVar(&c.RetryWrites, "retry-writes", c.RetryWrites, "retry writes that are refused or time out")
 	flags.BoolVar(&c.SendsRequestIDs, "request-ids", c.SendsRequestIDs, "give every write its own request_id instead of a producer sequence")
-	flags.Int64Var(&c.StartUnixTime, "start-at", 0, "Unix time in seconds at which the load starts, to align several generators")
+	flags.Int64Var(&c.StartUnixTime, "start-at", 0, "Unix time in seconds at which the first measurement starts")
+	c.registerPartFlags(flags, "generators that share --collection and start each measurement together")
+}
+
+func (c *Config) registerPartFlags(flags *pflag.FlagSet, countUsage string) {
+	flags.IntVar(&c.PartCount, "parts", c.PartCount, countUsage)
+	flags.IntVar(&c.PartIndex, "part", 0, "index of this generator, from 0")
 }
 
 func (c *Config) registerCapacityFlags(flags *pflag.FlagSet) {
@@ -171,6 +180,8 @@ func (c *Config) validate() error {
 	const maxRate = 1e9
 	return errors.Join(
 		c.validateScenario(),
+		c.validateParts(),
+		checkRange("collection-recall-searches", c.CollectionRecallSearchCount, 0, 1_000_000),
 		checkRange("dimension", c.Dimension, 8, 4096),
 		checkRange("shard-count", c.ShardCount, 1, 4096),
 		checkRange("duration", c.Duration, 100*time.Millisecond, 1000*time.Hour),
@@ -195,6 +206,21 @@ func (c *Config) validate() error {
 		checkRange("max-pending-requests", c.MaxPendingRequests, 1, 1<<20),
 		checkRange("request-timeout", c.RequestTimeout, 100*time.Millisecond, 4*time.Minute),
 	)
+}
+
+func (c *Config) validateParts() error {
+	if c.PartCount > 1 && (c.Collection == "" || len(c.Cluster.Addresses) == 0) {
+		return fmt.Errorf("--parts is %d, which needs --address and --collection", c.PartCount)
+	}
+	return errors.Join(checkRange("parts", c.PartCount, 1, 10_000), checkRange("part", c.PartIndex, 0, c.PartCount-1))
+}
+
+// validateCapacitySearch refuses several generators, because each would choose its own number of trials.
+func (c *Config) validateCapacitySearch() error {
+	if c.PartCount > 1 {
+		return fmt.Errorf("--parts is %d, expected 1 in a capacity search", c.PartCount)
+	}
+	return checkRange("trials", c.TrialCount, 1, 100)
 }
 
 func checkRange[T int | float64 | time.Duration](flag string, value, minimum, maximum T) error {

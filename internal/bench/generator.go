@@ -191,7 +191,7 @@ func (g *generator) sendSearch(ctx context.Context, scheduledAt time.Time, rando
 			if query.IsSampled {
 				counts.ExactCheckCount++
 			}
-			if g.config.HasIndex && !result.IsExact {
+			if g.session.MayHaveIndex() && !result.IsExact {
 				counts.ApproximateSearchCount++
 			}
 			counts.lastSearchAt = now
@@ -211,7 +211,14 @@ func (g *generator) newQuery(scheduledAt time.Time, random *rand.Rand) checker.Q
 		newQuery = g.session.NewQuery
 	}
 	query := newQuery(random, config.TopK)
-	query.IsSampled, query.TargetRecall = isSampled, config.TargetRecall
+	query.IsSampled = isSampled
+	return g.applyOptions(query, random)
+}
+
+// applyOptions sets the target recall of query, and draws its filter.
+func (g *generator) applyOptions(query checker.Query, random *rand.Rand) checker.Query {
+	config := &g.config
+	query.TargetRecall = config.TargetRecall
 	if random.Float64() < config.FilteredSearchFraction {
 		query.Filter = checker.NewFilter(random, config.FilterSelectivities[random.IntN(len(config.FilterSelectivities))], config.HasCorrelatedFilters)
 	}

@@ -24,19 +24,41 @@ func (r *Report) setHistograms(g *generator) error {
 }
 
 // MergeReportFiles combines the reports of generators that ran at the same time on one collection.
-// The last line of each file is a JSON report. If one is incomplete, the result comes with an error.
-func MergeReportFiles(paths []string) (*Report, error) {
-	merged := &Report{}
-	histograms := map[string]*hdrhistogram.Histogram{"ack": newHistogram(), "findable": newHistogram(), "search": newHistogram(), "refusal": newHistogram()}
+// It returns one report for each phase. If a run is incomplete, the result comes with an error.
+func MergeReportFiles(paths []string) (merged []*Report, err error) {
+	var phases [][]*Report
 	for _, path := range paths {
-		report, err := readReportFile(path)
+		reports, err := readReportFile(path)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		for index, report := range reports {
+			if index == len(phases) {
+				phases = append(phases, nil)
+			}
+			phases[index] = append(phases[index], report)
+		}
+	}
+	for index, reports := range phases {
+		if len(reports) < len(paths) {
+			return merged, fmt.Errorf("phase %d has %d reports, expected %d", index+1, len(reports), len(paths))
+		}
+		report, phaseErr := mergeReports(reports)
+		if err = errors.Join(err, phaseErr); report != nil {
+			merged = append(merged, report)
+		}
+	}
+	return merged, err
+}
+
+func mergeReports(reports []*Report) (*Report, error) {
+	merged := &Report{}
+	histograms := map[string]*hdrhistogram.Histogram{"ack": newHistogram(), "findable": newHistogram(), "search": newHistogram(), "refusal": newHistogram()}
+	for _, report := range reports {
 		for name, histogram := range histograms {
 			decoded, err := hdrhistogram.Decode([]byte(report.Histograms[name]))
 			if err != nil {
-				return nil, fmt.Errorf("%s: histograms.%s: %w", path, name, err)
+				return nil, fmt.Errorf("histograms.%s: %w", name, err)
 			}
 			histogram.Merge(decoded)
 		}
@@ -52,25 +74,32 @@ func MergeReportFiles(paths []string) (*Report, error) {
 	return merged, nil
 }
 
-func readReportFile(path string) (*Report, error) {
+// readReportFile skips the lines that are not JSON objects, such as progress messages.
+func readReportFile(path string) (reports []*Report, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	content = bytes.TrimSpace(content)
-	report := &Report{}
-	if err := json.Unmarshal(content[bytes.LastIndexByte(content, '\n')+1:], report); err != nil {
-		return nil, err
+	for line := range bytes.Lines(content) {
+		if line[0] != '{' {
+			continue
+		}
+		report := &Report{}
+		if err := json.Unmarshal(line, report); err != nil {
+			return nil, err
+		}
+		reports = append(reports, report)
 	}
-	if report.Histograms == nil {
-		return nil, errors.New("the report has no histograms; run the workload with --collection and --json")
+	if len(reports) == 0 || reports[0].Histograms == nil {
+		return nil, errors.New("there is no report with histograms; run the workload with --collection and --json")
 	}
-	return report, nil
+	return reports, nil
 }
 
 // addReport sums what each generator measures of itself. Figures of the whole cluster are not summed.
 func (r *Report) addReport(other *Report) {
 	r.Workload, r.Dimension = other.Workload, other.Dimension
+	r.Phase, r.Index = other.Phase, other.Index
 	r.add(other.Counts)
 	r.addRecallCounts(other.RecallCounts)
 	r.OfferedRowsPerS += other.OfferedRowsPerS

@@ -27,8 +27,9 @@ func (c *Config) registerVerifyFlags(flags *pflag.FlagSet) {
 
 func (c *Config) registerPreloadFlags(flags *pflag.FlagSet) {
 	c.registerVerifyFlags(flags)
-	flags.IntVar(&c.PartCount, "parts", c.PartCount, "number of generators; with more than one, run the verify workload afterwards")
-	flags.IntVar(&c.PartIndex, "part", 0, "index of this generator, from 0")
+	c.registerPartFlags(flags, "number of generators; with more than one, run the verify workload afterwards")
+	flags.BoolVar(&c.HasIndex, "index", c.HasIndex, "create an index before the first row")
+	flags.BoolVar(&c.HasAttributes, "attributes", c.HasAttributes, "give every row the attributes that filtered searches need")
 }
 
 func runPreload(ctx context.Context, config Config, progress io.Writer) (*Report, error) {
@@ -58,8 +59,6 @@ func usePreloader(ctx context.Context, config Config, progress io.Writer, use fu
 	if err := errors.Join(
 		checkRange("rows", float64(config.PreloadRowCount), checker.PlantedQueryCount*checker.PlantedNeighborCount, 1e12),
 		checkRange("dimension", config.Dimension, checker.MinPlantedDimension, 4096),
-		checkRange("parts", config.PartCount, 1, 10_000),
-		checkRange("part", config.PartIndex, 0, config.PartCount-1),
 		checkRange("sampled-keys", config.SampledKeyCount, 0, 100_000_000),
 		checkRange("planted-searches", config.PlantedSearchCount, 0, checker.PlantedQueryCount),
 	); err != nil {
@@ -114,6 +113,7 @@ func (p *preloader) insertRows(ctx context.Context, first, end uint64) error {
 	for index, name := range p.model.FormatKeys(load.ListKeys(first, end)) {
 		rows[index] = client.Row{Key: name, Vector: vectors[index*dimension:][:dimension]}
 		p.set.FillVector(rows[index].Vector, first+uint64(index))
+		rows[index].Attributes = p.set.GetAttributes(first+uint64(index), rows[index].Vector)
 	}
 	_, err := p.client.Insert(ctx, p.collection, rows)
 	return err

@@ -33,6 +33,9 @@ func (c Config) parsePhase(phase string) (Config, error) {
 	if err == nil && flags.NArg() > 0 {
 		err = fmt.Errorf("%q is not a flag", flags.Arg(0))
 	}
+	if err == nil && c.FindsCapacity {
+		err = c.validateCapacitySearch()
+	}
 	if err = cmp.Or(err, c.validate(), checkRange("trials", c.TrialCount, 1, 100)); err != nil && phase != "" {
 		err = fmt.Errorf("--phase %q: %w", phase, err)
 	}

@@ -20,6 +20,7 @@ const (
 	unfilteredNeighbors = "unfiltered"
 	filteredNeighbors   = "filtered"
 	recentNeighbors     = "recent"
+	collectionNeighbors = "collection"
 )
 
 // Recall holds the fractions of the true nearest neighbors that the sampled searches returned.
@@ -29,6 +30,8 @@ type Recall struct {
 	Unfiltered *float64 `json:"unfiltered_recall"`
 	Filtered   *float64 `json:"filtered_recall"`
 	Recent     *float64 `json:"recent_recall"`
+	// Collection covers all rows of a shared collection. The other fractions cover only the generator's own.
+	Collection *float64 `json:"collection_recall,omitempty"`
 	// MinWindow is the lowest overall recall of any recallWindow that starts at a sample.
 	MinWindow    *float64                        `json:"min_window_recall"`
 	RecallCounts map[string]checker.RecallCounts `json:"recall_counts,omitempty"`
@@ -38,11 +41,9 @@ type Recall struct {
 func (r *Recall) setRecall(evaluations []checker.Evaluation) {
 	for index, evaluation := range evaluations {
 		counts := map[string]checker.RecallCounts{allNeighbors: evaluation.Neighbors, recentNeighbors: evaluation.RecentNeighbors}
-		if evaluation.Filter == (checker.Filter{}) {
-			counts[unfilteredNeighbors] = evaluation.Neighbors
-		} else {
+		counts[describeFilter(evaluation.Filter)] = evaluation.Neighbors
+		if evaluation.Filter != (checker.Filter{}) {
 			counts[filteredNeighbors] = evaluation.Neighbors
-			counts[fmt.Sprintf("selectivity_%g", evaluation.Filter.GetSelectivity())] = evaluation.Neighbors
 		}
 		r.addRecallCounts(counts)
 
@@ -51,6 +52,13 @@ func (r *Recall) setRecall(evaluations []checker.Evaluation) {
 			r.addWindow(evaluations[index:][:length])
 		}
 	}
+}
+
+func describeFilter(filter checker.Filter) string {
+	if filter == (checker.Filter{}) {
+		return unfilteredNeighbors
+	}
+	return fmt.Sprintf("selectivity_%g", filter.GetSelectivity())
 }
 
 func (r *Recall) addWindow(evaluations []checker.Evaluation) {
@@ -73,6 +81,7 @@ func (r *Recall) addRecallCounts(countsByName map[string]checker.RecallCounts) {
 	}
 	r.Overall, r.Recent = computeRecall(r.RecallCounts[allNeighbors]), computeRecall(r.RecallCounts[recentNeighbors])
 	r.Unfiltered, r.Filtered = computeRecall(r.RecallCounts[unfilteredNeighbors]), computeRecall(r.RecallCounts[filteredNeighbors])
+	r.Collection = computeRecall(r.RecallCounts[collectionNeighbors])
 }
 
 func computeRecall(counts checker.RecallCounts) *float64 {

@@ -27,6 +27,7 @@ type target struct {
 	collection, collectionID string
 	session                  *load.Session
 	keys                     *keyChooser
+	barrier                  *barrier
 	progress                 io.Writer
 
 	preloadDuration time.Duration
@@ -64,6 +65,10 @@ func useTarget(ctx context.Context, config Config, progress io.Writer, use func(
 		model.KeyPrefix, model.SharedCollection = rand.Text()[:8]+"-", true
 	}
 	t.session = load.NewSession(t.client, t.collection, model)
+	if t.barrier = newBarrier(t.client, config, progress); config.Collection != "" {
+		// The collection may have an index already, or get one from another client.
+		t.session.PermitApproximateResults()
+	}
 	t.session.SendsRequestIDs = config.SendsRequestIDs
 	t.session.SingleGateway = t.cluster.local != nil && config.Cluster.GatewayCount == 1 && !slices.Contains(config.FaultRoles, metapb.RoleGateway)
 	if config.HasIndex {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/client"
 	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -60,6 +61,9 @@ func (t *target) runTrial(ctx context.Context, config Config) (*Report, error) {
 
 // measureTrial sends the load of config, flushes the collection and evaluates the sampled searches.
 func (t *target) measureTrial(ctx context.Context, config Config) (*Report, error) {
+	if err := t.barrier.waitForAllParts(ctx); err != nil {
+		return nil, err
+	}
 	indexWaitStart := time.Now()
 	if config.HasIndex {
 		if err := t.waitUntilIndexReady(ctx); err != nil {
@@ -80,17 +84,11 @@ func (t *target) measureTrial(ctx context.Context, config Config) (*Report, erro
 		return nil, err
 	}
 	defer runtime.KeepAlive(ballast)
-	if config.StartUnixTime != 0 {
-		startTime := time.Unix(config.StartUnixTime, 0)
-		if lateness := time.Since(startTime); lateness > time.Second {
-			return nil, fmt.Errorf("--start-at is %d, which passed %s ago", config.StartUnixTime, lateness.Round(time.Second))
-		}
-		if err := sleepUntil(ctx, startTime); err != nil {
-			return nil, err
-		}
+	if err := t.waitForStart(ctx, config); err != nil {
+		return nil, err
 	}
-	// Each trial has its own queries.
-	config.Seed += t.trialCount << 32
+	// Each trial and each part has its own queries.
+	config.Seed += t.trialCount<<32 + uint64(config.PartIndex)<<44
 	t.trialCount++
 	r := &trial{target: t, config: config, generator: newGenerator(config, t.session, t.keys), monitor: newMonitor(ctx, t.cluster)}
 	if config.TimeSeriesFile != "" {
@@ -119,19 +117,33 @@ func (t *target) measureTrial(ctx context.Context, config Config) (*Report, erro
 	return report, err
 }
 
+func (t *target) waitForStart(ctx context.Context, config Config) error {
+	if err := t.barrier.waitForAllParts(ctx); err != nil || config.StartUnixTime == 0 || t.trialCount > 0 {
+		return err
+	}
+	startTime := time.Unix(config.StartUnixTime, 0)
+	if lateness := time.Since(startTime); lateness > time.Second {
+		return fmt.Errorf("--start-at is %d, which passed %s ago", config.StartUnixTime, lateness.Round(time.Second))
+	}
+	return sleepUntil(ctx, startTime)
+}
+
 func (r *trial) runFinalChecks(ctx context.Context, report *Report) error {
+	if err := r.barrier.waitForAllParts(ctx); err != nil {
+		return err
+	}
 	listCtx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	shards, err := r.client.ListShards(listCtx, r.collection)
 	if err != nil {
 		return fmt.Errorf("list shards: %w", err)
 	}
-	if r.config.HasIndex {
-		index, err := r.client.DescribeIndex(listCtx, r.collection)
-		if err != nil {
+	if r.session.MayHaveIndex() {
+		if index, err := r.client.DescribeIndex(listCtx, r.collection); err == nil {
+			report.Index = &index
+		} else if r.config.HasIndex || !errors.Is(err, client.ErrNotFound) {
 			return fmt.Errorf("describe index: %w", err)
 		}
-		report.Index = &index
 	}
 	var replicaCount float64
 	for _, shard := range shards {
@@ -153,7 +165,10 @@ func (r *trial) runFinalChecks(ctx context.Context, report *Report) error {
 	fmt.Fprintf(r.progress, "computing the exact answers of %d searches\n", report.ExactCheckCount)
 	evaluations, err := r.session.EvaluateSamples(ctx)
 	report.setRecall(evaluations)
-	return err
+	if err != nil || report.Index == nil || r.config.Collection == "" {
+		return err
+	}
+	return r.measureCollectionRecall(ctx, report)
 }
 
 func (r *trial) measureLoad(ctx context.Context) error {

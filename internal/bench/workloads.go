@@ -72,7 +72,7 @@ func ListWorkloads() []Workload {
 	overload.Duration, overload.OverloadFactor = 15*time.Second, 3
 
 	preload := peak
-	preload.Collection, preload.PreloadRowCount, preload.PartCount = "preloaded", 1_000_000, 1
+	preload.Collection, preload.PreloadRowCount = "preloaded", 1_000_000
 	preload.BatchSize, preload.MaxPendingRequests, preload.RequestTimeout = 4000, 16, 4*time.Minute
 	preload.SampledKeyCount, preload.PlantedSearchCount = 100_000, 20
 

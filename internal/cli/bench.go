@@ -53,8 +53,11 @@ func newBenchCommand() *cobra.Command {
 	command.AddCommand(&cobra.Command{
 		Use: "merge FILE...", Short: "Combine the --json reports of generators that shared a --collection", Args: requireArguments,
 		RunE: func(command *cobra.Command, paths []string) error {
-			report, err := bench.MergeReportFiles(paths)
-			return errors.Join(err, printBenchReport(command.OutOrStdout(), report, *asJSON))
+			reports, err := bench.MergeReportFiles(paths)
+			for _, report := range reports {
+				err = errors.Join(err, printBenchReport(command.OutOrStdout(), report, *asJSON))
+			}
+			return err
 		},
 	})
 	return command

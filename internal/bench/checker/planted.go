@@ -62,6 +62,11 @@ func (p *PlantedSet) FillVector(output []float32, key uint64) {
 	p.checker.precision.roundValues(output)
 }
 
+// GetAttributes returns the attributes, or nil, of key, which has the given vector.
+func (p *PlantedSet) GetAttributes(key uint64, vector []float32) map[string]any {
+	return p.checker.getAttributes(versionID{key: key}, vector)
+}
+
 // CheckSearch checks that hits are exactly the planted neighbors of a query, in order.
 func (p *PlantedSet) CheckSearch(queryIndex uint64, hits []Hit) {
 	c := p.checker

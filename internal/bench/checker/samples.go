@@ -112,6 +112,17 @@ func (r *RecallCounts) Add(other RecallCounts) {
 	r.Returned += other.Returned
 }
 
+// CompareHits counts the hits that are at most as far as the last of exactHits, so a tie counts as a true neighbor.
+func CompareHits(hits, exactHits []Hit) RecallCounts {
+	counts := RecallCounts{Expected: len(exactHits)}
+	for _, hit := range hits[:min(len(hits), len(exactHits))] {
+		if hit.Distance <= exactHits[len(exactHits)-1].Distance {
+			counts.Returned++
+		}
+	}
+	return counts
+}
+
 // Evaluation compares one sampled search with the exact answer. It counts only stable neighbors: those that the
 // search had to see, and whose key was not being written.
 type Evaluation struct {

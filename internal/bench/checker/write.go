@@ -111,7 +111,10 @@ func (w *Write) FillVector(output []float32, rowIndex int) {
 
 // GetAttributes returns the attributes, or nil, of the row at rowIndex, which has the given vector.
 func (w *Write) GetAttributes(rowIndex int, vector []float32) map[string]any {
-	c, id := w.checker, versionID{w.rows[rowIndex].key, w.firstSequence + uint64(rowIndex)}
+	return w.checker.getAttributes(versionID{w.rows[rowIndex].key, w.firstSequence + uint64(rowIndex)}, vector)
+}
+
+func (c *Checker) getAttributes(id versionID, vector []float32) map[string]any {
 	switch {
 	case c.config.HasAttributes:
 		return c.computeAttributes(id, vector)
