@@ -4,7 +4,6 @@
 package flushnode
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,15 +142,15 @@ func (n *flushNode) claimBucket(ctx context.Context) error {
 
 // retryOperation repeats operation until it succeeds, the bucket is unusable or ctx ends.
 func (n *flushNode) retryOperation(ctx context.Context, name, subject string, operation func(context.Context) error) error {
-	var err error
-	contextErr := shardowner.RetryBackoff.Retry(ctx, func(earlierFailureCount int) wait.Outcome {
-		if err = runAttempt(ctx, 0, earlierFailureCount, operation); err == nil || errors.Is(err, bucket.ErrUnusable) {
-			return wait.Done
-		}
-		n.reportFailure(ctx, name, subject, err)
-		return wait.Failed
-	})
-	return cmp.Or(contextErr, err)
+	return n.buildRetryPolicy(ctx, name, subject).Run(ctx, operation)
+}
+
+func (n *flushNode) buildRetryPolicy(ctx context.Context, name, subject string) wait.RetryPolicy {
+	return wait.RetryPolicy{
+		Backoff: shardowner.RetryBackoff, AttemptTimeout: initialAttemptTimeout,
+		IsPermanent:   func(err error) bool { return errors.Is(err, bucket.ErrUnusable) },
+		ReportFailure: func(err error, _ int) { n.reportFailure(ctx, name, subject, err) },
+	}
 }
 
 // runAttempt doubles the timeout with each failure, so that a hung request is replaced soon and a

@@ -117,16 +117,13 @@ func (s *qdrantStore) callPoints(ctx context.Context, method string, encodedRequ
 	// A message without fields carries any encoded message as its unknown fields.
 	var request, response emptypb.Empty
 	request.ProtoReflect().SetUnknown(encodedRequest)
-	firstIndex := s.callCount.Add(1)
-	retryErr := wait.Backoff{Initial: time.Millisecond, Max: 100 * time.Millisecond}.Retry(ctx, func(failureCount int) wait.Outcome {
-		connection := s.connections[(firstIndex+uint64(failureCount))%uint64(len(s.connections))]
-		if err = connection.Invoke(ctx, "/qdrant.Points/"+method, &request, &response); err != nil {
-			return wait.Failed
-		}
-		return wait.Done
-	})
-	if retryErr != nil {
-		return nil, fmt.Errorf("%s: %w; the last error was %v", method, retryErr, err) //nolint:errorlint // err may be nil.
+	index := s.callCount.Add(1)
+	policy := wait.RetryPolicy{Backoff: wait.Backoff{Initial: time.Millisecond, Max: 100 * time.Millisecond}}
+	if err := policy.Run(ctx, func(ctx context.Context) error {
+		index++
+		return s.connections[index%uint64(len(s.connections))].Invoke(ctx, "/qdrant.Points/"+method, &request, &response)
+	}); err != nil {
+		return nil, fmt.Errorf("%s: %w", method, err)
 	}
 	return response.ProtoReflect().GetUnknown(), nil
 }

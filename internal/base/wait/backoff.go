@@ -2,15 +2,12 @@ package wait
 
 import (
 	"context"
+	"fmt"
 	"time"
 )
 
 // Backoff is a delay that starts at Initial and doubles with each consecutive failure, up to Max.
-type Backoff struct {
-	Initial, Max time.Duration
-	// Sleep, if not nil, replaces this package's Sleep in Retry.
-	Sleep func(context.Context, time.Duration) error
-}
+type Backoff struct{ Initial, Max time.Duration }
 
 // GetDelay returns the delay after a failure that follows earlierFailureCount others.
 func (b Backoff) GetDelay(earlierFailureCount int) time.Duration {
@@ -20,31 +17,61 @@ func (b Backoff) GetDelay(earlierFailureCount int) time.Duration {
 	return b.Initial << earlierFailureCount
 }
 
-// Outcome is the result of one attempt of Retry.
-type Outcome int
+// maxTimeoutDoublingCount limits the growth of RetryPolicy.AttemptTimeout.
+const maxTimeoutDoublingCount = 6
 
-const (
-	// Done ends the retries.
-	Done Outcome = iota
-	// Failed lengthens the delay.
-	Failed
-	// FailedWithProgress resets the delay.
-	FailedWithProgress
-)
+// RetryPolicy describes how a failed operation is repeated. Every field but Backoff is optional.
+type RetryPolicy struct {
+	Backoff Backoff
+	// AttemptTimeout doubles whenever an attempt exceeds it, so that a hung attempt is replaced soon and a slow one still completes.
+	AttemptTimeout time.Duration
+	// RetryTimeout is the time after the first failure from which the next failure is final.
+	RetryTimeout time.Duration
+	// IsPermanent selects the failures that are final at once.
+	IsPermanent func(error) bool
+	// HasProgressed is called after each failure. If it returns true, that failure counts as the first.
+	HasProgressed func() bool
+	// ReportFailure receives each failure that is retried, with the number of consecutive failures.
+	ReportFailure func(err error, failureCount int)
+	// Sleep replaces this package's Sleep.
+	Sleep func(context.Context, time.Duration) error
+}
 
-// Retry calls runAttempt until it returns Done, or returns the error of ctx if that ends first.
-func (b Backoff) Retry(ctx context.Context, runAttempt func(earlierFailureCount int) Outcome) error {
-	if b.Sleep == nil {
-		b.Sleep = Sleep
+// Run calls operation until it succeeds or a failure is final. If ctx ends first, the result wraps only the error of ctx,
+// because the last failure is unconfirmed.
+func (p RetryPolicy) Run(ctx context.Context, operation func(context.Context) error) (err error) {
+	if p.Sleep == nil {
+		p.Sleep = Sleep
 	}
-	for failureCount := 0; ctx.Err() == nil; failureCount++ {
-		switch runAttempt(failureCount) {
-		case Done:
-			return nil
-		case FailedWithProgress:
-			failureCount = 0
+	var firstFailureTime time.Time
+	for failureCount, timeoutCount := 0, 0; ctx.Err() == nil; failureCount++ {
+		attemptContext, cancel := ctx, func() {}
+		if p.AttemptTimeout > 0 {
+			attemptContext, cancel = context.WithTimeout(ctx, p.AttemptTimeout<<min(timeoutCount, maxTimeoutDoublingCount))
 		}
-		_ = b.Sleep(ctx, b.GetDelay(failureCount))
+		if err = operation(attemptContext); attemptContext.Err() != nil {
+			timeoutCount++
+		}
+		cancel()
+		if err == nil || p.IsPermanent != nil && p.IsPermanent(err) {
+			return err
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if p.HasProgressed != nil && p.HasProgressed() || failureCount == 0 {
+			failureCount, firstFailureTime = 0, time.Now()
+		}
+		if p.RetryTimeout > 0 && time.Since(firstFailureTime) >= p.RetryTimeout {
+			return fmt.Errorf("%w (after %d attempts)", err, failureCount+1)
+		}
+		if p.ReportFailure != nil {
+			p.ReportFailure(err, failureCount+1)
+		}
+		_ = p.Sleep(ctx, p.Backoff.GetDelay(failureCount))
 	}
-	return ctx.Err()
+	if err == nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w; the last failure was: %s", ctx.Err(), err.Error())
 }

@@ -2,6 +2,8 @@ package wait
 
 import (
 	"context"
+	"errors"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,18 +13,42 @@ import (
 
 func TestRetryDoublesItsDelayUntilProgressOrTheMaximum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backoff, startTime := Backoff{Initial: time.Second, Max: 5 * time.Second}, time.Now()
-		outcomes := []Outcome{Failed, Failed, Failed, Failed, FailedWithProgress, Failed, Done}
 		var attemptSeconds []float64
-		require.NoError(t, backoff.Retry(t.Context(), func(int) Outcome {
-			attemptSeconds = append(attemptSeconds, time.Since(startTime).Seconds())
-			return outcomes[len(attemptSeconds)-1]
+		policy, startTime := RetryPolicy{Backoff: Backoff{Initial: time.Second, Max: 5 * time.Second}}, time.Now()
+		policy.HasProgressed = func() bool { return len(attemptSeconds) == 5 }
+		require.NoError(t, policy.Run(t.Context(), func(context.Context) error {
+			if attemptSeconds = append(attemptSeconds, time.Since(startTime).Seconds()); len(attemptSeconds) < 7 {
+				return io.EOF
+			}
+			return nil
 		}))
 		require.Equal(t, []float64{0, 1, 3, 7, 12, 13, 15}, attemptSeconds)
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		require.ErrorIs(t, backoff.Retry(ctx, func(int) Outcome { return Failed }), context.DeadlineExceeded)
-		require.Equal(t, backoff.Max, backoff.GetDelay(1000))
+		err := policy.Run(ctx, func(context.Context) error { return io.EOF })
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NotErrorIs(t, err, io.EOF)
+		require.ErrorContains(t, err, io.EOF.Error())
+		require.Equal(t, policy.Backoff.Max, policy.Backoff.GetDelay(1000))
+	})
+}
+
+func TestRetryEndsAtItsTimeoutOrAPermanentFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy, startTime := RetryPolicy{
+			Backoff: Backoff{Initial: time.Second, Max: time.Second}, AttemptTimeout: time.Second, RetryTimeout: 10 * time.Second,
+			IsPermanent: func(err error) bool { return errors.Is(err, io.EOF) },
+		}, time.Now()
+		require.ErrorIs(t, policy.Run(t.Context(), func(context.Context) error { return io.EOF }), io.EOF)
+		require.Zero(t, time.Since(startTime))
+
+		var failureSeconds []float64
+		require.ErrorIs(t, policy.Run(t.Context(), func(ctx context.Context) error {
+			<-ctx.Done()
+			failureSeconds = append(failureSeconds, time.Since(startTime).Seconds())
+			return io.ErrNoProgress
+		}), io.ErrNoProgress)
+		require.Equal(t, []float64{1, 4, 9, 18}, failureSeconds)
 	})
 }

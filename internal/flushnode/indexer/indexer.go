@@ -109,15 +109,9 @@ func New(config Config) *Indexer {
 
 func (c Config) getRetentionLimit() int64 { return min(c.MemoryLimit/16, 256<<20) }
 
-// retryOperation repeats operation until it succeeds or ctx ends, and reports whether it succeeded.
-func (x *Indexer) retryOperation(ctx context.Context, name, subject string, operation func(context.Context) error) bool {
-	return retryBackoff.Retry(ctx, func(int) wait.Outcome {
-		if err := operation(ctx); err != nil {
-			x.ReportFailure(ctx, name, subject, err)
-			return wait.Failed
-		}
-		return wait.Done
-	}) == nil
+// retryOperation repeats operation until it succeeds or ctx ends.
+func (x *Indexer) retryOperation(ctx context.Context, name, subject string, operation func(context.Context) error) {
+	_ = wait.RetryPolicy{Backoff: retryBackoff, ReportFailure: func(err error, _ int) { x.ReportFailure(ctx, name, subject, err) }}.Run(ctx, operation)
 }
 
 var retryBackoff = wait.Backoff{Initial: 100 * time.Millisecond, Max: 30 * time.Second}

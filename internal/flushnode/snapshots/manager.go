@@ -3,7 +3,6 @@
 package snapshots
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +21,6 @@ const (
 	taskInterval = 500 * time.Millisecond
 	// initialAttemptTimeout doubles with each attempt, so that a paused node is left soon and a slow store still suffices.
 	initialAttemptTimeout = 2 * time.Second
-	maxAttemptTimeout     = 2 * time.Minute
 )
 
 // Config holds the dependencies of a Manager.
@@ -137,20 +135,13 @@ func (m *Manager) planTasks(catalog *metastore.Snapshot, now time.Time) map[task
 	return tasks
 }
 
-// retryOperation repeats operation until it succeeds, the metadata refuses it or ctx ends. It returns the last error.
-func (m *Manager) retryOperation(ctx context.Context, name, subject string, operation task) (err error) {
-	timeout := initialAttemptTimeout
-	contextErr := wait.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}.Retry(ctx, func(int) wait.Outcome {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		if err = operation(attemptContext); err == nil || errors.Is(err, metastore.ErrConflict) || errors.Is(err, metastore.ErrNotFound) {
-			return wait.Done
-		}
-		if attemptContext.Err() != nil {
-			timeout = min(2*timeout, maxAttemptTimeout)
-		}
-		m.ReportFailure(ctx, name, subject, err)
-		return wait.Failed
-	})
-	return cmp.Or(err, contextErr)
+// retryOperation repeats operation until it succeeds, the metadata refuses it or ctx ends.
+func (m *Manager) retryOperation(ctx context.Context, name, subject string, operation task) error {
+	return wait.RetryPolicy{
+		Backoff: wait.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}, AttemptTimeout: initialAttemptTimeout,
+		IsPermanent: func(err error) bool {
+			return errors.Is(err, metastore.ErrConflict) || errors.Is(err, metastore.ErrNotFound)
+		},
+		ReportFailure: func(err error, _ int) { m.ReportFailure(ctx, name, subject, err) },
+	}.Run(ctx, operation)
 }

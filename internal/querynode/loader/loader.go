@@ -92,20 +92,19 @@ func (l *Loader) Run(ctx context.Context) {
 // retryOperation calls operation until it succeeds. It returns false if ctx ends first. An attempt that loads a
 // segment resets the backoff, because a shard with many segments meets many transient errors.
 func (l *Loader) retryOperation(ctx context.Context, name string, operation func(context.Context) error) bool {
-	return wait.Backoff{Initial: minRetryDelay, Max: maxRetryDelay, Sleep: l.driver.Sleep}.Retry(ctx, func(earlierFailureCount int) wait.Outcome {
-		loadCount := l.loadCount
-		err := operation(ctx)
-		if err == nil || ctx.Err() == nil {
-			l.driver.ReportAttempt(name, earlierFailureCount+1, err)
-		}
-		switch {
-		case err == nil:
-			return wait.Done
-		case l.loadCount > loadCount:
-			return wait.FailedWithProgress
-		}
-		return wait.Failed
-	}) == nil
+	var loadCount int
+	err := wait.RetryPolicy{
+		Backoff: wait.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}, Sleep: l.driver.Sleep,
+		HasProgressed: func() bool { return l.loadCount > loadCount },
+		ReportFailure: func(err error, failureCount int) { l.driver.ReportAttempt(name, failureCount, err) },
+	}.Run(ctx, func(ctx context.Context) error {
+		loadCount = l.loadCount
+		return operation(ctx)
+	})
+	if err == nil {
+		l.driver.ReportAttempt(name, 0, nil)
+	}
+	return err == nil
 }
 
 // HasManifest reports whether a rebuild can continue after Driver.ReadManifest fails.

@@ -3,13 +3,10 @@
 package shardcopy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
@@ -20,31 +17,22 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
 
-const (
-	// maxAttemptCount attempts take over a minute, which is longer than the restart of a node.
-	maxAttemptCount = 30
-	// maxCorruptionCount allows for corruption in transit.
-	maxCorruptionCount = 3
-)
+// maxCorruptionCount allows for corruption in transit.
+const maxCorruptionCount = 3
 
 // ErrRefused is wrapped by the errors of a store that a retry cannot resolve.
 var ErrRefused = errors.New("refused")
 
-// Retry repeats operation, with a backoff, until it succeeds or the failure appears to be lasting.
-func Retry(ctx context.Context, operation func() error) (err error) {
+// Retry repeats an operation of several requests until it succeeds or the failure appears to be lasting. It covers what
+// a store cannot repeat by itself: corruption in transit, and an upload through a gateway.
+func Retry(ctx context.Context, operation func() error) error {
 	corruptionCount := 0
-	contextErr := wait.Backoff{Initial: 20 * time.Millisecond, Max: 3 * time.Second}.Retry(ctx, func(earlierFailureCount int) wait.Outcome {
-		if err = operation(); bucket.IsMissingOrCorrupt(err) || indexfile.IsLost(err) {
+	return objectstore.NewRetryPolicy(objectstore.CommandRetryTimeout, func(err error) bool {
+		if bucket.IsMissingOrCorrupt(err) || indexfile.IsLost(err) {
 			corruptionCount++
 		}
-		if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrUnusable) ||
-			earlierFailureCount+1 == maxAttemptCount || corruptionCount == maxCorruptionCount {
-			return wait.Done
-		}
-		return wait.Failed
-	})
-	// An error that has not been confirmed as corruption must not be returned as such.
-	return cmp.Or(contextErr, err)
+		return errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrUnusable) || corruptionCount == maxCorruptionCount
+	}).Run(ctx, func(context.Context) error { return operation() })
 }
 
 // Copier is safe for concurrent use after CopyCodebook.
