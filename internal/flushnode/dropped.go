@@ -8,6 +8,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
+// pruneConcurrency is the number of shards of a dropped collection that are listed at once.
+const pruneConcurrency = 16
+
 // removeDroppedCollections deletes the objects of dropped collections and the documents of deleted snapshots, until ctx ends. Every flush node
 // does so, and again once its own writers have ended, so the last writer removes the last object.
 // The periodic pass covers a writer that crashed in between.
@@ -19,7 +22,9 @@ func (n *flushNode) removeDroppedCollections(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if n.retryOperation(ctx, "remove_dropped", "", n.deleteDroppedObjects) != nil {
+		// The requests of a pass grow with the dropped shards, and each has its own timeout.
+		policy := n.buildRetryPolicy(ctx, "remove_dropped", "")
+		if policy.AttemptTimeout = 0; policy.Run(ctx, n.deleteDroppedObjects) != nil {
 			return
 		}
 	}
@@ -43,7 +48,7 @@ func (n *flushNode) deleteDroppedObjects(ctx context.Context) error {
 	// An unreadable snapshot of one collection must not keep the others in the store.
 	for _, id := range collectionIDs {
 		if snapshot.Dropped[id] {
-			err = errors.Join(err, n.snapshots.DeleteDroppedCollection(ctx, snapshot, id))
+			err = errors.Join(err, n.snapshots.DeleteDroppedCollection(ctx, snapshot, id, pruneConcurrency))
 		}
 	}
 	return err

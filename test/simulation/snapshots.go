@@ -172,7 +172,7 @@ func (c *cluster) runDropPhase() {
 		switch catalog := c.getCatalog(); {
 		case c.hasTombstone:
 			c.startProcessTask(func(pins *snapshots.Pins) {
-				_ = pins.DeleteDroppedCollection(context.Background(), catalog, shardID.Collection)
+				_ = pins.DeleteDroppedCollection(context.Background(), catalog, shardID.Collection, 1)
 			})
 		case c.flushedPosition == c.log.Head():
 			c.startProcessTask(func(pins *snapshots.Pins) { _ = pins.CompleteSnapshot(context.Background(), drop.CloneVT()) })
@@ -193,7 +193,7 @@ func (c *cluster) checkDroppedCollectionIsPruned() {
 	c.IsHealed = true
 	c.AdvanceClock(2 * maxFaultDuration)
 	c.startProcessTask(func(pins *snapshots.Pins) {
-		harness.CheckNoError(pins.DeleteDroppedCollection(context.Background(), c.getCatalog(), shardID.Collection))
+		harness.CheckNoError(pins.DeleteDroppedCollection(context.Background(), c.getCatalog(), shardID.Collection, 1))
 		listing, err := c.getBucket().ListObjects(context.Background())
 		harness.CheckNoError(err)
 		pinned := slices.Collect(maps.Values(c.pinned))

@@ -17,12 +17,13 @@ import (
 // failure is only a warning.
 func (s *sourceInspector) readSettings(ctx context.Context) error {
 	for _, collection := range s.collections {
-		targetRecall, err := bucket.ReadIndexSetting(ctx, s.config.Source, collection.schema.ID)
+		index, err := bucket.ReadIndexSetting(ctx, s.config.Source, collection.schema.ID)
 		if err != nil {
 			s.addWarning("Collection %q may lack its index; add it with `veclog index create`: %v", collection.schema.Name, err)
-		} else if targetRecall != 0 {
-			collection.settings.Index = &metapb.Index{TargetRecall: targetRecall, Codebook: collection.findCodebook(ctx, s.config.Source)}
+		} else if index != nil && index.Codebook == nil {
+			index.Codebook = collection.findCodebook(ctx, s.config.Source)
 		}
+		collection.settings.Index = index
 		if collection.settings.Schedule, err = bucket.ReadScheduleSetting(ctx, s.config.Source, collection.schema.ID); err != nil {
 			s.addWarning("Collection %q may lack its snapshot schedule; set it with `veclog snapshot schedule`: %v", collection.schema.Name, err)
 		}
@@ -30,7 +31,8 @@ func (s *sourceInspector) readSettings(ctx context.Context) error {
 	return nil
 }
 
-// findCodebook returns nil, which makes the index train again, unless exactly one codebook has files and is intact.
+// findCodebook serves a setting that names no codebook. It returns nil, which makes the index train again,
+// unless exactly one codebook has files and is intact.
 func (c *sourceCollection) findCodebook(ctx context.Context, store objectstore.Store) *metapb.Codebook {
 	_, ids, err := indexfile.ListCodebooks(ctx, store, c.schema.ID)
 	if err != nil || len(ids) != 1 {

@@ -11,10 +11,20 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
-// recordSetting stores in the bucket whether the collection has an index, so that a restore can create it again.
+// settingKey changes when the recorded index would no longer serve as the current one does.
+type settingKey struct {
+	targetRecall                     float64
+	codebookID, calibratedCodebookID uint64
+}
+
+func getSettingKey(index *metapb.Index) settingKey {
+	return settingKey{index.GetTargetRecall(), index.GetCodebook().GetId(), index.GetCalibration().GetCodebookId()}
+}
+
+// recordSetting stores the collection's index in the bucket, so that a restore without the metadata keeps it.
 func (c *Collection) recordSetting(ctx context.Context, snapshot *metastore.Snapshot) {
 	c.retryOperation(ctx, "write_index_setting", c.schema.Name, func(ctx context.Context) error {
-		return bucket.WriteIndexSetting(ctx, c.Store, c.schema.Id, snapshot.Indexes[c.schema.Id].GetTargetRecall(), snapshot.Revision)
+		return bucket.WriteIndexSetting(ctx, c.Store, c.schema.Id, snapshot.Indexes[c.schema.Id], snapshot.Revision)
 	})
 }
 
@@ -22,20 +32,35 @@ func (c *Collection) recordSetting(ctx context.Context, snapshot *metastore.Snap
 // does so a grace period after its start and after each change, and at the idle interval, which finds late uploads.
 func (c *Collection) collectCodebooks(ctx context.Context) {
 	for {
-		basis := c.Catalog.Snapshot().Indexes[c.schema.Id]
+		snapshot := c.Catalog.Snapshot()
+		basis, pinnedIDs := snapshot.Indexes[c.schema.Id], c.listPinnedCodebooks(snapshot)
 		if wait.Sleep(ctx, c.GracePeriod) != nil {
 			return
 		}
 		c.retryOperation(ctx, "collect_codebooks", c.schema.Name, func(ctx context.Context) error { return c.deleteUnusedCodebooks(ctx, basis) })
-		c.waitForIndexChange(ctx, basis)
+		c.waitForIndexChange(ctx, basis, pinnedIDs)
 	}
 }
 
-// waitForIndexChange returns after the idle interval at the latest.
-func (c *Collection) waitForIndexChange(ctx context.Context, basis *metapb.Index) {
+// listPinnedCodebooks returns the IDs of the codebooks of the collection's snapshots.
+func (c *Collection) listPinnedCodebooks(snapshot *metastore.Snapshot) (ids []uint64) {
+	for _, record := range snapshot.ListSnapshotsByID(c.schema.Id) {
+		if codebook := record.Settings.GetIndex().GetCodebook(); codebook != nil {
+			ids = append(ids, codebook.Id)
+		}
+	}
+	return slices.Compact(ids)
+}
+
+// waitForIndexChange also returns when the pinned codebooks change, and after the idle interval at the latest.
+func (c *Collection) waitForIndexChange(ctx context.Context, basis *metapb.Index, pinnedIDs []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, c.IdleInterval)
 	defer cancel()
-	for snapshot := c.Catalog.Snapshot(); getBuildKey(snapshot.Indexes[c.schema.Id]) == getBuildKey(basis); snapshot = c.Catalog.Snapshot() {
+	for {
+		snapshot := c.Catalog.Snapshot()
+		if getBuildKey(snapshot.Indexes[c.schema.Id]) != getBuildKey(basis) || !slices.Equal(c.listPinnedCodebooks(snapshot), pinnedIDs) {
+			return
+		}
 		select {
 		case <-snapshot.Changed():
 		case <-ctx.Done():
@@ -44,7 +69,8 @@ func (c *Collection) waitForIndexChange(ctx context.Context, basis *metapb.Index
 	}
 }
 
-// deleteUnusedCodebooks keeps the codebooks of basis and of the current index.
+// deleteUnusedCodebooks keeps the codebooks of basis and of the current index. It keeps those of snapshots without their
+// files, which hold entries of rows that no snapshot pins.
 func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.Index) error {
 	storedIDs, idsWithFiles, err := indexfile.ListCodebooks(ctx, c.Store, c.schema.Id)
 	if err != nil || len(storedIDs)+len(idsWithFiles) == 0 {
@@ -68,7 +94,8 @@ func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.In
 		// A trainer may be about to publish a listed codebook.
 		return nil
 	}
-	for _, id := range slices.DeleteFunc(storedIDs, isUsed) {
+	pinnedIDs := c.listPinnedCodebooks(snapshot)
+	for _, id := range slices.DeleteFunc(storedIDs, func(id uint64) bool { return isUsed(id) || slices.Contains(pinnedIDs, id) }) {
 		if err := c.Store.Delete(ctx, indexfile.GetCodebookKey(c.schema.Id, id)); err != nil {
 			return err
 		}

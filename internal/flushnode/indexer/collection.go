@@ -31,7 +31,7 @@ func (c *Collection) Run(ctx context.Context) {
 	defer c.goroutines.Wait()
 	defer c.setCodebooks(ctx, nil)
 	var build keyedTask[buildKey]
-	var recording keyedTask[float64]
+	var recording keyedTask[settingKey]
 	var cleanup keyedTask[bool]
 	for {
 		snapshot := c.Catalog.Snapshot()
@@ -39,7 +39,7 @@ func (c *Collection) Run(ctx context.Context) {
 		c.setCodebooks(ctx, listCodebooks(index))
 		isLeader := c.isLeader(snapshot)
 		build.update(ctx, &c.goroutines, isLeader && isBuilding(index), getBuildKey(index), func(ctx context.Context) { c.buildIndex(ctx, index) })
-		recording.update(ctx, &c.goroutines, isLeader, index.GetTargetRecall(), func(ctx context.Context) { c.recordSetting(ctx, snapshot) })
+		recording.update(ctx, &c.goroutines, isLeader, getSettingKey(index), func(ctx context.Context) { c.recordSetting(ctx, snapshot) })
 		cleanup.update(ctx, &c.goroutines, isLeader, true, c.collectCodebooks)
 		select {
 		case <-snapshot.Changed():

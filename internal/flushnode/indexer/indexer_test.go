@@ -218,8 +218,8 @@ func TestSuccessorDeletesADroppedIndex(t *testing.T) {
 	node, _ := f.startTrainedNode(200)
 	waitForSetting := func(expected float64) {
 		f.waitUntil("the setting is recorded", func() bool {
-			targetRecall, err := bucket.ReadIndexSetting(t.Context(), f.store, f.schema.Id)
-			return err == nil && targetRecall == expected
+			index, err := bucket.ReadIndexSetting(t.Context(), f.store, f.schema.Id)
+			return err == nil && index.GetTargetRecall() == expected
 		})
 	}
 	waitForSetting(0.95)
@@ -294,8 +294,8 @@ func TestIdleCollectionMakesNoRequests(t *testing.T) {
 	f := newFixture(t, 3)
 	node, _ := f.startTrainedNode(200)
 	f.waitUntil("the setting is recorded", func() bool {
-		targetRecall, _ := bucket.ReadIndexSetting(t.Context(), f.store, f.schema.Id)
-		return targetRecall > 0
+		index, _ := bucket.ReadIndexSetting(t.Context(), f.store, f.schema.Id)
+		return index != nil
 	})
 	node.stop()
 	var requestCount atomic.Int64

@@ -3,8 +3,10 @@ package snapshots
 import (
 	"context"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 )
 
@@ -33,9 +35,9 @@ func (m *Manager) DeleteUnusedDocuments(ctx context.Context) error {
 }
 
 // DeleteDroppedCollection deletes what no snapshot needs of a collection that has a tombstone in catalog. No snapshot
-// is completed after the tombstone, so catalog may be outdated.
-func (p *Pins) DeleteDroppedCollection(ctx context.Context, catalog *metastore.Snapshot, collectionID uint64) error {
-	var kept []bucket.Snapshot
+// is completed after the tombstone, so catalog may be outdated. concurrency is that of bucket.PruneCollection.
+func (p *Pins) DeleteDroppedCollection(ctx context.Context, catalog *metastore.Snapshot, collectionID uint64, concurrency int) error {
+	keptKeys := map[string]bool{}
 	records := catalog.ListSnapshotsByID(collectionID)
 	for _, record := range records {
 		if record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_DROP {
@@ -51,10 +53,27 @@ func (p *Pins) DeleteDroppedCollection(ctx context.Context, catalog *metastore.S
 		if err != nil {
 			return err
 		}
-		kept = append(kept, snapshot)
+		addObjectKeys(keptKeys, snapshot)
 	}
-	if len(kept) == 0 {
+	if len(keptKeys) == 0 {
 		return bucket.DeleteCollection(ctx, p.store, collectionID)
 	}
-	return bucket.PruneCollection(ctx, p.store, collectionID, kept)
+	return bucket.PruneCollection(ctx, p.store, collectionID, keptKeys, concurrency)
+}
+
+// addObjectKeys adds the keys of a snapshot's segments, of its codebook, and of the index files that it may have.
+func addObjectKeys(keys map[string]bool, snapshot bucket.Snapshot) {
+	collectionID, codebook := snapshot.Settings.Schema.Id, snapshot.Settings.Index.GetCodebook()
+	if codebook != nil {
+		keys[indexfile.GetCodebookKey(collectionID, codebook.Id)] = true
+	}
+	for index, pinned := range snapshot.Manifests {
+		id := shard.ID{Collection: collectionID, Index: uint32(index)}
+		for _, entry := range pinned.Segments {
+			keys[entry.GetObjectKey(id)] = true
+			if codebook != nil {
+				keys[indexfile.Shard{ID: id, Layout: indexfile.Layout{CodebookID: codebook.Id}}.GetKey(entry.SegmentID)] = true
+			}
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
@@ -111,40 +114,45 @@ func DeleteCollection(ctx context.Context, store objectstore.Store, collectionID
 	return store.DeleteAll(ctx, GetCheckpointsPrefix(collectionID))
 }
 
-// PruneCollection is DeleteCollection, but keeps the segments of snapshots, which belong to the collection.
-func PruneCollection(ctx context.Context, store objectstore.Store, collectionID uint64, snapshots []Snapshot) error {
-	keptKeys := map[string]bool{}
-	for _, snapshot := range snapshots {
-		for index, pinned := range snapshot.Manifests {
-			for _, entry := range pinned.Segments {
-				id := shard.ID{Collection: collectionID, Index: uint32(index)}
-				keptKeys[entry.GetObjectKey(id)], keptKeys[manifest.GetShardPrefix(id)] = true, true
-			}
+// PruneCollection is DeleteCollection, but keeps the objects with keptKeys, which belong to the collection. It handles
+// concurrency entries of each listing at once. With 1 it starts no goroutine, as the simulation requires.
+func PruneCollection(ctx context.Context, store objectstore.Store, collectionID uint64, keptKeys map[string]bool, concurrency int) error {
+	isKept := map[string]bool{}
+	for key := range keptKeys {
+		for isKept[key] = true; strings.Contains(key, "/"); isKept[key+"/"] = true {
+			key = path.Dir(key)
 		}
 	}
 	if err := store.Delete(ctx, GetSchemaKey(collectionID)); err != nil {
 		return err
 	}
-	if err := deleteOtherKeys(ctx, store, manifest.GetCollectionPrefix(collectionID), keptKeys); err != nil {
+	if err := deleteOtherKeys(ctx, store, manifest.GetCollectionPrefix(collectionID), isKept, concurrency); err != nil {
 		return err
 	}
 	return store.DeleteAll(ctx, GetCheckpointsPrefix(collectionID))
 }
 
-// deleteOtherKeys deletes the objects and prefixes under prefix that are not in keptKeys, and descends into the prefixes that are.
-func deleteOtherKeys(ctx context.Context, store objectstore.Store, prefix string, keptKeys map[string]bool) error {
+// deleteOtherKeys deletes the objects and prefixes under prefix that are not kept, and descends into the prefixes that are.
+// A failure stops no other entry, so that repeated calls converge however many shards there are.
+func deleteOtherKeys(ctx context.Context, store objectstore.Store, prefix string, isKept map[string]bool, concurrency int) error {
 	keys, err := store.List(ctx, prefix)
+	var deletions errgroup.Group
+	deletions.SetLimit(concurrency - 1)
 	for _, key := range keys {
-		switch isPrefix := strings.HasSuffix(key, "/"); {
-		case err != nil:
-			return err
-		case isPrefix && keptKeys[key]:
-			err = deleteOtherKeys(ctx, store, key, keptKeys)
-		case isPrefix:
-			err = store.DeleteAll(ctx, key)
-		case !keptKeys[key]:
-			err = store.Delete(ctx, key)
+		deleteEntry := func() error {
+			switch isPrefix := strings.HasSuffix(key, "/"); {
+			case isPrefix && isKept[key]:
+				return deleteOtherKeys(ctx, store, key, isKept, concurrency)
+			case isPrefix:
+				return store.DeleteAll(ctx, key)
+			case !isKept[key]:
+				return store.Delete(ctx, key)
+			}
+			return nil
+		}
+		if concurrency == 1 || !deletions.TryGo(deleteEntry) {
+			err = cmp.Or(err, deleteEntry())
 		}
 	}
-	return err
+	return cmp.Or(deletions.Wait(), err)
 }

@@ -1,7 +1,9 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -17,9 +19,11 @@ const (
 
 // settingValue has only the fields of its directory set. The zero value means that the index or the schedule was removed.
 type settingValue struct {
-	TargetRecall    float64 `json:"target_recall,omitempty"`
-	IntervalMillis  int64   `json:"interval_ms,omitempty"`
-	RetentionMillis int64   `json:"retention_ms,omitempty"`
+	TargetRecall float64 `json:"target_recall,omitempty"`
+	// Index is the whole metapb.Index in base64. Releases before feature version 3 wrote none.
+	Index           string `json:"index,omitempty"`
+	IntervalMillis  int64  `json:"interval_ms,omitempty"`
+	RetentionMillis int64  `json:"retention_ms,omitempty"`
 }
 
 // settingDocument records a setting as of one metadata revision.
@@ -59,15 +63,28 @@ func writeSetting(ctx context.Context, store objectstore.Store, prefix string, v
 	return nil
 }
 
-// ReadIndexSetting returns the target recall of a collection's index, or zero if the bucket records none.
-func ReadIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64) (targetRecall float64, err error) {
+// ReadIndexSetting returns a collection's index, or nil if the bucket records none. Only its TargetRecall is set if an earlier release wrote it.
+func ReadIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64) (*metapb.Index, error) {
 	_, value, err := readSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+indexSettingDirectory)
-	return value.TargetRecall, err
+	if err != nil || value.TargetRecall == 0 {
+		return nil, err
+	}
+	index := &metapb.Index{TargetRecall: value.TargetRecall}
+	encoded, err := base64.StdEncoding.DecodeString(value.Index)
+	if err = cmp.Or(err, index.UnmarshalVT(encoded)); err != nil {
+		return nil, fmt.Errorf("%w: index setting: %w", ErrCorrupt, err)
+	}
+	return index, nil
 }
 
-// WriteIndexSetting records the target recall that a collection's index had at revision, or zero for no index.
-func WriteIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64, targetRecall float64, revision int64) error {
-	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+indexSettingDirectory, settingValue{TargetRecall: targetRecall}, revision)
+// WriteIndexSetting records the index, which may be nil, that a collection had at revision.
+func WriteIndexSetting(ctx context.Context, store objectstore.Store, collectionID uint64, index *metapb.Index, revision int64) error {
+	encoded, err := index.MarshalVT()
+	if err != nil {
+		return err
+	}
+	value := settingValue{TargetRecall: index.GetTargetRecall(), Index: base64.StdEncoding.EncodeToString(encoded)}
+	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+indexSettingDirectory, value, revision)
 }
 
 // ReadScheduleSetting returns a collection's snapshot schedule, or nil if the bucket records none.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
 )
@@ -17,7 +18,11 @@ func TestIndexSettingOfTheHighestRevisionWins(t *testing.T) {
 		expectedRecall   float64
 		expectedKeyCount int
 	}{{0, 5, 0, 0}, {0.9, 9, 0.9, 1}, {0.9, 10, 0.9, 1}, {0.99, 11, 0.99, 1}, {0.9, 10, 0.99, 1}, {0, 100, 0, 1}, {0.99, 11, 0, 1}} {
-		require.NoError(t, WriteIndexSetting(ctx, store, 7, step.targetRecall, step.revision))
+		var index *metapb.Index
+		if step.targetRecall != 0 {
+			index = &metapb.Index{TargetRecall: step.targetRecall}
+		}
+		require.NoError(t, WriteIndexSetting(ctx, store, 7, index, step.revision))
 		keys, actual, err := readSetting(ctx, store, manifest.GetCollectionPrefix(7)+indexSettingDirectory)
 		require.NoError(t, err)
 		require.Equal(t, step.expectedRecall, actual.TargetRecall, "%+v", step)
@@ -30,8 +35,9 @@ func TestCorruptIndexSettingIsReplaced(t *testing.T) {
 	require.NoError(t, objectstore.CreateFromBytes(ctx, store, manifest.GetCollectionPrefix(7)+indexSettingDirectory+"0000000000000000003.json", []byte("{")))
 	_, err := ReadIndexSetting(ctx, store, 7)
 	require.ErrorContains(t, err, "corrupt")
-	require.NoError(t, WriteIndexSetting(ctx, store, 7, 0.9, 4))
-	targetRecall, err := ReadIndexSetting(ctx, store, 7)
+	expected := &metapb.Index{TargetRecall: 0.9, Codebook: &metapb.Codebook{Id: 5}}
+	require.NoError(t, WriteIndexSetting(ctx, store, 7, expected, 4))
+	actual, err := ReadIndexSetting(ctx, store, 7)
 	require.NoError(t, err)
-	require.Equal(t, 0.9, targetRecall)
+	require.True(t, expected.EqualVT(actual), "index is %v", actual)
 }
