@@ -76,3 +76,16 @@ func TestPositionsOfDroppedCollectionAreDiscarded(t *testing.T) {
 	_, err = getSentPositions(WithPositions(encodeToken(1, 900)))
 	require.ErrorIs(t, err, ErrInvalidArgument)
 }
+
+func TestSessionKeepsTheLatestIDsOfAName(t *testing.T) {
+	var s session
+	var expectedIDs []string
+	for id := uint64(1); id <= 3*maxIDsPerName; id++ {
+		s.addPosition("photos", encodeToken(id, 1))
+		s.addPosition("alias", encodeToken(id, 2))
+		expectedIDs = append(expectedIDs, shard.FormatCollectionID(id))
+		ids, positions := s.getPositions("photos")
+		require.Equal(t, expectedIDs[max(len(expectedIDs)-maxIDsPerName, 0):], ids)
+		require.Equal(t, encodeToken(id, 2), positions[len(positions)-1])
+	}
+}

@@ -83,7 +83,7 @@ func (s *session) findOrAddCollection(name string, id uint64) *collectionPositio
 		}
 	}
 	if len(collections) == maxIDsPerName {
-		collections = slices.Delete(collections, 0, 1)
+		collections = collections[1:]
 	}
 	if s.positionsByName == nil {
 		s.positionsByName = map[string][]*collectionPositions{}
