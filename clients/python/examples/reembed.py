@@ -1,6 +1,6 @@
 """Copies a collection into one for a new embedding model while both take writes. See docs/aliases.md."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from numpy.typing import ArrayLike
 
@@ -11,12 +11,21 @@ EmbedFunction = Callable[[list[str], list[veclog.Attributes]], ArrayLike]
 
 def backfill_collection(client: veclog.Client, source: str, target: str, embed_rows: EmbedFunction) -> None:
     """Give target every row of source, with the vectors that embed_rows computes from their keys and attributes."""
-    cursor = ""
-    while True:
-        page = client.scan(source, limit=1000, cursor=cursor, consistency="strong")
-        rows = dict(zip(page.keys, page.attributes, strict=True))
+    for rows in scan_pages(client, source):
         while rows:
             rows = copy_rows(client, source, target, rows, embed_rows)
+    # An earlier run may have stopped between its insert of a row and its check of source.
+    for rows in scan_pages(client, target):
+        remove_deleted_rows(client, source, target, rows)
+
+
+def scan_pages(client: veclog.Client, collection: str) -> Iterator[dict[str, veclog.Attributes]]:
+    """Yield the attributes by key of each page that has rows."""
+    cursor = ""
+    while True:
+        page = client.scan(collection, limit=1000, cursor=cursor, consistency="strong")
+        if page.keys:
+            yield dict(zip(page.keys, page.attributes, strict=True))
         if not (cursor := page.next_cursor):
             return
 
@@ -29,8 +38,16 @@ def copy_rows(
     client.insert(
         target, keys, embed_rows(keys, attributes), attributes, condition="attributes.revision <= new.revision"
     )
-    stored = client.get(source, keys, consistency="strong")
+    current_rows = remove_deleted_rows(client, source, target, rows)
+    return {key: current for key, current in current_rows.items() if current != rows[key]}
+
+
+def remove_deleted_rows(
+    client: veclog.Client, source: str, target: str, rows: dict[str, veclog.Attributes]
+) -> dict[str, veclog.Attributes]:
+    """Remove from target those of rows that source lacks, and return the others as source has them."""
+    stored = client.get(source, list(rows), consistency="strong")
     current_rows = dict(zip(stored.keys, stored.attributes, strict=True))
     for key in rows.keys() - current_rows.keys():
         client.delete(target, [key], condition=f"attributes.revision <= {rows[key]['revision']!r}")
-    return {key: current for key, current in current_rows.items() if current != rows[key]}
+    return current_rows

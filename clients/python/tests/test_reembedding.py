@@ -3,7 +3,9 @@
 import itertools
 import random
 import runpy
+from unittest import mock
 
+import pytest
 from conftest import REPOSITORY
 
 import veclog
@@ -42,4 +44,22 @@ def test_backfill_undoes_no_concurrent_write(client: veclog.Client, collection: 
     assert (new.keys, new.attributes) == (old.keys, old.attributes)
     assert new.vectors.shape[1] == 3 and new.vectors[:, 0].tolist() == old.vectors[:, 0].tolist()
     client.delete_alias(alias)
+    client.drop_collection(target)
+
+
+def test_repeated_backfill_removes_a_row_that_was_deleted_meanwhile(client: veclog.Client, collection: str) -> None:
+    target = f"b{collection}"
+    client.insert(collection, ["kept", "deleted"], [[0, 0]] * 2, [{"revision": 1}] * 2)
+    client.create_collection(target, dimension=3, metric="l2", shard_count=3)
+
+    def embed_rows(page_keys: list[str], _: list[veclog.Attributes]) -> list[list[float]]:
+        for name in (collection, target):
+            client.delete(name, ["deleted"])
+        return [[1.0] * 3] * len(page_keys)
+
+    with mock.patch.object(client, "get", side_effect=InterruptedError), pytest.raises(InterruptedError):
+        backfill_collection(client, collection, target, embed_rows)
+    assert client.get(target, ["deleted"]).keys == ["deleted"]
+    backfill_collection(client, collection, target, lambda keys, _: [[1.0] * 3] * len(keys))
+    assert client.get(target, ["kept", "deleted"]).keys == ["kept"]
     client.drop_collection(target)
