@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,6 +110,10 @@ func TestDrainRefusesTheLastNodesAndCanBeCanceled(t *testing.T) {
 		cluster.runDrain(name)
 	}
 	waitForOutput(t, cluster.Cluster, " drained ", len(drained), "status")
+	harness.WaitUntil(t, "status reports the missing query replica", func() bool {
+		output, _ := cluster.RunCommand("status")
+		return strings.Contains(output, "fewer query nodes than --query-replicas")
+	})
 	for _, name := range []string{"log-0", "query-1", "flush-1", "gateway-1"} {
 		_, err := cluster.Client.DrainNode(t.Context(), name)
 		require.ErrorContains(t, err, "add a node first")

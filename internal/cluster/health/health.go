@@ -55,7 +55,9 @@ type Shard struct {
 	// SyncedLogNodes is nil if the leader sent no report.
 	LogNodes, SyncedLogNodes    []string
 	QueryNodes, FreshQueryNodes []string
-	FlushNode                   string
+	// DrainedQueryReplicaCount replicas are missing from QueryNodes, because drains have left too few nodes.
+	DrainedQueryReplicaCount int
+	FlushNode                string
 	// IsFlushNodeNew means that FlushNode has owned the shard for less than the time after which a checkpoint is overdue.
 	IsFlushNodeNew      bool
 	IsCheckpointOverdue bool

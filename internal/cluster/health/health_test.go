@@ -200,3 +200,14 @@ func TestVerdictsDistinguishShards(t *testing.T) {
 		},
 	}, verdicts)
 }
+
+func TestDrainWithoutAReplacementIsAWarning(t *testing.T) {
+	c := newTestCluster()
+	c.updateShards(func(shard *Shard) {
+		shard.QueryNodes, shard.FreshQueryNodes, shard.DrainedQueryReplicaCount = []string{"query-0"}, []string{"query-0"}, 1
+	})
+	problems, verdicts := Diagnose(c.Observations)
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0].String(), "fewer query nodes than --query-replicas. Consequence: for 4 shards of 2 collections")
+	require.Equal(t, Warning, verdicts["a"][0].Severity)
+}

@@ -66,6 +66,10 @@ func (d *diagnosis) addLogImpacts(collectionName string, shard Shard) []*finding
 
 // addQueryImpacts returns why the shard has no fresh replica, or nil if it has one.
 func (d *diagnosis) addQueryImpacts(collectionName string, shard Shard, logCauses []*finding) []*finding {
+	if shard.DrainedQueryReplicaCount > 0 {
+		causes := d.explainBy(nil, "drains have left fewer query nodes than --query-replicas")
+		d.addShardImpact(causes, impact{description: "a query replica has no replacement; add a query node, or lower --query-replicas"}, collectionName)
+	}
 	staleNodes := subtractNames(shard.QueryNodes, shard.FreshQueryNodes)
 	if len(staleNodes) == 0 && len(shard.QueryNodes) > 0 {
 		return nil

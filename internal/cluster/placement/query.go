@@ -16,6 +16,7 @@ func planQueryReplicas(drafts []draft, state State, policy Policy) {
 	replicaCount := max(min(policy.QueryReplicaCount, len(remainingNodes)), 1)
 	var shards []plannedShard
 	for draftIndex, draft := range drafts {
+		draft.DrainedQueryReplicaCount = uint32(max(min(policy.QueryReplicaCount, len(state.QueryNodes))-replicaCount, 0))
 		sets := make([]*replicaSet, len(draft.Shards))
 		for index, shard := range draft.Shards {
 			if shard.QueryMove != nil {

@@ -50,6 +50,7 @@ func (i *Inspector) inspectShards(ctx context.Context, schema *metapb.Collection
 			status.LogLeader = i.Log.GetLeader(schema, shardIndex)
 		}
 		observation := health.Shard{LogLeader: status.LogLeader, FlushNode: status.FlushNode, QueryNodes: status.QueryNodes}
+		observation.DrainedQueryReplicaCount = int(placement.GetDrainedQueryReplicaCount())
 		if groups := placement.GetGroups(); len(groups) > 0 {
 			observation.LogNodes = groups[int(shardIndex)%len(groups)].Nodes
 		}

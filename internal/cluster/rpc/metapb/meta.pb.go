@@ -329,8 +329,11 @@ type Collection struct {
 	InitialPositions []uint64 `protobuf:"varint,15,rep,packed,name=initial_positions,json=initialPositions,proto3" json:"initial_positions,omitempty"`
 	// In name order. They need feature version 2, because an older gateway would ignore them.
 	AttributeDeclarations []*AttributeDeclaration `protobuf:"bytes,13,rep,name=attribute_declarations,json=attributeDeclarations,proto3" json:"attribute_declarations,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Keys the hash of the query nodes' key index, and so the scan order. No API call returns it. It needs feature
+	// version 3, and is zero in a collection that was created below that.
+	KeyHashSecret uint64 `protobuf:"fixed64,16,opt,name=key_hash_secret,json=keyHashSecret,proto3" json:"key_hash_secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Collection) Reset() {
@@ -433,6 +436,13 @@ func (x *Collection) GetAttributeDeclarations() []*AttributeDeclaration {
 	return nil
 }
 
+func (x *Collection) GetKeyHashSecret() uint64 {
+	if x != nil {
+		return x.KeyHashSecret
+	}
+	return 0
+}
+
 // An entry of veclog.v1.CreateCollectionRequest.attribute_types.
 type AttributeDeclaration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -494,9 +504,11 @@ type Placement struct {
 	// Indexed by shard.
 	Shards []*ShardPlacement `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Absent unless the collection has an index, which needs feature version 2. Only the coordinator reads it.
-	Mirrors       *Mirrors `protobuf:"bytes,3,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mirrors *Mirrors `protobuf:"bytes,3,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
+	// How many query replicas each shard lacks because nodes are drained. Only status reports read it.
+	DrainedQueryReplicaCount uint32 `protobuf:"varint,4,opt,name=drained_query_replica_count,json=drainedQueryReplicaCount,proto3" json:"drained_query_replica_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -548,6 +560,13 @@ func (x *Placement) GetMirrors() *Mirrors {
 		return x.Mirrors
 	}
 	return nil
+}
+
+func (x *Placement) GetDrainedQueryReplicaCount() uint32 {
+	if x != nil {
+		return x.DrainedQueryReplicaCount
+	}
+	return 0
 }
 
 // Mirrors partitions the query nodes. The coordinator moves all replicas of a shard into one group.
@@ -899,7 +918,7 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\b \x01(\rR\x0efeatureVersion\x12-\n" +
 	"\x12address_generation\x18\x0f \x01(\rR\x11addressGeneration\x12,\n" +
 	"\x12memory_limit_bytes\x18\x10 \x01(\x03R\x10memoryLimitBytes\x12\x18\n" +
-	"\aversion\x18\x14 \x01(\tR\aversion\"\xaf\x03\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\"\xd7\x03\n" +
 	"\n" +
 	"Collection\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -913,14 +932,16 @@ const file_internal_cluster_rpc_metapb_meta_proto_rawDesc = "" +
 	"\vvector_type\x18\f \x01(\x0e2\x17.veclog.meta.VectorTypeR\n" +
 	"vectorType\x12+\n" +
 	"\x11initial_positions\x18\x0f \x03(\x04R\x10initialPositions\x12X\n" +
-	"\x16attribute_declarations\x18\r \x03(\v2!.veclog.meta.AttributeDeclarationR\x15attributeDeclarations\">\n" +
+	"\x16attribute_declarations\x18\r \x03(\v2!.veclog.meta.AttributeDeclarationR\x15attributeDeclarations\x12&\n" +
+	"\x0fkey_hash_secret\x18\x10 \x01(\x06R\rkeyHashSecret\">\n" +
 	"\x14AttributeDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\tR\x04type\"\xa5\x01\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\"\xe4\x01\n" +
 	"\tPlacement\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.veclog.meta.GroupPlacementR\x06groups\x123\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1b.veclog.meta.ShardPlacementR\x06shards\x12.\n" +
-	"\amirrors\x18\x03 \x01(\v2\x14.veclog.meta.MirrorsR\amirrors\"Z\n" +
+	"\amirrors\x18\x03 \x01(\v2\x14.veclog.meta.MirrorsR\amirrors\x12=\n" +
+	"\x1bdrained_query_replica_count\x18\x04 \x01(\rR\x18drainedQueryReplicaCount\"Z\n" +
 	"\aMirrors\x12\x1d\n" +
 	"\n" +
 	"input_hash\x18\x01 \x01(\x06R\tinputHash\x120\n" +

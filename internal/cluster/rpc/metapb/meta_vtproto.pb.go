@@ -79,6 +79,7 @@ func (m *Collection) CloneVT() *Collection {
 	r.SealIntervalNs = m.SealIntervalNs
 	r.LogGroupCount = m.LogGroupCount
 	r.VectorType = m.VectorType
+	r.KeyHashSecret = m.KeyHashSecret
 	if rhs := m.InitialPositions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -126,6 +127,7 @@ func (m *Placement) CloneVT() *Placement {
 	}
 	r := new(Placement)
 	r.Mirrors = m.Mirrors.CloneVT()
+	r.DrainedQueryReplicaCount = m.DrainedQueryReplicaCount
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupPlacement, len(rhs))
 		for k, v := range rhs {
@@ -417,6 +419,9 @@ func (this *Collection) EqualVT(that *Collection) bool {
 			return false
 		}
 	}
+	if this.KeyHashSecret != that.KeyHashSecret {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -490,6 +495,9 @@ func (this *Placement) EqualVT(that *Placement) bool {
 		}
 	}
 	if !this.Mirrors.EqualVT(that.Mirrors) {
+		return false
+	}
+	if this.DrainedQueryReplicaCount != that.DrainedQueryReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -871,6 +879,14 @@ func (m *Collection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyHashSecret != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyHashSecret))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
+	}
 	if len(m.InitialPositions) > 0 {
 		var pksize2 int
 		for _, num := range m.InitialPositions {
@@ -1025,6 +1041,11 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DrainedQueryReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainedQueryReplicaCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Mirrors != nil {
 		size, err := m.Mirrors.MarshalToSizedBufferVT(dAtA[:i])
@@ -1495,6 +1516,9 @@ func (m *Collection) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.KeyHashSecret != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1538,6 +1562,9 @@ func (m *Placement) SizeVT() (n int) {
 	if m.Mirrors != nil {
 		l = m.Mirrors.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DrainedQueryReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainedQueryReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2405,6 +2432,16 @@ func (m *Collection) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialPositions", wireType)
 			}
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashSecret", wireType)
+			}
+			m.KeyHashSecret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyHashSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2675,6 +2712,25 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainedQueryReplicaCount", wireType)
+			}
+			m.DrainedQueryReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainedQueryReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4219,6 +4275,16 @@ func (m *Collection) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialPositions", wireType)
 			}
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashSecret", wireType)
+			}
+			m.KeyHashSecret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyHashSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4497,6 +4563,25 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainedQueryReplicaCount", wireType)
+			}
+			m.DrainedQueryReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainedQueryReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
