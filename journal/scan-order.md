@@ -17,8 +17,18 @@ Only the last was built.
 | Key, with a sorted index | A second structure for every key, maintained by every insert |
 | Key hash | None of these: the key index is a linear-probing table whose slots already ascend by hash |
 
-The hash had a random seed for each replica, and now has the collection ID. A writer who knows that ID can choose keys that collide, and
-slow the index of one shard. The seed still keeps a scan of one collection from filling another's table in slot order, which would cluster it.
+The hash first had a random seed for each replica, and then the collection ID, which every writer knows. With it a writer can compute keys
+that share one probe sequence, and make each insert of that shard linear. Mirrors must agree on the order, so the seed cannot be local.
+
+| Option | Outcome |
+|---|---|
+| A secret seed for XXH64 | Rejected on analysis, not by a run: a difference in one 32-byte stripe can be canceled in the next, whatever the seed |
+| Limit probe sequences, and move the rest to a second table | Every range of a scan would have to merge two tables |
+| SipHash-2-4, keyed by a secret in the schema and the collection ID | Chosen |
+
+A collection that was created below feature version 3 keeps XXH64, because its cursors do not expire. A restore or undrop gives it a secret.
+A caller who may also scan still learns the order of stored keys, and can find neighbors by inserting many keys and deleting the others. Any order
+that follows the table has that property. The ID in the key keeps a scan of one collection from filling another's table in slot order.
 
 ## Filters
 

@@ -131,7 +131,7 @@ func (d *dependencies) getReplicaConfig(space vector.Space, schema *metapb.Colle
 	return replica.Config{
 		Space:        space,
 		Allocator:    &d.memory.allocator,
-		HashKey:      func(key []byte) uint64 { return hashKey(schema.Id, key) },
+		HashKey:      func(key []byte) uint64 { return hashKey(schema, key) },
 		MinChunkSize: minChunkSize,
 		MaxChunkSize: d.memory.getMaxChunkSize(schema.ShardCount),
 	}

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/dchest/siphash"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
@@ -27,11 +29,15 @@ const (
 
 var errShardUnreadable = errors.New("the shard's replica was discarded during the scan")
 
-// hashKey orders scans, whose cursors move between nodes and releases, so it must never change. The seed
+// hashKey orders scans, whose cursors move between nodes and releases, so it must never change. The collection ID
 // makes it independent of the hash that routes keys, and of the order in which another collection is scanned.
-func hashKey(collectionID uint64, key []byte) uint64 {
+// The secret keeps a writer from computing keys that collide in the key index, which no seed of XXH64 does.
+func hashKey(schema *metapb.Collection, key []byte) uint64 {
+	if schema.KeyHashSecret != 0 {
+		return siphash.Hash(schema.KeyHashSecret, schema.Id, key)
+	}
 	var digest xxhash.Digest
-	digest.ResetWithSeed(collectionID)
+	digest.ResetWithSeed(schema.Id)
 	_, _ = digest.Write(key) // Never fails.
 	return digest.Sum64()
 }
@@ -45,6 +51,7 @@ type orderedRow struct {
 // rowScan is the state of one Scan call.
 type rowScan struct {
 	node    *queryNode
+	schema  *metapb.Collection
 	request *querypb.ScanRequest
 	// filter is nil if every row matches.
 	filter                           *rowFilter
@@ -59,12 +66,12 @@ func (n *queryNode) Scan(ctx context.Context, request *querypb.ScanRequest) (*qu
 		return nil, err
 	}
 	defer n.finishRead()
-	_, shards, err := n.selectShards(ctx, request.Selection)
+	collection, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
 	}
 	scan := rowScan{
-		node: n, request: request, deadline: n.readClock() + maxScanDuration,
+		node: n, schema: collection.schema, request: request, deadline: n.readClock() + maxScanDuration,
 		remainingRowCount: max(int(request.Limit), 1), remainingSize: min(getResponseLimit(request.Selection), limits.MaxMessageSize/2),
 	}
 	if scan.filter, err = compileRowFilter(request.Filter); err != nil {
@@ -182,7 +189,7 @@ func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page 
 	var matches []orderedRow
 	for _, selection := range selections {
 		for row := range selection.iterateRows {
-			order := replica.GetScanOrder(hashKey(served.id.Collection, input.attributes.GetKey(selection.source, row)))
+			order := replica.GetScanOrder(hashKey(s.schema, input.attributes.GetKey(selection.source, row)))
 			if order >= page.Next.Order && input.isLiveMatch(ctx, s.filter, selection.source, row) {
 				matches = append(matches, orderedRow{input.sources.Rows[selection.source].GetStoredRow(row), order})
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -14,7 +15,9 @@ import (
 )
 
 func TestScanOrderIsPinned(t *testing.T) {
-	require.Equal(t, uint64(0xe018b2d309b1e934), hashKey(7, []byte("photo-1")), "a change invalidates cursors in a rolling upgrade")
+	require.Equal(t, uint64(0xe018b2d309b1e934), hashKey(&metapb.Collection{Id: 7}, []byte("photo-1")), "a change invalidates cursors in a rolling upgrade")
+	// This is the first test vector of SipHash-2-4.
+	require.Equal(t, uint64(0x726fdb47dd0e0e31), hashKey(&metapb.Collection{KeyHashSecret: 0x0706050403020100, Id: 0x0f0e0d0c0b0a0908}, nil))
 }
 
 func TestScanReturnsEachKeyOnceAcrossRewrites(t *testing.T) {

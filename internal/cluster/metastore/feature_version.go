@@ -2,6 +2,8 @@ package metastore
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +29,17 @@ func (s *Snapshot) ListNodesBelowFeatureVersion(version feature.Version) (names 
 	}
 	slices.Sort(names)
 	return names
+}
+
+// GenerateKeyHashSecret returns the KeyHashSecret of a new collection. It is zero while a query node might ignore it,
+// and so scan in another order than its mirror.
+func (s *Snapshot) GenerateKeyHashSecret() uint64 {
+	if s.FeatureVersion < feature.Version3 {
+		return 0
+	}
+	var secret [8]byte
+	_, _ = rand.Read(secret[:]) // Never fails.
+	return binary.LittleEndian.Uint64(secret[:])
 }
 
 // RaiseFeatureVersion stores version if it is higher than the version of basis and every node of basis supports it.

@@ -71,3 +71,9 @@ func TestBuildBelowTheFeatureVersionCannotStartOrRegister(t *testing.T) {
 	server.Store.RegisterNode(ctx, &metapb.Node{Name: "late"})
 	require.Never(t, func() bool { return server.Catalog.Snapshot().Nodes["late"] != nil }, 500*time.Millisecond, 10*time.Millisecond)
 }
+
+func TestKeyHashSecretNeedsFeatureVersion3(t *testing.T) {
+	require.Zero(t, (&metastore.Snapshot{FeatureVersion: feature.Version2}).GenerateKeyHashSecret())
+	upgraded := &metastore.Snapshot{FeatureVersion: feature.Version3}
+	require.NotEqual(t, upgraded.GenerateKeyHashSecret(), upgraded.GenerateKeyHashSecret())
+}

@@ -67,7 +67,7 @@ func (r Recovery) BeginRestore(ctx context.Context, requested *metapb.Restore) (
 	err = r.applyChange(ctx, func(next *change) error {
 		restore := requested.CloneVT()
 		schema := restore.GetSchema()
-		schema.Id, schema.InitialPositions = NewCollectionID(), nil
+		schema.Id, schema.InitialPositions, schema.KeyHashSecret = NewCollectionID(), nil, next.basis.GenerateKeyHashSecret()
 		if restore.SnapshotId != 0 {
 			if next.basis.CollectionSnapshots[restore.SnapshotId] == nil {
 				return fmt.Errorf("snapshot ID %s: %w", shard.FormatCollectionID(restore.SnapshotId), ErrNotFound)

@@ -164,6 +164,7 @@ func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collecti
 	if err := checkNotAlias(snapshot, schema.Name); err != nil {
 		return nil, err
 	}
+	schema.KeyHashSecret = snapshot.GenerateKeyHashSecret()
 	if choosesLogGroupCount {
 		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
 	}
