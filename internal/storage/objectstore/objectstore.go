@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -43,9 +44,10 @@ type Store interface {
 	DeleteAll(ctx context.Context, prefix string) error
 }
 
-// Open returns the store at a file:// or s3:// URL. It performs no I/O. The injector may be nil.
+// Open returns the store at a file:// or s3:// URL, for a command. It performs no I/O. The injector may be nil.
 func Open(storeURL string, injector *faults.Injector) (Store, error) {
-	return OpenWithOptions(storeURL, Options{Faults: injector})
+	store, err := OpenWithOptions(storeURL, Options{Faults: injector, retryTimeout: CommandRetryTimeout})
+	return LimitSpoolSpace(store), err
 }
 
 // Options holds the optional dependencies of a store.
@@ -55,6 +57,8 @@ type Options struct {
 	SpoolDirectory string
 	// Metrics registers the counts of requests. Its zero value registers nothing.
 	Metrics promauto.Factory
+	// retryTimeout is nodeRetryTimeout if it is zero.
+	retryTimeout time.Duration
 }
 
 // OpenWithOptions is Open for a node.

@@ -1,9 +1,12 @@
 package objectstore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -21,8 +24,6 @@ import (
 )
 
 const (
-	// s3AttemptCount is low because every caller retries with its own backoff.
-	s3AttemptCount        = 3
 	s3IdleConnectionCount = 128
 	s3DeleteConcurrency   = 16
 	s3RequestTimeout      = time.Minute
@@ -57,13 +58,8 @@ func openS3(location *url.URL, options Options) (*s3Store, error) {
 			return nil, fmt.Errorf("parameter is %q, expected endpoint, region or credentials", name)
 		}
 	}
-	store.client, err = newS3Client(parameters)
+	store.client, err = newS3Client(parameters, cmp.Or(options.retryTimeout, nodeRetryTimeout))
 	return store, err
-}
-
-// limitRequestTime ends a request that has stalled, for callers that have no deadline of their own.
-func limitRequestTime(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, s3RequestTimeout+time.Duration(size/s3MinTransferRate)*time.Second)
 }
 
 func convertS3Error(err error) error {
@@ -78,78 +74,67 @@ func convertS3Error(err error) error {
 }
 
 func (s *s3Store) Create(ctx context.Context, key string, write func(io.Writer) error) error {
-	content, digest := &spool{createFile: func() (*os.File, error) { return s.options.createSpoolFile(ctx) }}, sha256.New()
+	content := &spool{createFile: func() (*os.File, error) { return s.options.createSpoolFile(ctx) }}
 	defer content.discard()
-	if err := errors.Join(write(io.MultiWriter(content, digest)), ctx.Err()); err != nil {
+	// A bucket with Object Lock requires a checksum header, and Content-MD5 is the one that every server knows.
+	digest, md5Digest := sha256.New(), md5.New()
+	if err := errors.Join(write(io.MultiWriter(content, digest, md5Digest)), ctx.Err()); err != nil {
 		return cmp.Or(content.err, err)
 	}
-	ctx, cancel := limitRequestTime(ctx, content.size)
-	defer cancel()
 	// DisableContentSha256 turns off only the signing of chunks. The server verifies the digest of the whole body.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	return s.client.sendRequest(func(client *minio.Core) error {
-		_, err := client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size, "", hex.EncodeToString(digest.Sum(nil)), options)
+	attemptCount := 0
+	err := s.client.sendRequest(ctx, content.size, func(ctx context.Context, client *minio.Core) error {
+		attemptCount++
+		_, err := client.PutObject(ctx, s.bucket, s.root+key, content.newReader(), content.size,
+			base64.StdEncoding.EncodeToString(md5Digest.Sum(nil)), hex.EncodeToString(digest.Sum(nil)), options)
 		return err
 	})
-}
-
-func (s *s3Store) getObject(ctx context.Context, key string, options minio.GetObjectOptions) (body io.ReadCloser, err error) {
-	err = s.client.sendRequest(func(client *minio.Core) error {
-		body, _, _, err = client.GetObject(ctx, s.bucket, s.root+key, options)
-		return err
-	})
-	return body, err
-}
-
-func (s *s3Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	stallTimer := time.AfterFunc(s3RequestTimeout, cancel)
-	defer stallTimer.Stop()
-	body, err := s.getObject(ctx, key, minio.GetObjectOptions{})
-	if err != nil {
-		cancel()
-		return nil, err
+	if attemptCount > 1 && errors.Is(err, ErrExists) {
+		return s.compareObject(ctx, key, digest.Sum(nil))
 	}
-	return &s3Body{body, stallTimer, cancel}, nil
+	return err
 }
 
-// s3Body fails a Read that receives nothing for s3RequestTimeout. The whole download has no time limit.
-type s3Body struct {
-	body       io.ReadCloser
-	stallTimer *time.Timer
-	cancel     context.CancelFunc
-}
-
-func (b *s3Body) Read(buffer []byte) (int, error) {
-	b.stallTimer.Reset(s3RequestTimeout)
-	defer b.stallTimer.Stop()
-	return b.body.Read(buffer)
-}
-
-func (b *s3Body) Close() error {
-	defer b.cancel()
-	return b.body.Close()
+// compareObject returns ErrExists unless key has the expected SHA-256, as after a PUT whose response was lost.
+func (s *s3Store) compareObject(ctx context.Context, key string, expectedDigest []byte) error {
+	digest := sha256.New()
+	body, err := s.Get(ctx, key)
+	if err == nil {
+		defer body.Close()
+		_, err = io.Copy(digest, body)
+	}
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return errors.New("the object was deleted during its upload")
+	case err == nil && !bytes.Equal(digest.Sum(nil), expectedDigest):
+		return ErrExists
+	}
+	return err
 }
 
 func (s *s3Store) ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error {
-	ctx, cancel := limitRequestTime(ctx, int64(len(buffer)))
-	defer cancel()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
 		return err
 	}
-	body, err := s.getObject(ctx, key, options)
-	if err != nil {
+	return s.client.sendRequest(ctx, int64(len(buffer)), func(ctx context.Context, client *minio.Core) error {
+		body, object, _, err := client.GetObject(ctx, s.bucket, s.root+key, options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		count, err := io.ReadFull(body, buffer)
+		if err != nil && int64(count) == object.Size {
+			return fmt.Errorf("%w: it has %d bytes at offset %d, expected %d: %w", errUnreadable, count, offset, len(buffer), err)
+		}
 		return err
-	}
-	defer body.Close()
-	_, err = io.ReadFull(body, buffer)
-	return err
+	})
 }
 
 func (s *s3Store) GetSize(ctx context.Context, key string) (size int64, err error) {
-	err = s.client.sendRequest(func(client *minio.Core) error {
+	err = s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
 		object, err := client.StatObject(ctx, s.bucket, s.root+key, minio.StatObjectOptions{})
 		size = object.Size
 		return err
@@ -173,7 +158,7 @@ func (s *s3Store) listKeys(ctx context.Context, prefix string, recursive bool) (
 }
 
 func (s *s3Store) Delete(ctx context.Context, key string) error {
-	return s.client.sendRequest(func(client *minio.Core) error {
+	return s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) error {
 		return client.RemoveObject(ctx, s.bucket, s.root+key, minio.RemoveObjectOptions{})
 	})
 }

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -18,9 +20,12 @@ import (
 // s3Client signs requests for the bucket's region, which it learns from the first response that names another.
 // minio-go's own discovery needs the permission s3:GetBucketLocation, or else does not follow status 301.
 type s3Client struct {
-	host    string
-	options minio.Options
-	current atomic.Pointer[regionalClient]
+	host         string
+	options      minio.Options
+	current      atomic.Pointer[regionalClient]
+	retryTimeout time.Duration
+	// hasAnswered is set by the first HTTP response.
+	hasAnswered atomic.Bool
 }
 
 type regionalClient struct {
@@ -28,13 +33,14 @@ type regionalClient struct {
 	region string
 }
 
-func newS3Client(parameters url.Values) (*s3Client, error) {
+func newS3Client(parameters url.Values, retryTimeout time.Duration) (*s3Client, error) {
 	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"),
 		os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("the endpoint must be http://HOST[:PORT] or https://HOST[:PORT]")
 	}
-	c := &s3Client{host: endpoint.Host, options: minio.Options{Secure: endpoint.Scheme == "https", MaxRetries: s3AttemptCount}}
+	// MaxRetries counts attempts. minio-go would repeat no broken body, and would hide from Create that it has repeated a PUT.
+	c := &s3Client{host: endpoint.Host, retryTimeout: retryTimeout, options: minio.Options{Secure: endpoint.Scheme == "https", MaxRetries: 1}}
 	switch source := parameters.Get("credentials"); source {
 	case "", "env":
 		c.options.Creds = credentials.NewEnvAWS()
@@ -62,13 +68,31 @@ func (c *s3Client) setRegion(region string) error {
 	return err
 }
 
-// sendRequest calls send, and once more if the server has refused the request and named another region.
-func (c *s3Client) sendRequest(send func(*minio.Core) error) error {
+// sendRequest calls send until it succeeds or its failure is final. The context of send ends when send returns, or after
+// the time for a request that transfers size bytes.
+func (c *s3Client) sendRequest(ctx context.Context, size int64, send func(context.Context, *minio.Core) error) error {
+	unansweredCount := 0
+	policy := NewRetryPolicy(c.retryTimeout, func(err error) bool {
+		if !c.hasAnswered.Load() {
+			unansweredCount++
+		}
+		return isPermanentS3Error(err) || unansweredCount == maxUnansweredCount
+	})
+	policy.AttemptTimeout = s3RequestTimeout + time.Duration(size/s3MinTransferRate)*time.Second
+	return policy.Run(ctx, func(ctx context.Context) error { return c.sendToRegion(ctx, send) })
+}
+
+// sendToRegion calls send, and once more if the server has refused the request and named another region.
+func (c *s3Client) sendToRegion(ctx context.Context, send func(context.Context, *minio.Core) error) error {
 	client := c.current.Load()
-	err := send(client.Core)
-	if response := minio.ToErrorResponse(err); isRegionMismatch(response, client.region) {
+	err := send(ctx, client.Core)
+	response := minio.ToErrorResponse(err)
+	if err == nil || response.StatusCode != 0 {
+		c.hasAnswered.Store(true)
+	}
+	if isRegionMismatch(response, client.region) {
 		if err = c.setRegion(response.Region); err == nil {
-			err = send(c.current.Load().Core)
+			err = send(ctx, c.current.Load().Core)
 		}
 	}
 	return convertS3Error(err)

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func OpenS3Location(location string) (bucket *S3Bucket, key string, err error) {
 		return nil, "", errors.New("the bucket name is invalid, expected s3://BUCKET/KEY")
 	}
 	parsed.RawQuery = parameters
-	store, err := openS3(parsed, Options{})
+	store, err := openS3(parsed, Options{retryTimeout: CommandRetryTimeout})
 	if err != nil {
 		return nil, "", fmt.Errorf("S3 URL %q: %w", parsed.Redacted(), err)
 	}
@@ -49,20 +50,30 @@ func (b *S3Bucket) ListObjects(ctx context.Context, prefix string) ([]ObjectInfo
 	return b.store.listObjects(ctx, prefix, false)
 }
 
+// listObjects continues a listing that fails between two pages after its highest key.
 func (s *s3Store) listObjects(ctx context.Context, prefix string, isRecursive bool) (objects []ObjectInfo, err error) {
-	err = s.client.sendRequest(func(client *minio.Core) error {
-		objects = nil
-		for object := range client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root + prefix, Recursive: isRecursive}) {
-			if object.Err != nil {
-				return object.Err
+	var highestKey string
+	for isComplete := false; !isComplete; {
+		options := minio.ListObjectsOptions{Prefix: s.root + prefix, Recursive: isRecursive, StartAfter: highestKey}
+		if err := s.client.sendRequest(ctx, 0, func(ctx context.Context, client *minio.Core) (err error) {
+			for object := range client.ListObjectsIter(ctx, s.bucket, options) {
+				// A prefix is listed again after itself, because its keys are higher.
+				if err = object.Err; err == nil && object.Key != options.StartAfter {
+					objects = append(objects, ObjectInfo{strings.TrimPrefix(object.Key, s.root), object.Size, object.ETag})
+					highestKey = max(highestKey, object.Key)
+				} else if err != nil {
+					break
+				}
 			}
-			objects = append(objects, ObjectInfo{strings.TrimPrefix(object.Key, s.root), object.Size, object.ETag})
+			// The iterator ends without an error if ctx ends between two pages.
+			err = cmp.Or(err, ctx.Err())
+			if isComplete = err == nil; highestKey != options.StartAfter {
+				return nil
+			}
+			return err
+		}); err != nil {
+			return nil, err
 		}
-		// The iterator ends without an error if ctx ends between two pages.
-		return ctx.Err()
-	})
-	if err != nil {
-		return nil, err
 	}
 	return objects, nil
 }
