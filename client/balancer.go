@@ -25,7 +25,7 @@ const monitorInterval = 50 * time.Millisecond
 // maxAlternativeProbes is the number of other gateways that are probed before attempts leave a failed one.
 const maxAlternativeProbes = 3
 
-// balancer spreads attempts over connections and moves them off a gateway that stops responding.
+// balancer sends each attempt to the gateway with the least load, and moves attempts off a gateway that stops responding.
 //
 // A slow call says nothing about its gateway: it may be a large search or be waiting for an election.
 // So the gateway is probed with a call that does no work, and only a failed probe cancels attempts.
@@ -43,6 +43,8 @@ type endpoint struct {
 	address    string
 	connection *grpc.ClientConn
 	stub       veclogv1.VeclogClient
+	// load is shared by the endpoints of one gateway.
+	load *gatewayLoad
 
 	// An attempt in progress is counted in activeCounts[tickCount%2] as of its start. The monitor advances
 	// tickCount and waits; what remains in the other element has been in progress for that long.
@@ -70,7 +72,8 @@ func newBalancer(config Config) (*balancer, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	b := &balancer{probeTimeout: config.ProbeTimeout, stopMonitors: cancel}
 	b.nextIndex.Store(uint64(rand.Uint32()))
-	for _, address := range slices.Repeat(config.Addresses, config.ConnectionsPerGateway) {
+	loads := make([]gatewayLoad, len(config.Addresses))
+	for index, address := range slices.Repeat(config.Addresses, config.ConnectionsPerGateway) {
 		connection, err := dialGateway(address, config)
 		if err != nil {
 			return nil, errors.Join(err, b.close())
@@ -79,7 +82,7 @@ func newBalancer(config Config) (*balancer, error) {
 		if config.UnaryWrites {
 			stub = veclogv1.NewVeclogClient(connection)
 		}
-		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, stub: stub})
+		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, stub: stub, load: &loads[index%len(loads)]})
 	}
 	if len(config.Addresses) > 1 {
 		endpointsByAddress := map[string][]*endpoint{}
@@ -104,9 +107,22 @@ func (b *balancer) close() error {
 	return errors.Join(errs...)
 }
 
-// pickEndpoint returns the next endpoint in rotation. It prefers a responsive one, and among those
-// one whose address is not failedAddress.
+// pickEndpoint returns the next endpoint in rotation, unless a responsive gateway other than failedAddress has a lower load.
 func (b *balancer) pickEndpoint(failedAddress string) *endpoint {
+	best, start := b.pickNextEndpoint(failedAddress), rand.IntN(len(b.endpoints))
+	bestCost := best.load.getCost()
+	for offset := 0; offset < len(b.endpoints) && bestCost > 0; offset++ {
+		e := b.endpoints[(start+offset)%len(b.endpoints)]
+		if cost := e.load.getCost(); cost < bestCost && e.isResponsive() && e.address != failedAddress {
+			best, bestCost = e, cost
+		}
+	}
+	return best
+}
+
+// pickNextEndpoint returns the next endpoint in rotation. It prefers a responsive one, and among those
+// one whose address is not failedAddress.
+func (b *balancer) pickNextEndpoint(failedAddress string) *endpoint {
 	start, endpointCount := b.nextIndex.Add(1), uint64(len(b.endpoints))
 	fallback := b.endpoints[start%endpointCount]
 	for offset := range endpointCount {
@@ -238,7 +254,9 @@ func (e *endpoint) runAttempt(ctx context.Context, send func(context.Context) er
 	activeCount.Add(1)
 	defer activeCount.Add(-1)
 
+	startTime := e.load.startAttempt()
 	err := send(attemptCtx)
+	e.load.finishAttempt(startTime, err == nil)
 	switch errorStatus := status.Convert(err); {
 	case err == nil:
 		e.responseCount.Add(1)

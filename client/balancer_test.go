@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -71,7 +72,7 @@ func TestOneServingGatewayAmongFailedOnesIsAnAlternative(t *testing.T) {
 		address := serveGatewayWithHealth(t, listenOnLoopback(t), healthServer, nil)
 		connection, err := dialGateway(address, Config{})
 		require.NoError(t, err)
-		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection})
+		b.endpoints = append(b.endpoints, &endpoint{address: address, connection: connection, load: new(gatewayLoad)})
 	}
 	require.True(t, b.probeAlternative(t.Context(), b.endpoints[0].address))
 	require.NoError(t, b.close())
@@ -109,8 +110,46 @@ func TestSlowCallStaysOnResponsiveGateway(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func newUnconnectedBalancer(addresses ...string) *balancer {
+	b := &balancer{}
+	for _, address := range addresses {
+		e := &endpoint{address: address, load: new(gatewayLoad)}
+		e.generation.Store(newGeneration())
+		b.endpoints = append(b.endpoints, e)
+	}
+	return b
+}
+
+func TestSlowGatewayGetsFewAttemptsUntilItRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newUnconnectedBalancer("a", "b", "slow")
+		measureSlowShare := func(slowLatency time.Duration) float64 {
+			const attemptCount = 10_000
+			latencies := map[string]time.Duration{"a": 15 * time.Millisecond, "b": 15 * time.Millisecond, "slow": slowLatency}
+			var attempts sync.WaitGroup
+			slowCount := 0
+			for range attemptCount {
+				e := b.pickEndpoint("")
+				if e.address == "slow" {
+					slowCount++
+				}
+				attempts.Go(func() {
+					_ = e.runAttempt(t.Context(), func(ctx context.Context) error { return wait.Sleep(ctx, latencies[e.address]) })
+				})
+				time.Sleep(100 * time.Microsecond)
+			}
+			attempts.Wait()
+			return float64(slowCount) / attemptCount
+		}
+		require.InDelta(t, 1.0/3, measureSlowShare(15*time.Millisecond), 0.02)
+		measureSlowShare(135 * time.Millisecond)
+		require.Less(t, measureSlowShare(135*time.Millisecond), 0.01)
+		require.InDelta(t, 1.0/3, measureSlowShare(15*time.Millisecond), 0.05)
+	})
+}
+
 func TestResponsiveEndpointsShareCallsEqually(t *testing.T) {
-	b := &balancer{endpoints: []*endpoint{{address: "a"}, {address: "b"}, {address: "c"}}}
+	b := newUnconnectedBalancer("a", "b", "c")
 	b.endpoints[1].unresponsive.Store(true)
 	callCounts := map[string]int{}
 	for range 100 {

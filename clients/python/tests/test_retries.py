@@ -1,8 +1,10 @@
 """Retries against a gateway that fails on demand."""
 
 import contextlib
+import functools
 import itertools
 import socket
+import threading
 import time
 import types
 from collections.abc import Callable, Iterator
@@ -105,6 +107,34 @@ def test_write_moves_to_successor_only_if_nothing_was_written(
             client.delete("photos", KEYS, expected_id=expected_id)
         assert sent_ids == expected_sent_ids
         assert client.delete("photos", KEYS) == POSITION
+
+
+def test_calls_avoid_a_gateway_with_a_call_in_progress() -> None:
+    has_started, may_finish = threading.Event(), threading.Event()
+    gateway_indexes: list[int] = []
+
+    def handle_count(gateway_index: int, *_: object) -> bytes:
+        gateway_indexes.append(gateway_index)
+        if not has_started.is_set():
+            has_started.set()
+            may_finish.wait()
+        return api.CountResponse().SerializeToString()
+
+    with (
+        run_gateway(Count=functools.partial(handle_count, 0)) as first_address,
+        run_gateway(Count=functools.partial(handle_count, 1)) as second_address,
+        veclog.Client([first_address, second_address]) as client,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        blocked_call = executor.submit(client.count, "photos")
+        try:
+            assert has_started.wait(30)
+            for _ in range(10):
+                client.count("photos")
+        finally:
+            may_finish.set()
+        blocked_call.result()
+    assert gateway_indexes[1:] == [1 - gateway_indexes[0]] * 10
 
 
 def test_refused_inserts_all_succeed() -> None:

@@ -1,11 +1,13 @@
 """Connections, failover between gateways, and the retry loop."""
 
+import contextlib
 import ipaddress
 import itertools
 import os
 import random
+import threading
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import TypeVar
 
 import grpc
@@ -47,9 +49,39 @@ _MAX_BACKOFF_SECONDS = 0.5
 _MIN_ATTEMPT_SECONDS = 0.05
 # gRPC ends a call at its deadline, with a more specific error, unless its threads have stopped.
 _DEADLINE_GRACE_SECONDS = 0.5
+# Keeps one long call, such as a flush, from making its gateway look slow.
+_MAX_LATENCY_SAMPLE_SECONDS = 0.25
+_LATENCY_SMOOTHING = 16
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
+
+
+class _GatewayLoad:
+    """The load of one gateway, as far as this client's attempts show it. It follows the rules of the Go client."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._attempt_count = 0
+        self._mean_latency = 0.0
+
+    def get_cost(self) -> float:
+        """Return the attempts in progress times their mean latency, which is positive unless the gateway is idle."""
+        return self._attempt_count * (self._mean_latency + 1e-9)
+
+    @contextlib.contextmanager
+    def track_attempt(self) -> Iterator[None]:
+        """Count an attempt while it runs, and its latency if it raises nothing."""
+        start_time = time.monotonic()
+        with self._lock:
+            self._attempt_count += 1
+        try:
+            yield
+            difference = min(time.monotonic() - start_time, _MAX_LATENCY_SAMPLE_SECONDS) - self._mean_latency
+            self._mean_latency += difference / _LATENCY_SMOOTHING if self._mean_latency else difference
+        finally:
+            with self._lock:
+                self._attempt_count -= 1
 
 
 class _Gateway:
@@ -61,6 +93,7 @@ class _Gateway:
             self.channel = grpc.insecure_channel(address, options)
         else:
             self.channel = grpc.secure_channel(address, credentials, options)
+        self.load = _GatewayLoad()
         self.response_time = 0.0
         # Whether the latest call showed a working connection.
         self.is_connected = False
@@ -105,7 +138,7 @@ def _is_serving(completed_probe: "grpc.Future[bytes]") -> bool:
 
 
 class Transport:
-    """Spreads attempts over gateways, and abandons an attempt whose gateway fails a probe."""
+    """Sends each attempt to the gateway with the least load, and abandons an attempt whose gateway fails a probe."""
 
     def __init__(
         self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, api_key: str, scheduler: Scheduler
@@ -186,10 +219,12 @@ class Transport:
         """Make one attempt, which ends by the monotonic deadline. encoded_fields are appended to request."""
         with grpc_runtime.track_call():
             gateway = self._pick_gateway()
-            if not gateway.is_connected:
-                await self._wait_for_connection(gateway, deadline)
-            encoded = b"".join([request.SerializeToString(), *encoded_fields])
-            return response_class.FromString(await self._run_call(gateway, _METHOD_PREFIX + method, encoded, deadline))
+            with gateway.load.track_attempt():
+                if not gateway.is_connected:
+                    await self._wait_for_connection(gateway, deadline)
+                encoded = b"".join([request.SerializeToString(), *encoded_fields])
+                response = await self._run_call(gateway, _METHOD_PREFIX + method, encoded, deadline)
+            return response_class.FromString(response)
 
     async def _wait_for_connection(self, gateway: _Gateway, deadline: float) -> None:
         """Connect with a probe, because a request that times out while gRPC connects cannot be known to be unsent."""
@@ -217,7 +252,8 @@ class Transport:
 
     def _pick_gateway(self) -> _Gateway:
         candidates = [gateway for gateway in self._gateways if gateway.is_usable()] or self._gateways
-        return candidates[next(self._call_numbers) % len(candidates)]
+        start = next(self._call_numbers) % len(candidates)
+        return min(candidates[start:] + candidates[:start], key=lambda gateway: gateway.load.get_cost())
 
     async def _wait_for_response(self, gateway: _Gateway, call: "grpc.Future[bytes]", deadline: float) -> bytes:
         while not await self.scheduler.wait_for_future(call, _PROBE_INTERVAL_SECONDS):
