@@ -2,46 +2,18 @@ package querynode
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
-
-// searchQuery is a validated search.
-type searchQuery struct {
-	vector.Query
-	// filter is nil if every row matches.
-	filter *rowFilter
-	// grouping is nil without group_by.
-	grouping *grouping
-	output   outputOptions
-	isExact  bool
-	// targetRecall is 0 for that of the index.
-	targetRecall float64
-}
-
-func parseQuery(space vector.Space, request *querypb.SearchRequest) (searchQuery, error) {
-	rounded, err := space.RoundQuery(request.Vector)
-	if err != nil {
-		return searchQuery{}, fmt.Errorf("vector: %w", err)
-	}
-	if request.TopK < 1 || request.TopK > limits.MaxTopK {
-		return searchQuery{}, fmt.Errorf("top_k is %d, expected 1 to %d", request.TopK, limits.MaxTopK)
-	}
-	query := vector.Query{Vector: rounded, TopK: int(request.TopK), MaxDistance: request.MaxDistance}
-	filter, err := compileRowFilter(request.Filter)
-	return searchQuery{
-		Query: query, filter: filter, grouping: parseGrouping(request), output: parseOutputOptions(request), isExact: request.Exact, targetRecall: request.TargetRecall,
-	}, err
-}
 
 // scanInput is one view of each covered shard, with their rows listed for the scanner.
 type scanInput struct {
@@ -105,17 +77,22 @@ func (n *queryNode) waitForReleases() {
 	}
 }
 
-func (n *queryNode) getScanner(filter *rowFilter) *vector.Scanner {
-	if filter.isExpensive() {
-		return n.interpreterScanner
+// newScanner returns a scanner for the batch of query, whose workers belong to job.
+func (n *queryNode) newScanner(job *scheduler.Job, query *searchQuery) *vector.Scanner {
+	workerCount := n.cores.GetCoreCount()
+	if query.isBackground {
+		workerCount = 1
+	} else if query.method == liveindex.MethodScanDuringBuild {
+		workerCount = max(1, workerCount/2)
 	}
-	return n.scanner
+	return vector.NewSharedScanner(workerCount, func(ctx context.Context) (vector.Core, error) { return job.AcquireCore(ctx) })
 }
 
 // scanShards is the node's scanFunc.
 func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards []*servedShard, queries []searchQuery) []searchResult {
 	input, coverage := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
+	coverage.LacksLists = queries[0].method.LacksLists()
 	if slices.ContainsFunc(queries, func(query searchQuery) bool { return query.filter != nil || query.grouping != nil }) {
 		input.attributes.Reset(&input.sources)
 	}
@@ -127,7 +104,9 @@ func (n *queryNode) scanShards(ctx context.Context, space vector.Space, shards [
 		}
 	}
 	n.metrics.batchSizes.Observe(float64(len(queries)))
-	scanner := n.getScanner(queries[0].filter)
+	job := n.cores.StartJob(ctx, queries[0].getClass(shards))
+	defer job.Finish()
+	scanner := n.newScanner(job, &queries[0])
 	scan := func(queries []vector.Query) ([][]vector.Hit, error) {
 		return scanner.Search(ctx, space, queries, input.sources.Sources)
 	}

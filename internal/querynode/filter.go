@@ -49,8 +49,12 @@ func (f *rowFilter) attachToQuery(ctx context.Context, query *vector.Query, read
 
 // attachToListQuery is attachToQuery for a search of the inverted lists.
 func (f *rowFilter) attachToListQuery(ctx context.Context, query *postings.Query) {
+	yield := query.Yield
 	query.Summaries = f.compiled.GetSelector().NewSummaryFilter()
-	query.Accept = func(row replica.StoredRow) bool { return f.matchFields(ctx, row.GetKey(), row.GetAttributes()) }
+	query.Accept = func(row replica.StoredRow) bool {
+		yield()
+		return f.matchFields(ctx, row.GetKey(), row.GetAttributes())
+	}
 }
 
 // matchFields evaluates nothing once the search has failed or is canceled.

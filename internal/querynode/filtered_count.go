@@ -5,20 +5,19 @@ import (
 	"iter"
 	"math"
 	"math/bits"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-// rangeRowCount bounds the time for which a count holds one of the workers that it shares with searches.
+// rangeRowCount is the unit of work of a count.
 const rangeRowCount = 4 * vector.MaxTileRowCount
 
 // rowRange is the rows [start, end) of one source, within one aligned block of rangeRowCount rows.
@@ -100,25 +99,25 @@ func (n *queryNode) countMatches(ctx context.Context, shards []*servedShard, exp
 	input, coverage := acquireScanInput(shards)
 	defer n.releaseInBackground(input)
 	input.attributes.Reset(&input.sources)
+	job := n.cores.StartJob(ctx, getReadClass(shards, kindRowRead, filter))
+	defer job.Finish()
 	var total atomic.Uint64
-	countRange := func(rows rowRange) {
+	ranges := slices.Collect(input.iterateRanges())
+	parallel.Workers{Count: n.cores.GetCoreCount()}.ForEach(len(ranges), func(index int) {
+		core, err := job.AcquireCore(ctx)
+		if err != nil {
+			// checkFilterResult returns this error of ctx.
+			return
+		}
+		defer core.Release()
 		var count uint64
-		for row := range input.selectCandidates(rows, filter, n.memory.attributeIndexes).iterateRows {
-			if input.isLiveMatch(ctx, filter, rows.source, row) {
+		for row := range input.selectCandidates(ranges[index], filter, n.memory.attributeIndexes).iterateRows {
+			if core.Yield(); input.isLiveMatch(ctx, filter, ranges[index].source, row) {
 				count++
 			}
 		}
 		total.Add(count)
-	}
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for rows := range input.iterateRanges() {
-		if ctx.Err() != nil {
-			break
-		}
-		workers.Go(func() error { return n.getScanner(filter).RunOnWorker(ctx, func() { countRange(rows) }) })
-	}
-	_ = workers.Wait() // It can only be the error of ctx, which checkFilterResult returns.
+	})
 	if err := checkFilterResult(ctx, filter); err != nil {
 		return nil, err
 	}

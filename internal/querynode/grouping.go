@@ -85,6 +85,11 @@ func newGroupCollector[Hit any](g *grouping, topK int) *groupCollector[Hit] {
 	return &groupCollector[Hit]{grouping: g, topK: topK, fetchCount: min(firstFetchFactor*topK, maxFetchCount), fullGroups: map[attributeindex.Term]bool{}}
 }
 
+// raiseTopK continues a search that is complete.
+func (c *groupCollector[Hit]) raiseTopK(topK int) {
+	c.fetchCount, c.topK = min(max(c.fetchCount*topK/c.topK, topK), maxFetchCount), topK
+}
+
 // isExcluded may be called concurrently during a round.
 func (c *groupCollector[Hit]) isExcluded(encodedAttributes []byte) bool {
 	var buffer [64]byte
@@ -184,39 +189,37 @@ func buildRoundQuery(query vector.Query, collector *groupCollector[vector.Hit], 
 	return round
 }
 
-// requestGroupSummaries makes listQuery name the summary columns of all its rounds, which depend on no particular group.
-func (q *searchQuery) requestGroupSummaries(listQuery *postings.Query) {
-	if q.grouping != nil {
-		listQuery.Summaries = attributeindex.Intersect(q.filter.getSelector(), q.grouping.selectOtherGroups(attributeindex.EncodeBool(true))).NewSummaryFilter()
-	}
+// groupRounds is the rounds of one grouped search of the lists.
+type groupRounds struct {
+	*groupCollector[replica.Hit]
+	search *liveindex.Search
+	// filterSelector belongs to query.Accept.
+	query          postings.Query
+	filterSelector *attributeindex.Selector
+	isApproximate  bool
 }
 
-// findListHits is search.FindHits with a grouping, which may be nil. filterSelector belongs to query.Accept.
-func findListHits(ctx context.Context, search *liveindex.Search, query postings.Query, g *grouping, filterSelector *attributeindex.Selector) (postings.Result, error) {
-	if g == nil {
-		return search.FindHits(ctx, query)
-	}
-	compare := func(left, right replica.Hit) int {
-		return cmp.Or(cmp.Compare(left.Distance, right.Distance), bytes.Compare(left.GetKey(), right.GetKey()))
-	}
-	collector, round, isExact := newGroupCollector[replica.Hit](g, query.TopK), query, true
-	for round.Summaries = filterSelector.NewSummaryFilter(); ; {
-		round.TopK = collector.fetchCount
-		result, err := search.FindHits(ctx, round)
-		if err == nil {
+// findHits is liveindex.Search.FindHits. A further call, with a greater topK, keeps the groups that are full.
+func (r *groupRounds) findHits(ctx context.Context, topK int) (_ postings.Result, isAnswered bool, _ error) {
+	for r.raiseTopK(topK); ; {
+		round := r.query
+		if round.TopK = r.fetchCount; len(r.fullGroups) > 0 {
+			round.Summaries = attributeindex.Intersect(r.filterSelector, r.buildSelector()).NewSummaryFilter()
+			round.Accept = func(row replica.StoredRow) bool {
+				return !r.isExcluded(row.GetAttributes()) && (r.query.Accept == nil || r.query.Accept(row))
+			}
+		}
+		result, isAnswered, err := r.search.FindHits(ctx, round)
+		if isAnswered {
 			// Corruption could move a row into a full group.
 			err = new(replica.RowVerifier).VerifyHits(result.Hits)
 		}
-		if err != nil {
-			return postings.Result{}, err
+		if !isAnswered || err != nil {
+			return postings.Result{}, false, err
 		}
-		isExact = isExact && result.IsExact
-		if hits, isComplete := collector.addRound(result.Hits, replica.Hit.GetAttributes, compare); isComplete {
-			return postings.Result{Hits: hits, IsExact: isExact}, nil
-		}
-		round.Summaries = attributeindex.Intersect(filterSelector, collector.buildSelector()).NewSummaryFilter()
-		round.Accept = func(row replica.StoredRow) bool {
-			return !collector.isExcluded(row.GetAttributes()) && (query.Accept == nil || query.Accept(row))
+		r.isApproximate = r.isApproximate || !result.IsExact
+		if hits, isComplete := r.addRound(result.Hits, replica.Hit.GetAttributes, compareHits); isComplete {
+			return postings.Result{Hits: hits, IsExact: !r.isApproximate}, true, nil
 		}
 	}
 }

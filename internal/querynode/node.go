@@ -30,6 +30,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/diskcache"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
@@ -146,15 +147,13 @@ func newSpace(schema *metapb.Collection) vector.Space {
 type queryNode struct {
 	querypb.UnimplementedQueryServer
 	*dependencies
-	name               string
-	config             Config
-	uptime             *clock.Uptime
-	scanner            *vector.Scanner
-	interpreterScanner *vector.Scanner
-	searches           *searchQueue
-	indexes            *liveindex.Node
-	searchThreads      processors.LowPriorityPool
-	responses          *responselimit.Limiter
+	name      string
+	config    Config
+	uptime    *clock.Uptime
+	cores     *scheduler.Scheduler
+	searches  *searchQueue
+	indexes   *liveindex.Node
+	responses *responselimit.Limiter
 	// releaseSlots is a semaphore with an element for each scanInput that is being released.
 	releaseSlots chan struct{}
 	// Only followPlacement replaces assignment.
@@ -165,7 +164,9 @@ type queryNode struct {
 func newQueryNode(name string, config Config, factory promauto.Factory, shared *dependencies) *queryNode {
 	shared.metrics, shared.rebuildSlots = newMetrics(factory), semaphore.NewWeighted(maxConcurrentRebuilds)
 	shared.reloadSlots, shared.reencodesSeals = semaphore.NewWeighted(maxConcurrentReloads), config.shouldReencodeSeals()
-	n := &queryNode{dependencies: shared, name: name, config: config, uptime: clock.NewUptime(shared.readClocks), scanner: newScanner(), interpreterScanner: newInterpreterScanner()}
+	n := &queryNode{dependencies: shared, name: name, config: config, uptime: clock.NewUptime(shared.readClocks)}
+	// Some processors stay free, so that reads do not delay the consumption of the log.
+	n.cores = scheduler.New(processors.GetComputeWorkerCount())
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.indexes = liveindex.NewNode(liveindex.Config{
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
@@ -203,6 +204,6 @@ func (n *queryNode) run(ctx context.Context, catalog *metastore.Catalog, reportR
 		})
 	})
 	tasks.Wait()
-	n.searchThreads.Close()
+	n.cores.Close()
 	n.waitForReleases()
 }

@@ -22,11 +22,10 @@ type assignment map[uint64]*assignedCollection
 
 type assignedCollection struct {
 	schema *metapb.Collection
-	// space, with its center tracker, index, searcher and readers last for as long as the node holds any shard of the collection.
-	space    vector.Space
-	index    *liveindex.Collection
-	searcher collectionSearcher
-	readers  *epoch.Readers
+	// space, with its center tracker, index and readers last for as long as the node holds any shard of the collection.
+	space   vector.Space
+	index   *liveindex.Collection
+	readers *epoch.Readers
 	// shardIndexes lists the shards that the node holds, in ascending order.
 	shardIndexes []uint32
 	// loaders is indexed by shard, and nil for a shard of other nodes.
@@ -107,7 +106,7 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 	current, placements := n.getAssignment()[schema.Id], snapshot.Placements[schema.Id].GetShards()
 	next := &assignedCollection{schema: schema, loaders: make([]*shardLoader, len(placements)), isServing: make([]bool, len(placements))}
 	if current != nil {
-		next.space, next.index, next.searcher, next.readers = current.space, current.index, current.searcher, current.readers
+		next.space, next.index, next.readers = current.space, current.index, current.readers
 	} else {
 		next.space, next.readers = newSpace(schema), &epoch.Readers{}
 	}
@@ -119,7 +118,6 @@ func (n *queryNode) assignShards(ctx context.Context, schema *metapb.Collection,
 		case isPlaced && loader == nil:
 			if next.index == nil {
 				next.index = n.indexes.StartCollection(ctx, schema, next.space, snapshot.Indexes[schema.Id])
-				next.searcher = indexSearcher{index: next.index, exact: n.searches, getScanner: n.getScanner, threads: &n.searchThreads}
 			}
 			loader = newShardLoader(n.dependencies, next, shardIndex)
 		case isPlaced:

@@ -18,6 +18,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 )
 
 const (
@@ -50,6 +51,8 @@ type orderedRow struct {
 
 // rowScan is the state of one Scan call.
 type rowScan struct {
+	// core is held while a shard is read.
+	core    *scheduler.Core
 	node    *queryNode
 	schema  *metapb.Collection
 	request *querypb.ScanRequest
@@ -104,23 +107,21 @@ func (s *rowScan) canContinue() bool {
 
 // readShard advances page.Next by at least one step. Each step reads a range of scan orders from its own view.
 func (s *rowScan) readShard(ctx context.Context, served *servedShard, page *querypb.ShardPage) error {
-	runStep := func(step func() error) (err error) {
-		waitErr := s.node.getScanner(s.filter).RunOnWorker(ctx, func() { err = step() })
-		return cmp.Or(waitErr, err)
+	job := s.node.cores.StartJob(ctx, getReadClass([]*servedShard{served}, kindRowRead, s.filter))
+	defer job.Finish()
+	var err error
+	if s.core, err = job.AcquireCore(ctx); err != nil {
+		return err
 	}
+	defer s.core.Release()
 	if s.filter != nil && s.filter.compiled.GetSelector() != nil {
-		isSelective := false
-		err := runStep(func() (err error) {
-			isSelective, err = s.readCandidates(ctx, served, page)
-			return err
-		})
-		if err != nil || isSelective {
+		if isSelective, err := s.readCandidates(ctx, served, page); err != nil || isSelective {
 			return err
 		}
 	}
 	for slotCount := 2 * s.remainingRowCount; ; slotCount *= 2 {
 		slotCount = min(slotCount, maxScanSlotCount)
-		err := runStep(func() error { return s.readIndexRange(ctx, served, page, slotCount) })
+		err := cmp.Or(s.readIndexRange(ctx, served, page, slotCount), ctx.Err())
 		if err != nil || page.Next.Shard != served.id.Index || !s.canContinue() {
 			return err
 		}
@@ -152,7 +153,7 @@ func (s *rowScan) readIndexRange(ctx context.Context, served *servedShard, page 
 			return err
 		}
 		for index, row := range rows {
-			if s.filter == nil || s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
+			if s.core.Yield(); s.filter == nil || s.filter.matchFields(ctx, row.GetKey(), row.GetAttributes()) {
 				matches = append(matches, orderedRow{row, entries[index].Order})
 			}
 		}
@@ -190,7 +191,7 @@ func (s *rowScan) readCandidates(ctx context.Context, served *servedShard, page 
 	for _, selection := range selections {
 		for row := range selection.iterateRows {
 			order := replica.GetScanOrder(hashKey(s.schema, input.attributes.GetKey(selection.source, row)))
-			if order >= page.Next.Order && input.isLiveMatch(ctx, s.filter, selection.source, row) {
+			if s.core.Yield(); order >= page.Next.Order && input.isLiveMatch(ctx, s.filter, selection.source, row) {
 				matches = append(matches, orderedRow{input.sources.Rows[selection.source].GetStoredRow(row), order})
 			}
 		}

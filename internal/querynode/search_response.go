@@ -11,6 +11,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
+// newResponseWithoutLists returns the answer to a selection with requires_lists.
+func newResponseWithoutLists() *querypb.SearchResponse {
+	return &querypb.SearchResponse{Coverage: &querypb.Coverage{LacksLists: true}}
+}
+
 // outputOptions selects the content of the hits of a response.
 type outputOptions struct {
 	// attributeNames ascend. None selects all attributes.

@@ -2,97 +2,185 @@ package querynode
 
 import (
 	"context"
-	"errors"
 	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/epoch"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/liveindex"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/vector"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 )
 
-// collectionSearcher answers a query from one view of each of shards, which belong to one collection and must not be empty.
-// Every search starts at an indexSearcher, which passes exact searches to the node's searchQueue.
-type collectionSearcher interface {
-	Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error)
-}
+// errDeadlineTooNear has a code of its own, so that the gateway does not repeat the search on another replica.
+var errDeadlineTooNear = status.Error(codes.Aborted, "the search has waited for other searches until it could no longer meet its deadline")
 
-// indexSearcher searches a collection's inverted lists, and passes to exact what they cannot answer.
-type indexSearcher struct {
-	index *liveindex.Collection
-	exact collectionSearcher
-	// getScanner returns the scanner whose workers a search with the filter shares.
-	getScanner func(*rowFilter) *vector.Scanner
-	// threads lets the log's consumers, and other nodes on the machine, run before searches.
-	threads *processors.LowPriorityPool
-}
-
-var viewBufferPool = sync.Pool{New: func() any { return new([]*replica.View) }}
-
-// Search implements collectionSearcher.
-func (s indexSearcher) Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
-	if query.isExact || !s.index.IsServing() {
-		return s.exact.Search(ctx, shards, query)
+// runSearch answers query from one view of each of shards, which belong to the collection of index and must not be empty.
+func (n *queryNode) runSearch(ctx context.Context, index *liveindex.Collection, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
+	plan := liveindex.Plan{Method: liveindex.MethodScan}
+	if !query.isExact {
+		plan = index.PlanSearch(ctx, query.buildSummaryRequest())
 	}
-	listQuery := postings.Query{Vector: query.Vector, TopK: query.TopK, MaxDistance: query.MaxDistance}
-	if query.filter != nil {
-		query.filter.attachToListQuery(ctx, &listQuery)
-	}
-	query.requestGroupSummaries(&listQuery)
-	var response *querypb.SearchResponse
-	err := s.index.RunWithSummaries(ctx, listQuery, func(listQuery postings.Query) (err error) {
-		searchLists := func() { response, err = s.searchLists(ctx, shards, query, listQuery) }
-		if waitErr := s.getScanner(query.filter).RunOnWorker(ctx, func() { s.threads.Run(searchLists) }); waitErr != nil {
-			return status.FromContextError(waitErr).Err()
+	var finished finishedStages
+	for plan.Method.UsesLists() {
+		query.method = plan.Method
+		attempt := listAttempt{ctx: ctx, index: index, shards: shards, query: &query, plan: plan}
+		job := n.cores.StartJob(ctx, query.getClass(shards))
+		waitErr := job.Run(attempt.run)
+		waitTime := job.Finish()
+		index.EndAttempt(plan)
+		switch finished = attempt.finished; {
+		case ctx.Err() != nil:
+			return nil, status.FromContextError(ctx.Err()).Err()
+		case waitErr != nil:
+			return nil, errDeadlineTooNear
+		case attempt.err != nil:
+			return nil, attempt.err
+		case attempt.response != nil:
+			attempt.response.QueueWaitNs = uint64(waitTime)
+			return attempt.response, nil
+		case attempt.lacksLists:
+			plan = index.PlanWithoutLists()
+		default:
+			plan = index.PlanFallback(ctx, plan)
 		}
-		return err
-	})
-	if errors.Is(err, liveindex.ErrNeedsExactSearch) {
-		return s.exact.Search(ctx, shards, query)
+	}
+	if query.method = plan.Method; query.requiresLists && plan.Method.LacksLists() {
+		return newResponseWithoutLists(), nil
+	}
+	response, err := n.searches.Search(ctx, shards, query)
+	if err == nil && len(query.stageTopKs) > 1 {
+		finished.markStages(response, query.stageTopKs)
 	}
 	return response, err
 }
 
-func (s indexSearcher) searchLists(ctx context.Context, shards []*servedShard, query searchQuery, listQuery postings.Query) (*querypb.SearchResponse, error) {
-	search, err := s.index.BeginSearch(query.targetRecall)
-	if err != nil {
-		return nil, err
+// listAttempt is one attempt to answer a search from the lists.
+type listAttempt struct {
+	ctx    context.Context
+	index  *liveindex.Collection
+	shards []*servedShard
+	query  *searchQuery
+	plan   liveindex.Plan
+
+	// An attempt that has neither a response nor an error needs another plan.
+	response   *querypb.SearchResponse
+	err        error
+	lacksLists bool
+	finished   finishedStages
+}
+
+func (a *listAttempt) run(core *scheduler.Core) {
+	// Both the search and the read of the views begin before the views are loaded, so that no memory of theirs is reused.
+	search := a.index.BeginSearch(a.plan, a.query.targetRecall)
+	if search == nil {
+		a.lacksLists = !a.index.IsServing()
+		return
 	}
 	defer search.End()
-	defer shards[0].readers.BeginRead().EndRead()
-	views := viewBufferPool.Get().(*[]*replica.View)
-	defer func() {
-		clear(*views)
-		*views = (*views)[:0]
-		viewBufferPool.Put(views)
-	}()
-	coverage := loadViews(shards, func(served *servedShard, view *replica.View) {
+	read := beginViewRead(a.shards[0].readers)
+	defer read.end()
+	coverage := loadViews(a.shards, func(served *servedShard, view *replica.View) {
 		search.AddView(served.index, view)
-		*views = append(*views, view)
+		read.views = append(read.views, view)
 	})
+	if a.lacksLists = !search.HasLists(); a.lacksLists {
+		return
+	}
+	core.OnSliceEnd = read.recordSliceEnd
 
-	result, err := findListHits(ctx, search, listQuery, query.grouping, query.filter.getSelector())
-	switch {
-	case ctx.Err() != nil:
-		return nil, status.FromContextError(ctx.Err()).Err()
-	case query.filter.getError() != nil:
-		return nil, status.Error(codes.InvalidArgument, query.filter.getError().Error())
-	case errors.Is(err, liveindex.ErrNeedsExactSearch):
-		return nil, err
+	var results stageResults
+	isExact, isAnswered, err := a.searchStages(search, core, &results)
+	switch filterErr := a.query.filter.getError(); {
+	case filterErr != nil:
+		a.err = status.Error(codes.InvalidArgument, filterErr.Error())
 	case err != nil:
-		return nil, status.Error(codes.Unavailable, err.Error())
+		a.err = status.Error(codes.Unavailable, err.Error())
+	case !isAnswered:
+		a.finished = results.copyKeys()
+	default:
+		if a.err = checkCorruption(read.views); a.err == nil {
+			a.response, a.err = buildResponse(coverage, results.hits, a.query)
+		}
 	}
-	if err := checkCorruption(*views); err != nil {
-		return nil, err
+	if a.response != nil {
+		a.response.IsApproximate = !isExact
+		for index := 0; results.stageCount > 1 && index < len(results.stages); index++ {
+			a.response.Hits[index].Stages = results.stages[index]
+		}
 	}
-	response, err := buildResponse(coverage, result.Hits, &query)
-	if err == nil {
-		response.IsApproximate = !result.IsExact
+}
+
+// searchStages adds the stages that the lists answer to results.
+func (a *listAttempt) searchStages(search *liveindex.Search, core *scheduler.Core, results *stageResults) (isExact, isAnswered bool, err error) {
+	query := postings.Query{Vector: a.query.Vector, MaxDistance: a.query.MaxDistance, Yield: core.Yield}
+	if a.query.filter != nil {
+		a.query.filter.attachToListQuery(a.ctx, &query)
 	}
-	return response, err
+	var rounds *groupRounds
+	if a.query.grouping != nil {
+		collector := newGroupCollector[replica.Hit](a.query.grouping, a.query.stageTopKs[0])
+		rounds = &groupRounds{groupCollector: collector, search: search, query: query, filterSelector: a.query.filter.getSelector()}
+	}
+	isExact = true
+	for _, query.TopK = range a.query.stageTopKs {
+		var result postings.Result
+		if rounds != nil {
+			result, isAnswered, err = rounds.findHits(a.ctx, query.TopK)
+		} else {
+			result, isAnswered, err = search.FindHits(a.ctx, query)
+		}
+		if !isAnswered {
+			return false, false, err
+		}
+		isExact = isExact && result.IsExact
+		results.addStage(result.Hits)
+	}
+	return isExact, true, nil
+}
+
+// maxEpochSliceCount is the number of time slices after which a search takes references to its views.
+const maxEpochSliceCount = 3
+
+// viewRead keeps the views of a search valid. A read epoch is cheaper than references, but delays the release of every
+// view that the collection replaces, so a search that may wait long leaves it.
+type viewRead struct {
+	views []*replica.View
+	// epoch is nil once the views are retained.
+	epoch      *epoch.Epoch
+	sliceCount int
+}
+
+var viewReadPool = sync.Pool{New: func() any { return new(viewRead) }}
+
+func beginViewRead(readers *epoch.Readers) *viewRead {
+	read := viewReadPool.Get().(*viewRead)
+	read.epoch = readers.BeginRead()
+	return read
+}
+
+func (r *viewRead) recordSliceEnd() {
+	if r.sliceCount++; r.sliceCount == maxEpochSliceCount {
+		for _, view := range r.views {
+			view.Retain()
+		}
+		r.epoch.EndRead()
+		r.epoch = nil
+	}
+}
+
+func (r *viewRead) end() {
+	if r.epoch != nil {
+		r.epoch.EndRead()
+	} else {
+		for _, view := range r.views {
+			view.Release()
+		}
+	}
+	clear(r.views)
+	*r = viewRead{views: r.views[:0]}
+	viewReadPool.Put(r)
 }

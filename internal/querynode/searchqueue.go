@@ -2,15 +2,14 @@ package querynode
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/status"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/scheduler"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
@@ -31,7 +30,8 @@ type searchResult struct {
 	err      error
 }
 
-// searchQueue limits the concurrent scans of each collection. A search starts at once if none is running.
+// searchQueue limits the concurrent scans of each scheduler.Class, so a costly kind of search delays no other. A
+// search starts at once if none is running.
 // Otherwise it joins a queued batch with the same shards, so batches grow only with the load.
 type searchQueue struct {
 	scan               scanFunc
@@ -39,33 +39,27 @@ type searchQueue struct {
 
 	mutex sync.Mutex
 	// collections has an entry for each key with a running scan.
-	collections map[queueKey]*collectionQueue
-}
-
-// queueKey keeps searches with an interpreted filter apart, because one can take until its deadline, and
-// grouped searches, because they can take several scans.
-type queueKey struct {
-	collectionID uint64
-	isExpensive  bool
-	isGrouped    bool
+	collections map[scheduler.Class]*collectionQueue
 }
 
 type collectionQueue struct {
 	runningScanCount int
+	lastScanDuration time.Duration
 	// batches have not started. The oldest is first.
 	batches []*searchBatch
 }
 
 type searchBatch struct {
-	key    queueKey
+	key    scheduler.Class
 	space  vector.Space
 	shards []*servedShard
 	// ctx ends when every call is canceled.
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// The queue's mutex guards these fields. queries is immutable once the batch has started.
+	// The queue's mutex guards these fields. queries and joinTimes are immutable once the batch has started.
 	queries     []searchQuery
+	joinTimes   []time.Time
 	hitCount    int
 	callerCount int
 	// overdueTimer sets isOverdue after scanOverlapDelay.
@@ -78,10 +72,10 @@ type searchBatch struct {
 }
 
 func newSearchQueue(scan scanFunc, maxConcurrentScans int) *searchQueue {
-	return &searchQueue{scan: scan, maxConcurrentScans: maxConcurrentScans, collections: make(map[queueKey]*collectionQueue)}
+	return &searchQueue{scan: scan, maxConcurrentScans: maxConcurrentScans, collections: make(map[scheduler.Class]*collectionQueue)}
 }
 
-// Search implements collectionSearcher with exact answers.
+// Search returns the exact answer from one view of each of shards, which belong to one collection.
 func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query searchQuery) (*querypb.SearchResponse, error) {
 	batch, queryIndex := q.joinBatch(shards[0].space, shards, query)
 	select {
@@ -96,7 +90,7 @@ func (q *searchQueue) Search(ctx context.Context, shards []*servedShard, query s
 func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query searchQuery) (batch *searchBatch, queryIndex int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	key := queueKey{shards[0].id.Collection, query.filter.isExpensive(), query.grouping != nil}
+	key := query.getClass(shards)
 	queue := q.collections[key]
 	if queue == nil {
 		queue = &collectionQueue{}
@@ -108,7 +102,7 @@ func (q *searchQueue) joinBatch(space vector.Space, shards []*servedShard, query
 		batch.overdueTimer = time.AfterFunc(scanOverlapDelay, func() { q.markOverdue(batch) })
 		queue.batches = append(queue.batches, batch)
 	}
-	batch.queries = append(batch.queries, query)
+	batch.queries, batch.joinTimes = append(batch.queries, query), append(batch.joinTimes, time.Now())
 	batch.hitCount += query.TopK
 	batch.callerCount++
 	q.startScansLocked(queue)
@@ -151,29 +145,43 @@ func (q *searchQueue) startScansLocked(queue *collectionQueue) {
 		batch.overdueTimer.Stop()
 		queue.batches = slices.Delete(queue.batches, 0, 1)
 		queue.runningScanCount++
-		go q.runBatch(queue, batch)
+		go q.runBatch(queue, batch, queue.lastScanDuration)
 	}
 }
 
-func (q *searchQueue) runBatch(queue *collectionQueue, batch *searchBatch) {
-	batch.results = q.scan(batch.ctx, batch.space, batch.shards, batch.queries)
+// scanBatch skips the queries that would probably miss their deadlines.
+func (q *searchQueue) scanBatch(batch *searchBatch, startTime time.Time, expectedDuration time.Duration) []searchResult {
+	results := make([]searchResult, len(batch.queries))
+	queries, indexes := make([]searchQuery, 0, len(results)), make([]int, 0, len(results))
+	for index, query := range batch.queries {
+		if !query.deadline.IsZero() && query.deadline.Sub(startTime) < min(expectedDuration, startTime.Sub(batch.joinTimes[index])) {
+			results[index].err = errDeadlineTooNear
+		} else {
+			queries, indexes = append(queries, query), append(indexes, index)
+		}
+	}
+	if len(queries) == 0 {
+		return results
+	}
+	for scanIndex, result := range q.scan(batch.ctx, batch.space, batch.shards, queries) {
+		if results[indexes[scanIndex]] = result; result.response != nil {
+			result.response.QueueWaitNs = uint64(startTime.Sub(batch.joinTimes[indexes[scanIndex]]))
+		}
+	}
+	return results
+}
+
+func (q *searchQueue) runBatch(queue *collectionQueue, batch *searchBatch, expectedDuration time.Duration) {
+	startTime := time.Now()
+	batch.results = q.scanBatch(batch, startTime, expectedDuration)
 	batch.cancel()
 	// The callers are woken last, so that they run on this processor before the next scan does.
 	defer close(batch.done)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	queue.runningScanCount--
+	queue.lastScanDuration = time.Since(startTime)
 	if q.startScansLocked(queue); queue.runningScanCount == 0 {
 		delete(q.collections, batch.key)
 	}
-}
-
-// newScanner leaves processors without scan workers, so that a scan does not delay log consumption.
-func newScanner() *vector.Scanner {
-	return vector.NewScanner(processors.GetComputeWorkerCount())
-}
-
-// newInterpreterScanner has workers of its own, because a tile with an interpreted filter can hold one for seconds.
-func newInterpreterScanner() *vector.Scanner {
-	return vector.NewScanner(max(1, runtime.GOMAXPROCS(0)/2))
 }

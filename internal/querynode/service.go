@@ -52,6 +52,9 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 		return nil, err
 	}
 	defer n.finishRead()
+	if held := n.getAssignment()[request.Selection.GetCollectionId()]; held != nil && request.Selection.RequiresLists && !held.index.IsServing() {
+		return newResponseWithoutLists(), nil
+	}
 	collection, shards, err := n.selectShards(ctx, request.Selection)
 	if err != nil {
 		return nil, err
@@ -64,7 +67,8 @@ func (n *queryNode) Search(ctx context.Context, request *querypb.SearchRequest) 
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	defer query.filter.stopEvaluation()
-	return collection.searcher.Search(ctx, shards, query)
+	query.deadline, _ = ctx.Deadline()
+	return n.runSearch(ctx, collection.index, shards, query)
 }
 
 // StreamSearches implements querypb.QueryServer.

@@ -10,9 +10,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
-// ErrNeedsExactSearch means that the lists cannot answer a search, or not as cheaply as a scan.
-var ErrNeedsExactSearch = errors.New("the search needs an exact scan")
-
 const (
 	// Evaluating a filter on a scattered row costs about as much as scanning filterCostRatio rows exactly.
 	filterCostRatio = 50
@@ -33,6 +30,7 @@ type Search struct {
 	probeFactor  float64
 	liveRowCount int64
 	isCovered    bool
+	isTrial      bool
 }
 
 // searcher is the buffers of one search.
@@ -48,19 +46,19 @@ func (g *generation) returnSearcher(buffers *searcher) {
 	}
 }
 
-// BeginSearch returns ErrNeedsExactSearch if there are no lists, or only a scan reaches targetRecall, which is 0
-// for that of the index. Otherwise the caller must call End.
-func (c *Collection) BeginSearch(targetRecall float64) (*Search, error) {
+// BeginSearch returns nil if there are no lists, or only a scan reaches targetRecall, which is 0 for that of the
+// index. Otherwise the caller must call End.
+func (c *Collection) BeginSearch(plan Plan, targetRecall float64) *Search {
 	c.searchCount.Add(1)
 	metadata := c.metadata.Load()
 	probeFactor := getCurve(metadata.GetCalibration()).chooseProbeFactor(cmp.Or(targetRecall, metadata.GetTargetRecall()))
 	// Lists are closed only after they have stopped serving.
 	for g := c.serving.Load(); g != nil && metadata != nil && !math.IsInf(probeFactor, 1); g = c.serving.Load() {
 		if endSearch, isOpen := g.lists.BeginSearch(); isOpen {
-			return &Search{generation: g, endSearch: endSearch, searcher: g.searchers.takeBuffer(), probeFactor: probeFactor, isCovered: true}, nil
+			return &Search{generation: g, endSearch: endSearch, searcher: g.searchers.takeBuffer(), probeFactor: probeFactor, isCovered: true, isTrial: plan.Method == MethodTrial}
 		}
 	}
-	return nil, ErrNeedsExactSearch
+	return nil
 }
 
 // AddView includes a shard in the search. view must not move until End.
@@ -72,21 +70,19 @@ func (s *Search) AddView(source *Shard, view *replica.View) {
 	}
 }
 
-// FindHits returns a result that is valid until End, or ErrNeedsExactSearch. It chooses the ProbeFactor of query, and
-// its MaxFilteredRowCount unless RunWithSummaries has.
-func (s *Search) FindHits(ctx context.Context, query postings.Query) (result postings.Result, err error) {
-	c, isLimited := s.generation.collection, query.MaxFilteredRowCount > 0
-	if s.isCovered {
-		query.ProbeFactor = s.probeFactor
-		query.MaxFilteredRowCount = cmp.Or(query.MaxFilteredRowCount, max(int(s.liveRowCount/filterCostRatio), getMinFilteredRowCount(query.TopK)))
-		result, err = s.searcher.Search(ctx, s.searcher.views, &query)
+// HasLists reports whether the lists have every live row of the views.
+func (s *Search) HasLists() bool { return s.isCovered }
+
+// FindHits needs HasLists. Its result is valid until End, and is absent unless isAnswered, because the filter is too
+// selective for the plan. It chooses the ProbeFactor and MaxFilteredRowCount of query.
+func (s *Search) FindHits(ctx context.Context, query postings.Query) (result postings.Result, isAnswered bool, err error) {
+	c := s.generation.collection
+	query.ProbeFactor, query.MaxFilteredRowCount = s.probeFactor, getMinFilteredRowCount(query.TopK)
+	if !s.isTrial {
+		query.MaxFilteredRowCount = max(query.MaxFilteredRowCount, int(s.liveRowCount/filterCostRatio))
 	}
-	if isLimited && errors.Is(err, postings.ErrFilterTooSelective) {
-		return postings.Result{}, errNeedsSummaries
-	}
-	if !s.isCovered || errors.Is(err, postings.ErrFilterTooSelective) {
-		c.metrics.exactFallbacks.Inc()
-		return postings.Result{}, ErrNeedsExactSearch
+	if result, err = s.searcher.Search(ctx, s.searcher.views, &query); errors.Is(err, postings.ErrFilterTooSelective) {
+		return postings.Result{}, false, nil
 	}
 	if query.Accept == nil && c.isLeader.Load() {
 		c.queries.offerQuery(query.Vector)
@@ -95,7 +91,7 @@ func (s *Search) FindHits(ctx context.Context, query postings.Query) (result pos
 	c.metrics.probes.Add(float64(result.ProbeCount))
 	c.metrics.scannedRows.Add(float64(result.ScannedRowCount))
 	c.metrics.rescoredRows.Add(float64(result.RescoredRowCount))
-	return result, err
+	return result, err == nil, err
 }
 
 // End lets the lists reclaim what the search could read.

@@ -2,8 +2,6 @@ package liveindex
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -15,8 +13,6 @@ const (
 	summarySize = 8
 	// summaryBatchRowCount bounds the temporary memory of a column's build.
 	summaryBatchRowCount = 16 << 20
-	// summaryWaitTimeout is when a search stops waiting for its columns, and evaluates its filter row by row.
-	summaryWaitTimeout = 5 * time.Second
 )
 
 // summaryProgress states that a generation has built or rejected every key up to a version of the summarySet.
@@ -24,36 +20,6 @@ type summaryProgress struct {
 	version uint64
 	// superseded is closed when a later progress exists.
 	superseded chan struct{}
-}
-
-// errNeedsSummaries means that a search has reached the limit that RunWithSummaries gave it.
-var errNeedsSummaries = fmt.Errorf("the filter is too selective without summaries: %w", ErrNeedsExactSearch)
-
-// RunWithSummaries calls search with query, and has the lists build the columns that its filter needs. Meanwhile a
-// few searches at a time try a limited number of rows without them, and the others wait. Unlimited, selective filters
-// would starve the build (journal/index-filters.md).
-func (c *Collection) RunWithSummaries(ctx context.Context, query postings.Query, search func(postings.Query) error) error {
-	g := c.serving.Load()
-	if g == nil || query.Summaries == nil {
-		return search(query)
-	}
-	version := c.summaries.recordUse(query.Summaries.Keys(), time.Now())
-	if g.summaryProgress.Load().version >= version {
-		return search(query)
-	}
-	g.summariesRequested.Notify()
-	waitContext, cancel := context.WithTimeout(ctx, summaryWaitTimeout)
-	defer cancel()
-	if g.waitForSummaries(waitContext, version, c.unsummarizedSlots) {
-		limited := query
-		limited.MaxFilteredRowCount = getMinFilteredRowCount(query.TopK)
-		err := search(limited)
-		if <-c.unsummarizedSlots; !errors.Is(err, errNeedsSummaries) {
-			return err
-		}
-		g.waitForSummaries(waitContext, version, nil)
-	}
-	return search(query)
 }
 
 // waitForSummaries returns once the lists have considered version or will not, or once it has sent to slots.

@@ -157,6 +157,9 @@ func (f *matchFinder) appendOwnMatches(ctx context.Context, output []match) (_ [
 
 // appendMatches appends those of rows that are live and pass the filter.
 func (f *matchFinder) appendMatches(ctx context.Context, output, rows []match) ([]match, error) {
+	if f.query.Yield != nil {
+		f.query.Yield()
+	}
 	f.touchedSum += f.views.prefetchRows(len(rows), func(index int) reference { return rows[index].reference })
 	live := rows[:0]
 	for _, row := range rows {

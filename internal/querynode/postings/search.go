@@ -48,6 +48,8 @@ type Query struct {
 	Summaries *attributeindex.SummaryFilter
 	// MaxFilteredRowCount bounds the calls of Accept.
 	MaxFilteredRowCount int
+	// Yield is nil, or is called between steps of the search. It may wait while other searches run.
+	Yield func()
 }
 
 // Result is valid until the searcher's next call, and while the views are held.

@@ -79,8 +79,13 @@ func (w *worker) collectHits() {
 	for index, candidate := range candidates {
 		collector := &w.collectors[candidate.query]
 		distance := w.space.computeDistance(collector.orderedSquaredNorm, w.candidates.sums[index], w.candidates.squaredNorms[index])
-		if distance <= collector.getThreshold() && collector.isEligible(w.source, candidate.row) {
-			hits = append(hits, Hit{w.source, candidate.row, distance})
+		if distance <= collector.getThreshold() {
+			if collector.Accept != nil {
+				w.core.Yield()
+			}
+			if collector.isEligible(w.source, candidate.row) {
+				hits = append(hits, Hit{w.source, candidate.row, distance})
+			}
 		}
 		if len(hits) > 0 && (index+1 == len(candidates) || candidates[index+1].query != candidate.query) {
 			collector.addHits(hits, w.getScannedShare())

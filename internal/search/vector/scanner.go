@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/cpu"
 
@@ -22,16 +21,33 @@ const (
 	prefixStage
 )
 
+// Core is the right to compute on a core that other work shares.
+type Core interface {
+	// Yield may wait while other work runs.
+	Yield()
+	Release()
+}
+
+type unsharedCore struct{}
+
+func (unsharedCore) Yield()   {}
+func (unsharedCore) Release() {}
+
 // Scanner searches sources by brute force.
 type Scanner struct {
-	// workerSlots is a semaphore that limits the running workers of all concurrent searches.
-	workerSlots   chan struct{}
+	workerCount   int
+	acquireCore   func(context.Context) (Core, error)
 	skippedStages stageSet
 }
 
-// NewScanner returns a scanner whose searches share workerCount cores. A lone search uses all of them.
+// NewScanner returns a scanner whose searches use workerCount goroutines each.
 func NewScanner(workerCount int) *Scanner {
-	return &Scanner{workerSlots: make(chan struct{}, workerCount)}
+	return NewSharedScanner(workerCount, func(context.Context) (Core, error) { return unsharedCore{}, nil })
+}
+
+// NewSharedScanner is NewScanner with workers that call acquireCore before they scan.
+func NewSharedScanner(workerCount int, acquireCore func(context.Context) (Core, error)) *Scanner {
+	return &Scanner{workerCount: workerCount, acquireCore: acquireCore}
 }
 
 // scan is the state that the workers of one pass over the sources share.
@@ -93,30 +109,25 @@ func (s *Scanner) runScan(ctx context.Context, space Space, queries []Query, sou
 	return shared.collectors
 }
 
-// timeSlice is how long a worker keeps its slot before it lets the workers of other searches run.
-const timeSlice = time.Millisecond
-
 func (s *Scanner) scanTiles(ctx context.Context, shared *scan) {
-	// scanning ends when the last tile is taken, which releases the workers that wait for a slot.
+	// scanning ends when the last tile is taken, which releases the workers that wait for a core.
 	scanning, stop := context.WithCancel(ctx)
 	defer stop()
-	parallel.Workers{Count: min(cap(s.workerSlots), len(shared.tiles))}.Run(func() {
-		worker := newWorker(shared)
+	parallel.Workers{Count: min(s.workerCount, len(shared.tiles))}.Run(func() {
+		core, err := s.acquireCore(scanning)
+		if err != nil {
+			return
+		}
+		defer core.Release()
+		defer stop()
+		worker := newWorker(shared, core)
 		defer worker.candidates.release()
 		for scanning.Err() == nil {
-			select {
-			case s.workerSlots <- struct{}{}:
-			case <-scanning.Done():
-				continue
+			index := int(shared.startedTileCount.Add(1)) - 1
+			if index >= len(shared.tiles) {
+				return
 			}
-			for start := time.Now(); scanning.Err() == nil && time.Since(start) < timeSlice; {
-				if index := int(shared.startedTileCount.Add(1)) - 1; index < len(shared.tiles) {
-					worker.scanTile(index)
-				} else {
-					stop()
-				}
-			}
-			<-s.workerSlots
+			worker.scanTile(index)
 		}
 	})
 }
@@ -139,5 +150,5 @@ func (s *Scanner) VisitResults(results [][]Hit, visit func(index int)) {
 	for _, hits := range results {
 		hitCount += len(hits)
 	}
-	parallel.Workers{Count: min(cap(s.workerSlots), hitCount/hitsPerWorker)}.ForEach(len(results), visit)
+	parallel.Workers{Count: min(s.workerCount, hitCount/hitsPerWorker)}.ForEach(len(results), visit)
 }

@@ -12,6 +12,7 @@ import (
 type worker struct {
 	*kernelOperands
 	*scan
+	core        Core
 	cutoffs     []cachedCutoff
 	codeStates  []codeScanState
 	deficitUnit float64
@@ -73,9 +74,9 @@ func (b *bypass) recordResult(discardedRows bool) {
 	b.skipCount = min(b.failureCount/failuresPerSkip, maxSkipCount)
 }
 
-func newWorker(shared *scan) *worker {
+func newWorker(shared *scan, core Core) *worker {
 	w := &worker{
-		kernelOperands: new(kernelOperands), scan: shared,
+		kernelOperands: new(kernelOperands), scan: shared, core: core,
 		codeStates: make([]codeScanState, len(shared.quads)), cutoffs: make([]cachedCutoff, len(shared.collectors)),
 	}
 	w.candidates = acquirePairList(shared.space, shared.queryVectors)
@@ -90,6 +91,9 @@ func newWorker(shared *scan) *worker {
 	}
 	return w
 }
+
+// quadsPerYield keeps the cost of yielding small beside that of scanning sketches.
+const quadsPerYield = 4
 
 // scanTile passes every query over a tile. Tiles start with different quads, so that concurrent workers
 // rarely share a collector and profit from each other's thresholds.
@@ -111,6 +115,9 @@ func (w *worker) scanTile(tileIndex int) {
 	w.codedPanelCount, w.tilePanels = getPanelCount(max(0, min(w.end, quantizedEnd)-w.firstRow)), w.tilePanels[:0]
 	fullQuadCount := len(w.collectors) / quadSize
 	for quad := range w.quads {
+		if quad%quadsPerYield == 0 {
+			w.core.Yield()
+		}
 		if quad < fullQuadCount {
 			quad = (quad + tileIndex) % fullQuadCount
 		}

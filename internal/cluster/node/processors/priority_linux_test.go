@@ -31,17 +31,3 @@ func TestLowPriorityStaysWithItsGoroutine(t *testing.T) {
 		goroutines.Wait()
 	}
 }
-
-func TestPoolRunsAtLowPriorityAndReusesItsThread(t *testing.T) {
-	var pool LowPriorityPool
-	defer pool.Close()
-	normalNiceness, threadIDs := getThreadNiceness(t), map[int]bool{}
-	for range 8 {
-		pool.Run(func() {
-			assert.Equal(t, min(normalNiceness+workerNiceness, 19), getThreadNiceness(t))
-			threadIDs[syscall.Gettid()] = true
-		})
-	}
-	assert.Len(t, threadIDs, 1)
-	assert.Equal(t, normalNiceness, getThreadNiceness(t))
-}

@@ -34,7 +34,9 @@ type Selection struct {
 	// If not zero, a search or get whose rows take more bytes fails with OUT_OF_RANGE.
 	ReservedResponseSize uint32 `protobuf:"varint,5,opt,name=reserved_response_size,json=reservedResponseSize,proto3" json:"reserved_response_size,omitempty"`
 	// If set, the node does not wait: it covers either all of shards or none, because a mirror can answer instead.
-	IsTentative   bool `protobuf:"varint,6,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
+	IsTentative bool `protobuf:"varint,6,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
+	// If set, a node that lacks the collection's lists covers no shard of a search, instead of scanning its rows.
+	RequiresLists bool `protobuf:"varint,7,opt,name=requires_lists,json=requiresLists,proto3" json:"requires_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Selection) GetIsTentative() bool {
 	return false
 }
 
+func (x *Selection) GetRequiresLists() bool {
+	if x != nil {
+		return x.RequiresLists
+	}
+	return false
+}
+
 // Coverage lists the selected shards that a response includes. The gateway reads the others elsewhere.
 type Coverage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -119,6 +128,8 @@ type Coverage struct {
 	AppliedPositions []uint64 `protobuf:"varint,2,rep,packed,name=applied_positions,json=appliedPositions,proto3" json:"applied_positions,omitempty"`
 	// If shards is empty and the selection is not tentative, why its first shard does not qualify.
 	OmissionCause string `protobuf:"bytes,3,opt,name=omission_cause,json=omissionCause,proto3" json:"omission_cause,omitempty"`
+	// The search asked for the index, and the node has no complete lists.
+	LacksLists    bool `protobuf:"varint,4,opt,name=lacks_lists,json=lacksLists,proto3" json:"lacks_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +185,13 @@ func (x *Coverage) GetOmissionCause() string {
 	return ""
 }
 
+func (x *Coverage) GetLacksLists() bool {
+	if x != nil {
+		return x.LacksLists
+	}
+	return false
+}
+
 type SearchRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Selection   *Selection             `protobuf:"bytes,1,opt,name=selection,proto3" json:"selection,omitempty"`
@@ -192,8 +210,13 @@ type SearchRequest struct {
 	// Ascending.
 	OutputAttributes []string `protobuf:"bytes,11,rep,name=output_attributes,json=outputAttributes,proto3" json:"output_attributes,omitempty"`
 	OmitAttributes   bool     `protobuf:"varint,12,opt,name=omit_attributes,json=omitAttributes,proto3" json:"omit_attributes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The stages that precede that for top_k, in ascending order. The result of a stage does not depend on later ones, and
+	// that of the first is the result of an ordinary search. It needs feature version 3.
+	EarlierTopKs []uint32 `protobuf:"varint,13,rep,packed,name=earlier_top_ks,json=earlierTopKs,proto3" json:"earlier_top_ks,omitempty"`
+	// The search takes one core, and little time from other searches. It needs feature version 3.
+	IsBackground  bool `protobuf:"varint,20,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -310,6 +333,20 @@ func (x *SearchRequest) GetOmitAttributes() bool {
 	return false
 }
 
+func (x *SearchRequest) GetEarlierTopKs() []uint32 {
+	if x != nil {
+		return x.EarlierTopKs
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type Hit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -318,7 +355,9 @@ type Hit struct {
 	// The stored bytes, with include_vector.
 	Vector []byte `protobuf:"bytes,4,opt,name=vector,proto3" json:"vector,omitempty"`
 	// With group_by: the attributeindex.Term of the row's value, or empty if the row belongs to no group.
-	Group         []byte `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
+	Group []byte `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
+	// With earlier_top_ks: bit i is set if the result of stage i has this hit.
+	Stages        uint32 `protobuf:"varint,6,opt,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,13 +427,22 @@ func (x *Hit) GetGroup() []byte {
 	return nil
 }
 
+func (x *Hit) GetStages() uint32 {
+	if x != nil {
+		return x.Stages
+	}
+	return 0
+}
+
 type SearchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Coverage *Coverage              `protobuf:"bytes,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	// The top_k of the covered shards together, ordered by distance, then by key.
+	// The top_k of the covered shards together, ordered by distance, then by key. With earlier_top_ks, the hits of all stages.
 	Hits []*Hit `protobuf:"bytes,2,rep,name=hits,proto3" json:"hits,omitempty"`
 	// The index was used, so hits may omit a neighbor.
 	IsApproximate bool `protobuf:"varint,3,opt,name=is_approximate,json=isApproximate,proto3" json:"is_approximate,omitempty"`
+	// How long the search waited for other searches.
+	QueueWaitNs   uint64 `protobuf:"varint,4,opt,name=queue_wait_ns,json=queueWaitNs,proto3" json:"queue_wait_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +496,13 @@ func (x *SearchResponse) GetIsApproximate() bool {
 		return x.IsApproximate
 	}
 	return false
+}
+
+func (x *SearchResponse) GetQueueWaitNs() uint64 {
+	if x != nil {
+		return x.QueueWaitNs
+	}
+	return 0
 }
 
 type SearchCall struct {
@@ -1764,18 +1819,21 @@ var File_internal_cluster_rpc_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\xf6\x01\n" +
+	"(internal/cluster/rpc/querypb/query.proto\x12\fveclog.query\"\x9d\x02\n" +
 	"\tSelection\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12+\n" +
 	"\x11minimum_positions\x18\x03 \x03(\x04R\x10minimumPositions\x12&\n" +
 	"\x0fwait_timeout_ms\x18\x04 \x01(\rR\rwaitTimeoutMs\x124\n" +
 	"\x16reserved_response_size\x18\x05 \x01(\rR\x14reservedResponseSize\x12!\n" +
-	"\fis_tentative\x18\x06 \x01(\bR\visTentative\"v\n" +
+	"\fis_tentative\x18\x06 \x01(\bR\visTentative\x12%\n" +
+	"\x0erequires_lists\x18\a \x01(\bR\rrequiresLists\"\x97\x01\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12+\n" +
 	"\x11applied_positions\x18\x02 \x03(\x04R\x10appliedPositions\x12%\n" +
-	"\x0eomission_cause\x18\x03 \x01(\tR\romissionCause\"\xb6\x03\n" +
+	"\x0eomission_cause\x18\x03 \x01(\tR\romissionCause\x12\x1f\n" +
+	"\vlacks_lists\x18\x04 \x01(\bR\n" +
+	"lacksLists\"\x81\x04\n" +
 	"\rSearchRequest\x125\n" +
 	"\tselection\x18\x01 \x01(\v2\x17.veclog.query.SelectionR\tselection\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12\x13\n" +
@@ -1790,8 +1848,10 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0einclude_vector\x18\n" +
 	" \x01(\bR\rincludeVector\x12+\n" +
 	"\x11output_attributes\x18\v \x03(\tR\x10outputAttributes\x12'\n" +
-	"\x0fomit_attributes\x18\f \x01(\bR\x0eomitAttributesB\x0f\n" +
-	"\r_max_distance\"\x81\x01\n" +
+	"\x0fomit_attributes\x18\f \x01(\bR\x0eomitAttributes\x12$\n" +
+	"\x0eearlier_top_ks\x18\r \x03(\rR\fearlierTopKs\x12#\n" +
+	"\ris_background\x18\x14 \x01(\bR\fisBackgroundB\x0f\n" +
+	"\r_max_distance\"\x99\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
@@ -1799,11 +1859,13 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"attributes\x18\x03 \x01(\fR\n" +
 	"attributes\x12\x16\n" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
-	"\x05group\x18\x05 \x01(\fR\x05group\"\x92\x01\n" +
+	"\x05group\x18\x05 \x01(\fR\x05group\x12\x16\n" +
+	"\x06stages\x18\x06 \x01(\rR\x06stages\"\xb6\x01\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +
-	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\"r\n" +
+	"\x0eis_approximate\x18\x03 \x01(\bR\risApproximate\x12\"\n" +
+	"\rqueue_wait_ns\x18\x04 \x01(\x04R\vqueueWaitNs\"r\n" +
 	"\n" +
 	"SearchCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +

@@ -31,6 +31,7 @@ func (m *Selection) CloneVT() *Selection {
 	r.WaitTimeoutMs = m.WaitTimeoutMs
 	r.ReservedResponseSize = m.ReservedResponseSize
 	r.IsTentative = m.IsTentative
+	r.RequiresLists = m.RequiresLists
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -58,6 +59,7 @@ func (m *Coverage) CloneVT() *Coverage {
 	}
 	r := new(Coverage)
 	r.OmissionCause = m.OmissionCause
+	r.LacksLists = m.LacksLists
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -93,6 +95,7 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.GroupSize = m.GroupSize
 	r.IncludeVector = m.IncludeVector
 	r.OmitAttributes = m.OmitAttributes
+	r.IsBackground = m.IsBackground
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]float32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -106,6 +109,11 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OutputAttributes = tmpContainer
+	}
+	if rhs := m.EarlierTopKs; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlierTopKs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -125,6 +133,7 @@ func (m *Hit) CloneVT() *Hit {
 	r := new(Hit)
 	r.Key = m.Key
 	r.Distance = m.Distance
+	r.Stages = m.Stages
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -158,6 +167,7 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r := new(SearchResponse)
 	r.Coverage = m.Coverage.CloneVT()
 	r.IsApproximate = m.IsApproximate
+	r.QueueWaitNs = m.QueueWaitNs
 	if rhs := m.Hits; rhs != nil {
 		tmpContainer := make([]*Hit, len(rhs))
 		for k, v := range rhs {
@@ -688,6 +698,9 @@ func (this *Selection) EqualVT(that *Selection) bool {
 	if this.IsTentative != that.IsTentative {
 		return false
 	}
+	if this.RequiresLists != that.RequiresLists {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -723,6 +736,9 @@ func (this *Coverage) EqualVT(that *Coverage) bool {
 		}
 	}
 	if this.OmissionCause != that.OmissionCause {
+		return false
+	}
+	if this.LacksLists != that.LacksLists {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -789,6 +805,18 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 	if this.OmitAttributes != that.OmitAttributes {
 		return false
 	}
+	if len(this.EarlierTopKs) != len(that.EarlierTopKs) {
+		return false
+	}
+	for i, vx := range this.EarlierTopKs {
+		vy := that.EarlierTopKs[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsBackground != that.IsBackground {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -818,6 +846,9 @@ func (this *Hit) EqualVT(that *Hit) bool {
 		return false
 	}
 	if string(this.Group) != string(that.Group) {
+		return false
+	}
+	if this.Stages != that.Stages {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -857,6 +888,9 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 		}
 	}
 	if this.IsApproximate != that.IsApproximate {
+		return false
+	}
+	if this.QueueWaitNs != that.QueueWaitNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1560,6 +1594,16 @@ func (m *Selection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiresLists {
+		i--
+		if m.RequiresLists {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsTentative {
 		i--
 		if m.IsTentative {
@@ -1659,6 +1703,16 @@ func (m *Coverage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksLists {
+		i--
+		if m.LacksLists {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.OmissionCause) > 0 {
 		i -= len(m.OmissionCause)
 		copy(dAtA[i:], m.OmissionCause)
@@ -1739,6 +1793,38 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBackground {
+		i--
+		if m.IsBackground {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if len(m.EarlierTopKs) > 0 {
+		var pksize2 int
+		for _, num := range m.EarlierTopKs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.EarlierTopKs {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.OmitAttributes {
 		i--
 		if m.OmitAttributes {
@@ -1816,9 +1902,9 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Vector) > 0 {
 		for iNdEx := len(m.Vector) - 1; iNdEx >= 0; iNdEx-- {
-			f1 := math.Float32bits(float32(m.Vector[iNdEx]))
+			f3 := math.Float32bits(float32(m.Vector[iNdEx]))
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f1))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(f3))
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Vector)*4))
 		i--
@@ -1866,6 +1952,11 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stages != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stages))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Group) > 0 {
 		i -= len(m.Group)
@@ -1933,6 +2024,11 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueueWaitNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueWaitNs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsApproximate {
 		i--
@@ -3214,6 +3310,9 @@ func (m *Selection) SizeVT() (n int) {
 	if m.IsTentative {
 		n += 2
 	}
+	if m.RequiresLists {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3241,6 +3340,9 @@ func (m *Coverage) SizeVT() (n int) {
 	l = len(m.OmissionCause)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LacksLists {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3294,6 +3396,16 @@ func (m *SearchRequest) SizeVT() (n int) {
 	if m.OmitAttributes {
 		n += 2
 	}
+	if len(m.EarlierTopKs) > 0 {
+		l = 0
+		for _, e := range m.EarlierTopKs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsBackground {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3323,6 +3435,9 @@ func (m *Hit) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Stages != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stages))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3345,6 +3460,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 	}
 	if m.IsApproximate {
 		n += 2
+	}
+	if m.QueueWaitNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueWaitNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4059,6 +4177,26 @@ func (m *Selection) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTentative = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresLists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresLists = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4294,6 +4432,26 @@ func (m *Coverage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OmissionCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksLists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksLists = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4652,6 +4810,102 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitAttributes = bool(v != 0)
+		case 13:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.EarlierTopKs = append(m.EarlierTopKs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.EarlierTopKs) == 0 {
+					m.EarlierTopKs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.EarlierTopKs = append(m.EarlierTopKs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierTopKs", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4848,6 +5102,25 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 				m.Group = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stages", wireType)
+			}
+			m.Stages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4989,6 +5262,25 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsApproximate = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueWaitNs", wireType)
+			}
+			m.QueueWaitNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueWaitNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8110,6 +8402,26 @@ func (m *Selection) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsTentative = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresLists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresLists = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8349,6 +8661,26 @@ func (m *Coverage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OmissionCause = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksLists", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksLists = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8719,6 +9051,102 @@ func (m *SearchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitAttributes = bool(v != 0)
+		case 13:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.EarlierTopKs = append(m.EarlierTopKs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.EarlierTopKs) == 0 {
+					m.EarlierTopKs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.EarlierTopKs = append(m.EarlierTopKs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierTopKs", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackground = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8910,6 +9338,25 @@ func (m *Hit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Group = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stages", wireType)
+			}
+			m.Stages = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9051,6 +9498,25 @@ func (m *SearchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsApproximate = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueWaitNs", wireType)
+			}
+			m.QueueWaitNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueWaitNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

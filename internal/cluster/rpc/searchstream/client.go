@@ -56,6 +56,7 @@ func (c streamingConnection) Invoke(ctx context.Context, method string, request,
 	}
 	result, target := call.Result, response.(*querypb.SearchResponse)
 	target.Coverage, target.Hits, target.IsApproximate = result.Response.GetCoverage(), result.Response.GetHits(), result.Response.GetIsApproximate()
+	target.QueueWaitNs = result.Response.GetQueueWaitNs()
 	return status.Error(codes.Code(result.Code), string(result.Message))
 }
 

@@ -1,0 +1,133 @@
+package scheduler
+
+import (
+	"container/list"
+	"context"
+	"time"
+)
+
+// yieldCheckInterval is the number of calls of Yield that share one reading of the clock.
+const yieldCheckInterval = 4
+
+// Job is one read. It uses either AcquireCore, any number of times and concurrently, or Run, once.
+type Job struct {
+	scheduler *Scheduler
+	ctx       context.Context
+	class     Class
+	state     *classState
+	sequence  uint64
+	// The scheduler's mutex guards these sums over the job's cores.
+	runTime, waitTime time.Duration
+}
+
+// Core is the right to compute on one core, or a request for it. Only one goroutine may use it.
+type Core struct {
+	// OnSliceEnd is nil, or is called before Yield may wait.
+	OnSliceEnd func()
+
+	job *Job
+	// work is set in the request of Job.Run.
+	work func(*Core)
+	// outcome receives the grant, or the end of work.
+	outcome    chan error
+	yieldCount int
+
+	// The scheduler's mutex guards the changes of the remaining fields.
+	queue *queue
+	// element is nil unless the request is in queue.
+	element   *list.Element
+	isGranted bool
+	// changeTime is the start of the current wait or time slice.
+	changeTime time.Time
+}
+
+// StartJob returns a job that stops waiting for cores when ctx ends. The caller must call Finish.
+func (s *Scheduler) StartJob(ctx context.Context, class Class) *Job {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.classes[class]
+	if state == nil {
+		state = &classState{}
+		s.classes[class] = state
+	}
+	state.jobCount++
+	s.jobCount++
+	return &Job{scheduler: s, ctx: ctx, class: class, state: state, sequence: s.jobCount}
+}
+
+// Finish returns the time for which the job has waited for cores.
+func (j *Job) Finish() (waitTime time.Duration) {
+	s := j.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if j.state.jobCount--; j.state.jobCount == 0 {
+		delete(s.classes, j.class)
+	}
+	return j.waitTime
+}
+
+// AcquireCore fails if ctx ends first. Otherwise the caller must call Release.
+func (j *Job) AcquireCore(ctx context.Context) (*Core, error) {
+	core := &Core{job: j, outcome: make(chan error, 1)}
+	return core, core.waitForOutcome(ctx)
+}
+
+// Run calls work with a core, on a thread with a lowered priority. It fails without calling it if the job's context ends
+// first, or its deadline is too near.
+func (j *Job) Run(work func(*Core)) error {
+	return (&Core{job: j, work: work, outcome: make(chan error, 1)}).waitForOutcome(j.ctx)
+}
+
+// waitForOutcome gives up the core if c has one, and joins the job's queue.
+func (c *Core) waitForOutcome(ctx context.Context) error {
+	s := c.job.scheduler
+	s.mutex.Lock()
+	now := time.Now()
+	s.releaseLocked(c, now)
+	s.enqueueLocked(c, now)
+	s.dispatchLocked(now)
+	isWaiting := c.element != nil
+	s.mutex.Unlock()
+	if isWaiting {
+		select {
+		case err := <-c.outcome:
+			return err
+		case <-ctx.Done():
+			if c.cancelRequest() {
+				return ctx.Err()
+			}
+		}
+	}
+	return <-c.outcome
+}
+
+func (c *Core) cancelRequest() (wasWaiting bool) {
+	s := c.job.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if wasWaiting = c.element != nil; wasWaiting {
+		s.dequeueLocked(c)
+	}
+	return wasWaiting
+}
+
+// Yield lets other jobs run once the time slice has ended. If the job's context ends
+// meanwhile, it returns without a core. It is cheap enough to call for each row that a filter evaluates.
+func (c *Core) Yield() {
+	if c.yieldCount++; c.yieldCount%yieldCheckInterval == 0 && c.isGranted && time.Since(c.changeTime) >= timeSlice {
+		if c.OnSliceEnd != nil {
+			c.OnSliceEnd()
+		}
+		_ = c.waitForOutcome(c.job.ctx) // The caller checks that context.
+	}
+}
+
+// Release returns the result of AcquireCore.
+func (c *Core) Release() {
+	s := c.job.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.releaseLocked(c, now)
+	s.dispatchLocked(now)
+}

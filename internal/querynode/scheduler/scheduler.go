@@ -1,0 +1,224 @@
+// Package scheduler shares a query node's cores among its reads, so that a costly read delays no cheap one.
+//
+// It is a multilevel feedback queue for each Class. A job descends one level whenever its run time has grown by
+// levelGrowth, the jobs of one queue run in the order of their arrival, and the queues share the cores by weighted
+// fair queueing. Preemption is cooperative: see Core.Yield. journal/search-preemption.md has the alternatives.
+package scheduler
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
+)
+
+const (
+	// timeSlice is how long a job keeps a core while another waits.
+	timeSlice = time.Millisecond
+	// A job leaves the first level after firstLevelRunTime.
+	firstLevelRunTime = 4 * time.Millisecond
+	levelGrowth       = 8
+	// The run time of lower levels, and of background jobs, counts this many times.
+	lowerLevelCost, backgroundCost = 4, 64
+	// maxPreemptedJobCount bounds the calls of Job.Run of one class that hold a thread and buffers, but no core.
+	maxPreemptedJobCount = 64
+	// The mean run time moves by 1/runTimeWeightDivisor towards that of each job.
+	runTimeWeightDivisor = 8
+)
+
+// Class names jobs that may wait for each other.
+type Class struct {
+	CollectionID uint64
+	// Kind is defined by the caller.
+	Kind         uint8
+	IsBackground bool
+}
+
+// Scheduler grants a fixed number of cores.
+type Scheduler struct {
+	coreCount int
+
+	mutex         sync.Mutex
+	busyCoreCount int
+	jobCount      uint64
+	// classes has an entry for each class with an unfinished job.
+	classes map[Class]*classState
+	// waitingQueues are the queues that are not empty.
+	waitingQueues []*queue
+	// virtualTime is that of the latest queue to get a core.
+	virtualTime time.Duration
+	// idleThreads is a stack, so that the caches of the next thread are warm.
+	idleThreads []chan *Core
+}
+
+type classState struct {
+	levels   []*queue
+	jobCount int
+	// threadCount and meanRunTime describe the calls of Job.Run.
+	threadCount int
+	meanRunTime time.Duration
+}
+
+type queue struct {
+	// requests holds a *Core for each waiting request, in the order of their jobs.
+	requests    list.List
+	virtualTime time.Duration
+	cost        time.Duration
+}
+
+// New returns a scheduler of coreCount cores.
+func New(coreCount int) *Scheduler {
+	return &Scheduler{coreCount: coreCount, classes: map[Class]*classState{}}
+}
+
+// GetCoreCount returns the argument of New.
+func (s *Scheduler) GetCoreCount() int { return s.coreCount }
+
+// Close ends the idle threads.
+func (s *Scheduler) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, thread := range s.idleThreads {
+		close(thread)
+	}
+	s.idleThreads = nil
+}
+
+// getQueueLocked returns the queue of the job's level.
+func (j *Job) getQueueLocked() *queue {
+	level := 0
+	for limit := firstLevelRunTime; j.runTime >= limit; limit *= levelGrowth {
+		level++
+	}
+	for len(j.state.levels) <= level {
+		added := &queue{cost: 1}
+		if j.class.IsBackground {
+			added.cost = backgroundCost
+		} else if len(j.state.levels) > 0 {
+			added.cost = lowerLevelCost
+		}
+		j.state.levels = append(j.state.levels, added)
+	}
+	return j.state.levels[level]
+}
+
+func (s *Scheduler) enqueueLocked(request *Core, now time.Time) {
+	q := request.job.getQueueLocked()
+	if q.requests.Len() == 0 {
+		// A queue saves no credit while it is empty.
+		q.virtualTime, s.waitingQueues = max(q.virtualTime, s.virtualTime), append(s.waitingQueues, q)
+	}
+	request.queue, request.changeTime = q, now
+	isLater := func(element *list.Element) bool { return element.Value.(*Core).job.sequence > request.job.sequence }
+	if last := q.requests.Back(); last == nil || !isLater(last) {
+		request.element = q.requests.PushBack(request)
+		return
+	}
+	next := q.requests.Front()
+	for !isLater(next) {
+		next = next.Next()
+	}
+	request.element = q.requests.InsertBefore(request, next)
+}
+
+func (s *Scheduler) dequeueLocked(request *Core) {
+	q := request.queue
+	if q.requests.Remove(request.element); q.requests.Len() == 0 {
+		s.waitingQueues = slices.DeleteFunc(s.waitingQueues, func(other *queue) bool { return other == q })
+	}
+	request.element = nil
+}
+
+// findNextRequestLocked returns nil if no request can run.
+func (s *Scheduler) findNextRequestLocked() (next *Core) {
+	for _, q := range s.waitingQueues {
+		first := q.requests.Front().Value.(*Core)
+		if first.work != nil && first.job.state.threadCount >= s.coreCount+maxPreemptedJobCount {
+			continue
+		}
+		if next == nil || q.virtualTime < next.queue.virtualTime {
+			next = first
+		}
+	}
+	return next
+}
+
+// dispatchLocked grants the free cores.
+func (s *Scheduler) dispatchLocked(now time.Time) {
+	for s.busyCoreCount < s.coreCount {
+		request := s.findNextRequestLocked()
+		if request == nil {
+			return
+		}
+		s.dequeueLocked(request)
+		job := request.job
+		job.waitTime += now.Sub(request.changeTime)
+		if request.work != nil && job.isTooLateLocked(now) {
+			request.outcome <- context.DeadlineExceeded
+			continue
+		}
+		s.busyCoreCount++
+		s.virtualTime = max(s.virtualTime, request.queue.virtualTime)
+		if request.isGranted, request.changeTime = true, now; request.work == nil {
+			request.outcome <- nil
+		} else {
+			job.state.threadCount++
+			s.takeThreadLocked() <- request
+		}
+	}
+}
+
+// isTooLateLocked reports whether the job would probably miss its deadline. Its own wait bounds the estimate, so that
+// costly jobs of its class cannot fail one that starts at once.
+func (j *Job) isTooLateLocked(now time.Time) bool {
+	deadline, hasDeadline := j.ctx.Deadline()
+	return hasDeadline && deadline.Sub(now) < min(j.state.meanRunTime, j.waitTime)
+}
+
+// releaseLocked charges the job for the use of core, which it may have lost.
+func (s *Scheduler) releaseLocked(core *Core, now time.Time) {
+	if core.isGranted {
+		elapsed := now.Sub(core.changeTime)
+		core.job.runTime += elapsed
+		core.queue.virtualTime += elapsed * core.queue.cost
+		core.isGranted = false
+		s.busyCoreCount--
+	}
+}
+
+func (s *Scheduler) takeThreadLocked() (thread chan *Core) {
+	if last := len(s.idleThreads) - 1; last >= 0 {
+		thread, s.idleThreads = s.idleThreads[last], s.idleThreads[:last]
+		return thread
+	}
+	thread = make(chan *Core, 1)
+	go s.runThread(thread)
+	return thread
+}
+
+// runThread makes itself idle before it dispatches, so under load it takes the next job without sleeping.
+func (s *Scheduler) runThread(thread chan *Core) {
+	processors.LowerThreadPriority()
+	for request := range thread {
+		core := &Core{job: request.job, outcome: make(chan error, 1), queue: request.queue, isGranted: true, changeTime: request.changeTime}
+		request.work(core)
+		s.mutex.Lock()
+		now, state := time.Now(), core.job.state
+		s.releaseLocked(core, now)
+		state.threadCount--
+		state.meanRunTime = cmp.Or(state.meanRunTime, core.job.runTime)
+		state.meanRunTime += (core.job.runTime - state.meanRunTime) / runTimeWeightDivisor
+		if len(s.idleThreads) < s.coreCount {
+			s.idleThreads = append(s.idleThreads, thread)
+		} else {
+			close(thread)
+		}
+		s.dispatchLocked(now)
+		s.mutex.Unlock()
+		request.outcome <- nil
+	}
+}
