@@ -99,10 +99,17 @@ func (c *Client) DescribeCollection(ctx context.Context, name string) (Collectio
 
 // DropCollection removes a collection, or returns ErrNotFound. UndropCollection can bring it back for 24 hours, unless the
 // gateways set another time. It first reads the collection's ID, so that a retry cannot drop a successor of the same name.
+// If no collection has the name, it cancels the name's unfinished undrop or restore.
 func (c *Client) DropCollection(ctx context.Context, name string) error {
 	ctx, cancel := c.applyTimeout(ctx)
 	defer cancel()
 	collection, err := c.DescribeCollection(ctx, name)
+	if errors.Is(err, ErrNotFound) {
+		// A gateway that cannot cancel a restore finds the request invalid.
+		if cancelErr := c.sendDrop(ctx, &veclogv1.DropCollectionRequest{Name: name, KeepLive: true}); !errors.Is(cancelErr, ErrInvalidArgument) {
+			return cancelErr
+		}
+	}
 	if err != nil {
 		return err
 	}

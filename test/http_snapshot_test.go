@@ -19,12 +19,14 @@ func checkHTTPSnapshots(t *testing.T, api httpAPI) {
 	api.requireRejection("/pinned/snapshots", `{"retention": "0s"}`, http.StatusBadRequest, "retention: value is 0s")
 	api.requireRejection("/missing/snapshots", `{}`, http.StatusNotFound, `"missing" does not exist`)
 	api.requireRejection("/pinned/snapshot-schedule", `{"schedule": {"interval": "60s"}}`, http.StatusBadRequest, "schedule.retention: value is 0s")
-	api.requireRejection("/pinned/drop", `{"keep_live": true}`, http.StatusBadRequest, "keep_live")
+	api.requireRejection("/pinned/drop", `{"keep_live": true, "expected_id": "0000000000000001"}`, http.StatusBadRequest, "keep_live")
+	api.post("/pinned/drop", `{"keep_live": true}`, http.StatusNotFound)
 	api.requireRejection("/pinned/undrop", `{}`, http.StatusNotFound, "no dropped collection")
 
 	created := api.post("/pinned/snapshots", `{"name": "first", "request_id": "1"}`, http.StatusOK).fields
 	require.Equal(t, created, api.post("/pinned/snapshots", `{"name": "first", "request_id": "1"}`, http.StatusOK).fields)
 	api.requireRejection("/pinned/snapshots", `{"name": "first"}`, http.StatusConflict, `already has a snapshot "first"`)
+	api.requireRejection("/pinned/snapshots", `{"name": "second", "retention": "1s", "request_id": "1"}`, http.StatusBadRequest, `request_id "1" was already used`)
 	require.Equal(t, []any{created}, api.send(http.MethodGet, "/pinned/snapshots", "", http.StatusOK).fields["snapshots"])
 	api.requireRejection("/pinned/snapshots/first/restore", `{}`, http.StatusConflict, `"pinned" exists`)
 	api.requireRejection("/pinned/snapshots/first/restore", `{"target_name": "1"}`, http.StatusBadRequest, "target_name: value is")
@@ -37,6 +39,7 @@ func checkHTTPSnapshots(t *testing.T, api httpAPI) {
 			return api.post("/pinned/undrop", `{"request_id": "2"}`, http.StatusOK).fields["is_complete"] == true
 		})
 	}
+	api.requireRejection("/pinned/snapshots/first/restore", `{"request_id": "2"}`, http.StatusBadRequest, `request_id "2" was already used`)
 	api.requireResult("/pinned/count", `{"consistency": "strong"}`, `{"row_count": "1"}`)
 	api.post("/pinned/drop", `{"purge": true, "keep_live": true}`, http.StatusOK)
 	api.send(http.MethodDelete, "/pinned/snapshots/first", "", http.StatusNotFound)

@@ -123,3 +123,43 @@ func TestExpiryAndPurgeEraseDropsAndSnapshots(t *testing.T) {
 	_, catalog := cluster.OpenMetadata()
 	harness.WaitUntil(t, "no placement remains", func() bool { return len(catalog.Snapshot().Placements)+len(catalog.Snapshot().PendingDrops) == 0 })
 }
+
+func TestCancelingAnUndropKeepsTheDropAndItsSnapshots(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1})
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 2})
+	row := client.Row{Key: "a", Vector: []float32{1}}
+	insertRows(t, cluster.Client, "test", row)
+	requireCommand(t, cluster, "snapshot", "create", "test", "kept")
+	cluster.KillNodes("flush")
+	require.NoError(t, cluster.Client.DropCollection(t.Context(), "test"))
+	_, catalog := cluster.OpenMetadata()
+	startUndrop := func() <-chan error {
+		result := make(chan error, 1)
+		go func() {
+			_, err := cluster.Client.UndropCollection(t.Context(), "test", "", client.RestoreOptions{})
+			result <- err
+		}()
+		harness.WaitUntil(t, "the undrop has begun", func() bool {
+			restore := catalog.Snapshot().FindRestoreByName("test")
+			return restore != nil && restore.Error == ""
+		})
+		return result
+	}
+
+	undrop := startUndrop()
+	for range 2 {
+		require.ErrorContains(t, cluster.Client.PurgeCollection(t.Context(), "test", ""), "only cancels")
+	}
+	require.ErrorContains(t, <-undrop, "canceled")
+	require.ErrorContains(t, cluster.Client.PurgeCollection(t.Context(), "test", ""), "only cancels")
+	undrop = startUndrop()
+	requireCommand(t, cluster, "collection", "drop", "test")
+	require.ErrorIs(t, <-undrop, client.ErrNotFound)
+	require.ErrorIs(t, cluster.Client.DropCollection(t.Context(), "test"), client.ErrNotFound)
+	require.Len(t, listSnapshotNames(t, cluster), 2)
+
+	cluster.StartNodes("flush")
+	requireCommand(t, cluster, "collection", "undrop", "test")
+	requireRows(t, cluster, "test", map[string]client.Row{row.Key: row})
+}

@@ -135,7 +135,7 @@ type CreateSnapshotRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The time after which it is deleted; by default never.
 	Retention *durationpb.Duration `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
-	// A repeated call returns the same snapshot, and starts its retention again.
+	// A repeated call returns the same snapshot, and starts its retention again. Reuse with other fields is invalid.
 	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1806,7 +1806,7 @@ type DropCollectionRequest struct {
 	ExpectedId string `protobuf:"bytes,2,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	// Erases the collection now, with its snapshots and the earlier dropped collections of its name.
 	Purge bool `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
-	// With purge: spares the live collection of the name, if there is one.
+	// Spares the live collection of the name, if there is one, and its snapshots. Without purge, only an unfinished restore is dropped.
 	KeepLive      bool `protobuf:"varint,4,opt,name=keep_live,json=keepLive,proto3" json:"keep_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -112,7 +112,7 @@ func TestOversizedRequests(t *testing.T) {
 func TestCatalogChangesOfOtherGatewaysAreSeen(t *testing.T) {
 	gateway := startGateway(t, defaultMaxInFlightBytes)
 	createElsewhere := func() *metapb.Collection {
-		schema, err := gateway.CreateCollection(t.Context(), &metapb.Collection{Name: "other", Dimension: 2, ShardCount: 1})
+		schema, err := gateway.CreateCollection(t.Context(), &metapb.Collection{Name: "other", Dimension: 2, ShardCount: 1}, nil)
 		require.NoError(t, err)
 		return schema
 	}

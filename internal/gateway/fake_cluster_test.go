@@ -109,11 +109,18 @@ func (c *fakeCluster) updateCatalog(update func(*metastore.Snapshot)) {
 	c.latest = &next
 }
 
-func (c *fakeCluster) CreateCollection(_ context.Context, schema *metapb.Collection) (*metapb.Collection, error) {
+// CreateCollection acts as another gateway if admission is nil, so the cached catalog does not show the result.
+func (c *fakeCluster) CreateCollection(_ context.Context, schema *metapb.Collection, admission metastore.Admission) (*metapb.Collection, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.latest.CollectionsByName[schema.Name] != nil {
 		return nil, metastore.ErrConflict
+	}
+	if admission != nil {
+		if err := admission(c.latest, schema); err != nil {
+			return nil, err
+		}
+		defer func() { c.cached = c.latest }()
 	}
 	c.lastID++
 	schema.Id = c.lastID
@@ -140,8 +147,8 @@ func (c *fakeCluster) DropCollection(_ context.Context, name string, expectedID 
 	return nil
 }
 
-func (c *fakeCluster) CloseCollection(ctx context.Context, collectionID uint64, _ time.Duration) error {
-	return c.DropCollection(ctx, c.Snapshot().Collections[collectionID].Name, collectionID)
+func (c *fakeCluster) CloseCollection(ctx context.Context, request metastore.DropRequest, _ time.Duration) (*metapb.Collection, error) {
+	return nil, c.DropCollection(ctx, request.Name, request.ExpectedID)
 }
 
 func (c *fakeCluster) ListManifests(context.Context, uint64) (map[uint32]manifest.Manifest, error) {

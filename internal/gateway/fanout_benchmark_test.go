@@ -35,7 +35,7 @@ func BenchmarkIndexSearchFanOut(b *testing.B) {
 	for _, pairCount := range []int{1, 16} {
 		b.Run(fmt.Sprint("pairs=", pairCount), func(b *testing.B) {
 			cluster := newFakeCluster()
-			schema, err := cluster.CreateCollection(b.Context(), &metapb.Collection{Name: "items", Dimension: 1, ShardCount: shardCount})
+			schema, err := cluster.CreateCollection(b.Context(), &metapb.Collection{Name: "items", Dimension: 1, ShardCount: shardCount}, nil)
 			require.NoError(b, err)
 			cluster.updateCatalog(func(next *metastore.Snapshot) {
 				next.Indexes = map[uint64]*metapb.Index{schema.Id: {Codebook: &metapb.Codebook{}}}

@@ -53,7 +53,7 @@ func holdKey(key string, released <-chan struct{}) fakeFaults {
 func TestStreamedWritesAreIndependent(t *testing.T) {
 	gateway := startGateway(t, defaultMaxInFlightBytes)
 	gateway.setFaults(holdKey("held", t.Context().Done()))
-	_, err := gateway.CreateCollection(t.Context(), &metapb.Collection{Name: "uncached", Dimension: 2, ShardCount: 1})
+	_, err := gateway.CreateCollection(t.Context(), &metapb.Collection{Name: "uncached", Dimension: 2, ShardCount: 1}, nil)
 	require.NoError(t, err)
 	insert, err := buildInsertRequest(20).MarshalVT()
 	require.NoError(t, err)

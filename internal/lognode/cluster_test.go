@@ -164,10 +164,10 @@ func (c *testCluster) createCollection(shardCount, groupCount uint32) *metapb.Co
 }
 
 func (c *testCluster) createUnplacedCollection(shardCount, groupCount uint32) *metapb.Collection {
-	collection, err := c.meta.Store.CreateCollection(c.newContext(), &metapb.Collection{
+	collection, err := c.meta.Catalog.CreateCollection(c.newContext(), &metapb.Collection{
 		Name: "images-" + rand.Text(), Dimension: testDimension, Metric: metapb.Metric_METRIC_L2,
 		ShardCount: shardCount, LogGroupCount: groupCount, SealIntervalNs: int64(time.Second),
-	})
+	}, nil)
 	require.NoError(c.t, err)
 	return collection
 }

@@ -73,9 +73,9 @@ func newFixture(t *testing.T) *fixture {
 	f.config.ObjectStore = "file://" + t.TempDir()
 	f.objects, err = objectstore.Open(f.config.ObjectStore, &f.faults)
 	require.NoError(t, err)
-	f.schema, err = f.meta.Store.CreateCollection(t.Context(), &metapb.Collection{
+	f.schema, err = f.meta.Catalog.CreateCollection(t.Context(), &metapb.Collection{
 		Name: "images", Dimension: testDimension, Metric: metapb.Metric_METRIC_L2, ShardCount: testShardCount,
-	})
+	}, nil)
 	require.NoError(t, err)
 	f.log = &fakeLog{shards: make([]fakeShardLog, testShardCount)}
 	for index := range f.log.shards {

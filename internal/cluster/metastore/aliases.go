@@ -3,11 +3,9 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
@@ -33,62 +31,58 @@ func (s *Snapshot) IsAliasTarget(name string, collectionID uint64) bool {
 		(slices.Contains(alias.TargetIds, collectionID) || s.ResolveName(name).GetId() == collectionID)
 }
 
+// CheckNotAlias returns ErrConflict if name is an alias.
+func (s *Snapshot) CheckNotAlias(name string) error {
+	if alias := s.Aliases[name]; alias != nil && s.CollectionsByName[name] == nil {
+		return fmt.Errorf("%w: %q is an alias of collection %q, expected the name of a collection", ErrConflict, name, alias.Collection)
+	}
+	return nil
+}
+
+// checkNotAliasTarget returns ErrInUse if the calls through an alias would fail without the collection that has name.
+func (s *Snapshot) checkNotAliasTarget(name string) error {
+	for _, aliasName := range slices.Sorted(maps.Keys(s.Aliases)) {
+		if s.Aliases[aliasName].Collection == name {
+			return fmt.Errorf("%w: collection %q is the target of alias %q; switch or delete the alias first", ErrInUse, name, aliasName)
+		}
+	}
+	return nil
+}
+
 // SetAlias creates or switches an alias. It returns ErrNotFound if no collection has collectionName, and ErrConflict if one
 // has aliasName, or if the cluster can have no further alias.
 func (c *Catalog) SetAlias(ctx context.Context, aliasName, collectionName string) (target *metapb.Collection, err error) {
-	if err := c.RequireFeatureVersion(ctx, feature.Version2, "an alias"); err != nil {
-		return nil, err
-	}
-	for {
-		snapshot, err := c.Sync(ctx)
-		if err != nil {
-			return nil, err
-		}
-		previous, target := snapshot.Aliases[aliasName], snapshot.CollectionsByName[collectionName]
-		switch {
-		case snapshot.CollectionsByName[aliasName] != nil:
-			return nil, fmt.Errorf("%w: %q is the name of a collection", ErrConflict, aliasName)
+	err = c.applyChange(ctx, func(next *change) error {
+		previous := next.basis.Aliases[aliasName]
+		switch target = next.basis.CollectionsByName[collectionName]; {
+		case next.basis.CollectionsByName[aliasName] != nil:
+			return fmt.Errorf("%w: %q is the name of a collection", ErrConflict, aliasName)
 		case target == nil:
-			return nil, ErrNotFound
-		case previous == nil && len(snapshot.Aliases) >= MaxAliasCount:
-			return nil, fmt.Errorf("%w: the cluster has its limit of %d aliases", ErrConflict, MaxAliasCount)
+			return ErrNotFound
+		case previous == nil && len(next.basis.Aliases) >= MaxAliasCount:
+			return fmt.Errorf("%w: the cluster has its limit of %d aliases", ErrConflict, MaxAliasCount)
 		}
 		targetIDs := slices.Clone(previous.GetTargetIds())
-		for _, added := range []*metapb.Collection{snapshot.ResolveName(aliasName), target} {
+		for _, added := range []*metapb.Collection{next.basis.ResolveName(aliasName), target} {
 			if added != nil {
 				targetIDs = append(slices.DeleteFunc(targetIDs, func(id uint64) bool { return id == added.Id }), added.Id)
 			}
 		}
-		value, err := (&metapb.Alias{Collection: collectionName, TargetIds: targetIDs[max(0, len(targetIDs)-maxAliasTargetCount):]}).MarshalVT()
-		if err != nil {
-			return nil, err
+		alias := &metapb.Alias{Collection: collectionName, TargetIds: targetIDs[max(0, len(targetIDs)-maxAliasTargetCount):]}
+		if !alias.EqualVT(previous) {
+			next.putMessage(aliasPrefix+aliasName, alias)
 		}
-		key := aliasPrefix + aliasName
-		response, err := c.store.etcd.commitTransaction(ctx, transaction{
-			conditions: []clientv3.Cmp{
-				requireNoWriteAfter(key, snapshot.Revision), requireNoWriteAfter(collectionPrefix+aliasName, snapshot.Revision),
-				requireNotDropped(target.Id), requireNotClosed(target),
-			},
-			onSuccess: []clientv3.Op{clientv3.OpPut(key, string(value))},
-		})
-		if err != nil || response.Succeeded {
-			return target, err
-		}
-	}
+		return nil
+	})
+	return target, err
 }
 
-// DeleteAlias deletes an alias, if it exists. A delayed attempt cannot delete a successor.
+// DeleteAlias deletes an alias, if it exists.
 func (c *Catalog) DeleteAlias(ctx context.Context, name string) error {
-	for {
-		snapshot, err := c.Sync(ctx)
-		if err != nil || snapshot.Aliases[name] == nil {
-			return err
+	return c.commitChange(ctx, func(next *change) error {
+		if next.basis.Aliases[name] != nil {
+			next.deleteKey(aliasPrefix + name)
 		}
-		if _, err := c.store.etcd.commitTransaction(ctx, transaction{
-			conditions: []clientv3.Cmp{requireNoWriteAfter(aliasPrefix+name, snapshot.Revision)},
-			onSuccess:  []clientv3.Op{clientv3.OpDelete(aliasPrefix + name)},
-		}); err != nil {
-			return err
-		}
-	}
+		return nil
+	})
 }

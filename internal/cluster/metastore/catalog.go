@@ -131,7 +131,7 @@ func (c *Catalog) applyEvents(events []*clientv3.Event, revision int64) {
 
 func (c *Catalog) putEntry(pair *mvccpb.KeyValue) {
 	key := string(pair.Key)
-	entry, err := decodeCatalogEntry(key, pair.Value, pair.ModRevision)
+	entry, err := decodeCatalogEntry(key, pair.Value, pair.CreateRevision, pair.ModRevision)
 	if err != nil {
 		c.store.etcd.logger.Error("ignoring an undecodable catalog key", "key", key, "error", err)
 		entry = ignoreEntry

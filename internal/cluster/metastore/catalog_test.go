@@ -18,7 +18,7 @@ import (
 
 func createCollection(t *testing.T, server *metatest.Server, name string) *metapb.Collection {
 	t.Helper()
-	collection, err := server.Store.CreateCollection(t.Context(), &metapb.Collection{Name: name, Dimension: 4, ShardCount: 8})
+	collection, err := server.Catalog.CreateCollection(t.Context(), &metapb.Collection{Name: name, Dimension: 4, ShardCount: 8}, nil)
 	require.NoError(t, err)
 	return collection
 }
@@ -55,7 +55,7 @@ func TestCreateCollectionIsIdempotentAndDetectsConflicts(t *testing.T) {
 	require.EqualValues(t, 8, first.LogGroupCount)
 	require.Equal(t, first.Id, createCollection(t, server, "photos").Id)
 
-	_, err := server.Store.CreateCollection(t.Context(), &metapb.Collection{Name: "photos", Dimension: 5, ShardCount: 8})
+	_, err := server.Catalog.CreateCollection(t.Context(), &metapb.Collection{Name: "photos", Dimension: 5, ShardCount: 8}, nil)
 	require.ErrorIs(t, err, metastore.ErrConflict)
 	require.ErrorContains(t, err, "dimension 4")
 }
@@ -76,7 +76,7 @@ func TestDropReservesTheNameUntilCompleted(t *testing.T) {
 	require.ErrorIs(t, server.Store.PutPlacement(t.Context(), pending, dropped.Id, &metapb.Placement{}), metastore.ErrConflict)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	_, err := server.Store.CreateCollection(ctx, dropped)
+	_, err := server.Catalog.CreateCollection(ctx, dropped, nil)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	require.NoError(t, server.Store.CompleteDrop(t.Context(), pending, dropped))

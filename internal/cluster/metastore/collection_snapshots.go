@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
@@ -23,7 +24,7 @@ func (s *Snapshot) ListCollectionSnapshots(isSelected func(*metapb.CollectionSna
 		}
 	}
 	slices.SortFunc(records, func(left, right *metapb.CollectionSnapshot) int {
-		return cmp.Or(cmp.Compare(left.CreateUnixMs, right.CreateUnixMs), cmp.Compare(left.Id, right.Id))
+		return cmp.Or(cmp.Compare(s.snapshotRevisions[left.Id], s.snapshotRevisions[right.Id]), cmp.Compare(left.Id, right.Id))
 	})
 	return records
 }
@@ -68,16 +69,34 @@ func (s *Snapshot) checkLive(collectionID uint64) error {
 	return nil
 }
 
-// CheckSnapshotLimit returns ErrConflict if a collection name can have no further snapshot.
-func (s *Snapshot) CheckSnapshotLimit(collectionName string) error {
-	if count := len(s.ListSnapshotsByName(collectionName)); count >= limits.MaxSnapshotCount {
+// CheckSnapshotLimit returns ErrConflict if a collection name has no room for requested. The snapshots of running backups
+// are counted separately, so that the others cannot stop a backup.
+func (s *Snapshot) CheckSnapshotLimit(collectionName string, requested *metapb.CollectionSnapshot) error {
+	count := len(s.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool {
+		return record.GetSchema().Name == collectionName && isBackupSnapshot(record) == isBackupSnapshot(requested)
+	}))
+	if count >= limits.MaxSnapshotCount {
 		return fmt.Errorf("%w: collection %q has %d snapshots, and the limit is %d; delete some", ErrConflict, collectionName, count, limits.MaxSnapshotCount)
 	}
 	return nil
 }
 
-// BeginSnapshot stores an incomplete snapshot with the name, kind, creation time and request ID of requested, and returns it. It
-// replaces an incomplete one with that name or request ID. If a complete one has the request ID, it returns that one.
+func isBackupSnapshot(record *metapb.CollectionSnapshot) bool {
+	return record.Name == record.RequestId && strings.HasPrefix(record.Name, "backup-")
+}
+
+// isSameRequest compares a stored snapshot with a requested one that has its request ID.
+func isSameRequest(stored, requested *metapb.CollectionSnapshot) bool {
+	// An older node stores no retention.
+	isRetentionUnknown := stored.RetentionMs == 0 && stored.IsComplete && stored.ExpireUnixMs != 0
+	return stored.GetSchema().Id == requested.GetSchema().Id && stored.Kind == requested.Kind &&
+		(stored.Name == requested.Name || stored.HasDefaultName && requested.HasDefaultName) &&
+		(stored.RetentionMs == requested.RetentionMs || isRetentionUnknown && requested.RetentionMs != 0)
+}
+
+// BeginSnapshot stores an incomplete snapshot with the name, kind, creation time, retention and request ID of requested, and returns
+// it. It replaces an incomplete one with that name or request ID. If a complete one has the request ID, it returns that one.
+// It returns ErrRequestReused if a snapshot of the collection's name has the request ID, but came from another request.
 func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, requested *metapb.CollectionSnapshot) (record *metapb.CollectionSnapshot, err error) {
 	id := NewCollectionID()
 	err = r.applyChange(ctx, func(next *change) error {
@@ -88,15 +107,22 @@ func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, reques
 			return err
 		}
 		record = requested.CloneVT()
-		record.Id, record.Settings, record.ExpireUnixMs = id, next.basis.getSettings(collectionID), time.Now().Add(incompleteSnapshotLifetime).UnixMilli()
+		record.Id, record.Settings, record.ExpireUnixMs = id, next.basis.getSettings(collectionID), r.store.readWallClock().Add(incompleteSnapshotLifetime).UnixMilli()
 		schema := record.GetSchema()
 		schema.InitialPositions = nil
-		for _, other := range next.basis.ListSnapshotsByName(schema.Name) {
-			switch isRepeated := other.RequestId == record.RequestId; {
-			case isRepeated && other.IsComplete:
-				record, next.writes = other, nil
+		others := next.basis.ListSnapshotsByName(schema.Name)
+		if index := slices.IndexFunc(others, func(other *metapb.CollectionSnapshot) bool { return other.RequestId == record.RequestId }); index >= 0 {
+			if first := others[index]; !isSameRequest(first, record) {
+				return fmt.Errorf("%w %.64q was already used for snapshot %q of collection ID %s, with another name, retention or collection ID",
+					ErrRequestReused, record.RequestId, first.Name, shard.FormatCollectionID(first.GetSchema().Id))
+			} else if first.IsComplete {
+				record = first
 				return nil
-			case !isRepeated && other.Name != record.Name:
+			}
+		}
+		for _, other := range others {
+			switch {
+			case other.RequestId != record.RequestId && other.Name != record.Name:
 			case other.IsComplete || other.ClosesCollection():
 				return fmt.Errorf("%w: collection %q already has a snapshot %q", ErrConflict, schema.Name, record.Name)
 			default:
@@ -104,7 +130,7 @@ func (r Recovery) BeginSnapshot(ctx context.Context, collectionID uint64, reques
 			}
 		}
 		next.putSnapshot(record)
-		return next.basis.CheckSnapshotLimit(schema.Name)
+		return next.basis.CheckSnapshotLimit(schema.Name, record)
 	})
 	return record, err
 }
@@ -122,6 +148,10 @@ func (r Recovery) CompleteSnapshot(ctx context.Context, completed *metapb.Collec
 		}
 		record := stored.CloneVT()
 		record.IsComplete, record.SizeBytes, record.ExpireUnixMs = true, completed.SizeBytes, completed.ExpireUnixMs
+		if record.Kind != metapb.SnapshotKind_SNAPSHOT_KIND_DROP {
+			// The retention starts again.
+			record.ExpiryTimer = nil
+		}
 		if record.GetSchema().InitialPositions = nil; !record.EqualVT(stored) {
 			next.putSnapshot(record)
 		}
@@ -146,6 +176,16 @@ func (r Recovery) removeSnapshot(ctx context.Context, next *change, record *meta
 	next.deleteKey(formatSnapshotKey(record.GetSchema().Name, record.Id))
 	if record.ClosesCollection() {
 		return r.addTombstone(ctx, next, record.GetSchema())
+	}
+	return nil
+}
+
+// removeSnapshots removes as many of records as one transaction has room for.
+func (r Recovery) removeSnapshots(ctx context.Context, next *change, records []*metapb.CollectionSnapshot) error {
+	for _, record := range records[:min(len(records), maxBatchSize)] {
+		if err := r.removeSnapshot(ctx, next, record); err != nil || record.ClosesCollection() {
+			return err
+		}
 	}
 	return nil
 }

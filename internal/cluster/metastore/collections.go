@@ -8,60 +8,55 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 )
 
-// CreateCollection stores schema under a new ID and returns the stored collection. A LogGroupCount of
-// zero means one group per shard. If the name exists, it returns that collection when dimension, metric,
-// vector type, shard count and seal interval are equal, and ErrConflict otherwise. If the name belongs to a dropped
-// collection, it waits until the coordinator has freed it.
-func (s *Store) CreateCollection(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error) {
-	collection := schema.CloneVT()
-	collection.Id = NewCollectionID()
-	if collection.LogGroupCount == 0 || collection.LogGroupCount > collection.ShardCount {
-		collection.LogGroupCount = collection.ShardCount
+// Admission checks a new collection against the catalog that it is added to, and may complete its schema. Nil admits all.
+type Admission func(catalog *Snapshot, schema *metapb.Collection) error
+
+func (a Admission) admitSchema(catalog *Snapshot, schema *metapb.Collection) error {
+	if a == nil {
+		return nil
 	}
-	for {
-		stored, err := s.putCollectionIfAbsent(ctx, collection)
-		if err != nil || stored.Id == collection.Id {
-			return stored, err
-		}
-		dropCheck, err := s.etcd.commitTransaction(ctx, transaction{conditions: []clientv3.Cmp{requireNotDropped(stored.Id), requireNotClosed(stored)}})
-		if err != nil {
-			return nil, err
-		}
-		if dropCheck.Succeeded {
-			if err := checkSameSchema(stored, collection); err != nil {
-				return nil, err
-			}
-			return stored, nil
-		}
-		if wait.Sleep(ctx, retryDelay) != nil {
-			return nil, fmt.Errorf("collection %q is still being dropped: %w", collection.Name, ctx.Err())
-		}
-	}
+	return a(catalog, schema)
 }
 
-// putCollectionIfAbsent returns the collection that holds the name.
-func (s *Store) putCollectionIfAbsent(ctx context.Context, collection *metapb.Collection) (*metapb.Collection, error) {
-	value, err := collection.MarshalVT()
+// CreateCollection stores schema under a new ID and returns the stored collection. A LogGroupCount of zero means one group
+// per shard. If a collection has the name, it returns that one when dimension, metric, vector type, shard count, seal interval
+// and declarations are equal. Otherwise, and for the name of an alias, it returns ErrConflict. If the name belongs to a dropped
+// collection, it waits until that is freed.
+func (c *Catalog) CreateCollection(ctx context.Context, schema *metapb.Collection, admission Admission) (stored *metapb.Collection, err error) {
+	id := NewCollectionID()
+	err = c.commitChange(ctx, func(next *change) error {
+		if next.basis.Collections[id] != nil || next.basis.Dropped[id] {
+			return nil
+		}
+		if existing := next.basis.CollectionsByName[schema.Name]; existing != nil {
+			stored = existing
+			return checkSameSchema(existing, schema)
+		}
+		if err := next.basis.CheckNotAlias(schema.Name); err != nil {
+			return err
+		}
+		if next.basis.nameHolders[schema.Name] != 0 {
+			return errNameReserved
+		}
+		stored = schema.CloneVT()
+		stored.Id, stored.KeyHashSecret = id, next.basis.GenerateKeyHashSecret()
+		if err := admission.admitSchema(next.basis, stored); err != nil {
+			return err
+		}
+		if stored.LogGroupCount == 0 || stored.LogGroupCount > stored.ShardCount {
+			stored.LogGroupCount = stored.ShardCount
+		}
+		next.putMessage(collectionPrefix+schema.Name, stored)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	txn := buildPutIfAbsent(collectionPrefix+collection.Name, value)
-	// A repeated attempt must not store an ID again that was dropped in between.
-	txn.conditions = append(txn.conditions, requireNotDropped(collection.Id))
-	response, err := s.etcd.commitTransaction(ctx, txn)
-	if err != nil {
-		return nil, err
-	}
-	if response.Succeeded || getFirstValue(response) == nil {
-		return collection, nil
-	}
-	stored := &metapb.Collection{}
-	return stored, stored.UnmarshalVT(getFirstValue(response))
+	return stored.CloneVT(), nil
 }
 
 func checkSameSchema(stored, requested *metapb.Collection) error {

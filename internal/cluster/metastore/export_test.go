@@ -1,4 +1,33 @@
 package metastore
 
+import (
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
 // GetSyncReadCount returns the number of reads that Sync has started.
 func (c *Catalog) GetSyncReadCount() uint64 { return c.syncReadCount.Load() }
+
+// SetWallClock replaces the wall clock. It must precede the Store's first use.
+func (s *Store) SetWallClock(readWallClock func() time.Time) { s.readWallClock = readWallClock }
+
+// NewExpirerWithClock is NewExpirer with another monotonic clock.
+func NewExpirerWithClock(recovery Recovery, readMonotonicClock func() time.Duration) *Expirer {
+	expirer := NewExpirer(recovery)
+	expirer.readMonotonicClock = readMonotonicClock
+	return expirer
+}
+
+// ReplayEvents returns the catalog after each transaction of a history that starts with an empty etcd.
+func (s *Store) ReplayEvents(events []*clientv3.Event) (history []*Snapshot) {
+	catalog := &Catalog{store: s, entries: map[string]catalogEntry{}}
+	catalog.current.Store(buildSnapshot(nil, 0))
+	for start, index := 0, 0; index < len(events); index++ {
+		if revision := events[index].Kv.ModRevision; index+1 == len(events) || events[index+1].Kv.ModRevision != revision {
+			catalog.applyEvents(events[start:index+1], revision)
+			history, start = append(history, catalog.Snapshot()), index+1
+		}
+	}
+	return history
+}

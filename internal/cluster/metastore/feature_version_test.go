@@ -1,6 +1,7 @@
 package metastore_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -65,7 +66,7 @@ func TestBuildBelowTheFeatureVersionCannotStartOrRegister(t *testing.T) {
 	ctx, server := t.Context(), metatest.Start(t)
 	require.NoError(t, server.Store.RaiseFeatureVersion(ctx, server.Catalog.Snapshot(), feature.Latest+1))
 	_, err := server.OpenStore(t).OpenCatalog(ctx)
-	require.ErrorContains(t, err, "the cluster has feature version 3, but this build supports versions 1 to 2")
+	require.ErrorContains(t, err, fmt.Sprintf("the cluster has feature version %d, but this build supports versions 1 to %d", feature.Latest+1, feature.Latest))
 
 	// This store opened its catalog before the version was raised.
 	server.Store.RegisterNode(ctx, &metapb.Node{Name: "late"})

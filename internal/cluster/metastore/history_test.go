@@ -12,7 +12,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore/metatest"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
 // redirectingDialer lets a test replace the server behind a meta endpoint.
@@ -67,9 +66,8 @@ func requireIgnored(t *testing.T, store *metastore.Store, catalog *metastore.Cat
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	_, err := store.CreateCollection(ctx, &metapb.Collection{Name: "written"})
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-	written, err := client.Get(t.Context(), "/veclog/catalog/collections/written")
+	require.ErrorIs(t, store.ElectCoordinator(ctx, catalog.Snapshot(), "written"), context.DeadlineExceeded)
+	written, err := client.Get(t.Context(), "/veclog/catalog/coordinator")
 	require.NoError(t, err)
 	require.Zero(t, written.Count)
 	require.Empty(t, catalog.Snapshot().LiveNodes)

@@ -25,7 +25,8 @@ const (
 	snapshotPrefix   = catalogPrefix + "snapshots/"
 	schedulePrefix   = catalogPrefix + "schedules/"
 	restorePrefix    = catalogPrefix + "restoring/"
-	// recoveryKey is written with every change of snapshots, schedules and restores, because etcd cannot compare with a deletion.
+	expiryClockKey   = catalogPrefix + "expiry-clock"
+	// recoveryKey is written with every change, because etcd cannot compare with a deletion.
 	recoveryKey = catalogPrefix + "recovery"
 
 	manifestPrefix = "/veclog/manifests/"

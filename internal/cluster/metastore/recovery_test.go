@@ -2,6 +2,8 @@ package metastore_test
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,18 +19,36 @@ import (
 
 func beginSnapshot(t *testing.T, recovery metastore.Recovery, collectionID uint64, name string) *metapb.CollectionSnapshot {
 	t.Helper()
-	record, err := recovery.BeginSnapshot(t.Context(), collectionID, &metapb.CollectionSnapshot{Name: name, RequestId: name})
+	record, err := recovery.BeginSnapshot(t.Context(), collectionID, &metapb.CollectionSnapshot{Name: name, RequestId: name, RetentionMs: time.Minute.Milliseconds()})
 	require.NoError(t, err)
 	return record
+}
+
+// expireAfter starts the timers and then deletes what has expired after duration.
+func expireAfter(t *testing.T, recovery metastore.Recovery, duration time.Duration) {
+	t.Helper()
+	var now time.Duration
+	expirer := metastore.NewExpirerWithClock(recovery, func() time.Duration { return now })
+	require.NoError(t, expirer.DeleteExpired(t.Context()))
+	now = duration
+	require.NoError(t, expirer.DeleteExpired(t.Context()))
+}
+
+func closeCollection(t *testing.T, recovery metastore.Recovery, name string) {
+	t.Helper()
+	closed, err := recovery.CloseCollection(t.Context(), metastore.DropRequest{Name: name}, time.Hour)
+	require.NoError(t, err)
+	require.NoError(t, recovery.ReleaseName(t.Context(), closed))
 }
 
 func TestRecoveryWritesNothingBeforeFeatureVersion2(t *testing.T) {
 	t.Parallel()
 	server := metatest.StartAtFeatureVersion(t, feature.Version1)
-	id := createCollection(t, server, "photos").Id
+	createCollection(t, server, "photos")
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	require.Error(t, server.Catalog.CloseCollection(ctx, id, time.Hour))
+	_, err := server.Catalog.CloseCollection(ctx, metastore.DropRequest{Name: "photos"}, time.Hour)
+	require.Error(t, err)
 	snapshot, err := server.Catalog.Sync(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, snapshot.CollectionSnapshots)
@@ -40,7 +60,7 @@ func TestReplacedExpiredOrOrphanedSnapshotCannotBeCompleted(t *testing.T) {
 	ctx, recovery, id := t.Context(), metastore.Recovery{Catalog: server.Catalog}, createCollection(t, server, "photos").Id
 	replaced, expired := beginSnapshot(t, recovery, id, "a"), beginSnapshot(t, recovery, id, "a")
 	require.ErrorIs(t, recovery.CompleteSnapshot(ctx, replaced), metastore.ErrNotFound)
-	require.NoError(t, recovery.DeleteExpired(ctx, time.Now().Add(time.Hour)))
+	expireAfter(t, recovery, time.Hour)
 	require.ErrorIs(t, recovery.CompleteSnapshot(ctx, expired), metastore.ErrNotFound)
 
 	orphaned := beginSnapshot(t, recovery, id, "a")
@@ -55,10 +75,11 @@ func TestClosedCollectionKeepsItsShardsButNotItsName(t *testing.T) {
 	server := metatest.Start(t)
 	ctx, recovery, closed := t.Context(), metastore.Recovery{Catalog: server.Catalog}, createCollection(t, server, "photos")
 	server.PutPlacement(t, closed.Id, &metapb.Placement{})
-	require.NoError(t, recovery.CloseCollection(ctx, closed.Id, time.Hour))
+	_, err := recovery.CloseCollection(ctx, metastore.DropRequest{Name: "photos"}, time.Hour)
+	require.NoError(t, err)
 	waitContext, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
 	defer cancel()
-	_, err := server.Store.CreateCollection(waitContext, closed)
+	_, err = server.Catalog.CreateCollection(waitContext, closed, nil)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	require.NoError(t, recovery.ReleaseName(ctx, closed))
@@ -68,7 +89,7 @@ func TestClosedCollectionKeepsItsShardsButNotItsName(t *testing.T) {
 	require.Len(t, recovery.Snapshot().Collections, 2)
 	require.Contains(t, recovery.Snapshot().Placements, closed.Id)
 
-	require.NoError(t, recovery.DeleteExpired(ctx, time.Now().Add(2*time.Hour)))
+	expireAfter(t, recovery, 2*time.Hour)
 	current := recovery.Snapshot()
 	require.Equal(t, map[uint64]bool{closed.Id: true}, current.Dropped)
 	require.Empty(t, current.Placements)
@@ -81,17 +102,15 @@ func TestRestoreKeepsItsSnapshotUntilItIsAbandoned(t *testing.T) {
 	ctx, recovery := t.Context(), metastore.Recovery{Catalog: server.Catalog}
 	record := beginSnapshot(t, recovery, createCollection(t, server, "photos").Id, "a")
 	require.NoError(t, recovery.CompleteSnapshot(ctx, record))
-	requested := &metapb.Restore{Settings: record.Settings.CloneVT(), SnapshotId: record.Id}
-	requested.GetSchema().Name = "copy"
-	id, err := recovery.BeginRestore(ctx, requested)
+	id, err := recovery.BeginRestore(ctx, metastore.RestoreRequest{RequestID: "1", CollectionName: "photos", SnapshotName: "a", TargetName: "copy"}, nil)
 	require.NoError(t, err)
 	settings := recovery.Snapshot().Restores[id].Settings
 
-	require.NoError(t, recovery.DeleteExpired(ctx, time.Now().Add(time.Hour)))
+	expireAfter(t, recovery, time.Hour)
 	require.Contains(t, recovery.Snapshot().CollectionSnapshots, record.Id)
 	require.NoError(t, recovery.CommitRestoredShard(ctx, shard.ID{Collection: id}, manifest.Manifest{Version: 1, Epoch: 1}))
 
-	require.NoError(t, recovery.DeleteExpired(ctx, time.Now().Add(25*time.Hour)))
+	expireAfter(t, recovery, 25*time.Hour)
 	require.Empty(t, recovery.Snapshot().CollectionSnapshots)
 	require.True(t, recovery.Snapshot().Dropped[id])
 	require.ErrorIs(t, recovery.CommitRestoredShard(ctx, shard.ID{Collection: id}, manifest.Manifest{Version: 1, Epoch: 1}), metastore.ErrNotFound)
@@ -99,4 +118,39 @@ func TestRestoreKeepsItsSnapshotUntilItIsAbandoned(t *testing.T) {
 	manifests, err := server.Store.ListManifests(ctx, id)
 	require.NoError(t, err)
 	require.Empty(t, manifests)
+}
+
+func TestRetentionContinuesOnAnotherNode(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	recovery, id := metastore.Recovery{Catalog: server.Catalog}, createCollection(t, server, "photos").Id
+	closeCollection(t, recovery, "photos")
+	for range 2 {
+		expireAfter(t, recovery, 29*time.Minute)
+		require.Contains(t, recovery.Snapshot().CollectionSnapshots, id)
+	}
+	expireAfter(t, recovery, 2*time.Minute)
+	require.Empty(t, recovery.Snapshot().CollectionSnapshots)
+}
+
+func TestPurgeOfManyDropsSparesTheLiveCollectionOnRequest(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	ctx, recovery := t.Context(), metastore.Recovery{Catalog: server.Catalog}
+	for _, keepLive := range []bool{true, false} {
+		for range 8 {
+			createCollection(t, server, "photos")
+			closeCollection(t, recovery, "photos")
+		}
+		live := createCollection(t, server, "photos")
+		record := beginSnapshot(t, recovery, live.Id, "kept")
+		require.NoError(t, recovery.PurgeCollection(ctx, metastore.DropRequest{Name: "photos", KeepLive: keepLive}))
+		if keepLive {
+			require.Equal(t, []uint64{record.Id}, slices.Collect(maps.Keys(recovery.Snapshot().CollectionSnapshots)))
+			require.Len(t, recovery.Snapshot().Collections, 1)
+			require.NoError(t, recovery.DeleteSnapshot(ctx, record.Id))
+		}
+	}
+	require.Empty(t, recovery.Snapshot().CollectionSnapshots)
+	require.Empty(t, recovery.Snapshot().Collections)
 }

@@ -17,6 +17,8 @@ const (
 	restoreLifetime = 24 * time.Hour
 	// restoreRenewalInterval limits the writes to the catalog, which every node watches.
 	restoreRenewalInterval = 10 * time.Minute
+	// canceledRestoreError is the Error of a restore that a purge has canceled.
+	canceledRestoreError = "a purge of its name has canceled it"
 )
 
 func (s *Snapshot) findRestore(isSelected func(*metapb.Restore) bool) *metapb.Restore {
@@ -56,44 +58,46 @@ func (s *Snapshot) GetRestore(collectionID uint64) (*metapb.Restore, error) {
 	return nil, newRestoreNotFoundError(collectionID)
 }
 
-func (c *change) putRestore(restore *metapb.Restore) {
-	restore.ExpireUnixMs = time.Now().Add(restoreLifetime).UnixMilli()
-	c.putMessage(formatCollectionKey(restorePrefix, restore.GetSchema().Id), restore)
+// putRestore starts the lifetime of restore again.
+func (r Recovery) putRestore(next *change, restore *metapb.Restore) {
+	restore.ExpireUnixMs, restore.ExpiryTimer = r.store.readWallClock().Add(restoreLifetime).UnixMilli(), nil
+	next.putMessage(formatCollectionKey(restorePrefix, restore.GetSchema().Id), restore)
 }
 
-// BeginRestore stores requested under a new collection ID, and returns that. If an unfinished restore gives the same data the same name,
-// it returns the ID of that one. It abandons an unfinished upload of other data, and otherwise returns ErrConflict.
-func (r Recovery) BeginRestore(ctx context.Context, requested *metapb.Restore) (collectionID uint64, err error) {
-	err = r.applyChange(ctx, func(next *change) error {
-		restore := requested.CloneVT()
-		schema := restore.GetSchema()
-		schema.Id, schema.InitialPositions, schema.KeyHashSecret = NewCollectionID(), nil, next.basis.GenerateKeyHashSecret()
-		if restore.SnapshotId != 0 {
-			if next.basis.CollectionSnapshots[restore.SnapshotId] == nil {
-				return fmt.Errorf("snapshot ID %s: %w", shard.FormatCollectionID(restore.SnapshotId), ErrNotFound)
-			}
-			if err := next.basis.CheckNameIsFree(schema.Name); err != nil {
-				return err
-			}
-		}
-		switch other := next.basis.FindRestoreByName(schema.Name); {
-		case other == nil:
-		case other.SnapshotId == restore.SnapshotId && other.Source == restore.Source:
-			collectionID = other.GetSchema().Id
-			return nil
-		case other.SnapshotId == restore.SnapshotId && restore.SnapshotId != 0:
-			restore = other.CloneVT()
-			restore.Source = requested.Source
-		case other.SnapshotId == 0 || other.Error != "":
-			next.writes = buildDropOperations(other.GetSchema().Id)
-		default:
-			return fmt.Errorf("%w: another snapshot is being restored as collection %q", ErrConflict, schema.Name)
-		}
-		collectionID = restore.GetSchema().Id
-		next.putRestore(restore)
-		return nil
+// BeginUpload stores a restore of the data with the fingerprint source under a new collection ID, and returns that. If an unfinished
+// restore gives the same data the same name, it returns the ID of that one. It abandons an unfinished upload of other data,
+// and otherwise returns ErrConflict.
+func (r Recovery) BeginUpload(ctx context.Context, settings *metapb.CollectionSettings, source string, admission Admission) (collectionID uint64, err error) {
+	err = r.applyChange(ctx, func(next *change) (err error) {
+		collectionID, err = r.addRestore(next, &metapb.Restore{Settings: settings.CloneVT(), Source: source}, admission)
+		return err
 	})
 	return collectionID, err
+}
+
+// addRestore modifies restore.
+func (r Recovery) addRestore(next *change, restore *metapb.Restore, admission Admission) (collectionID uint64, _ error) {
+	schema := restore.GetSchema()
+	schema.Id, schema.InitialPositions, schema.KeyHashSecret = NewCollectionID(), nil, next.basis.GenerateKeyHashSecret()
+	switch other := next.basis.FindRestoreByName(schema.Name); {
+	case other == nil:
+	case other.Error == "" && other.SnapshotId == restore.SnapshotId && other.Source == restore.Source:
+		return other.GetSchema().Id, nil
+	case other.Error != "" || other.SnapshotId == 0:
+		next.writes = buildDropOperations(other.GetSchema().Id)
+	case other.SnapshotId == restore.SnapshotId:
+		other = other.CloneVT()
+		other.Source = restore.Source
+		r.putRestore(next, other)
+		return other.GetSchema().Id, nil
+	default:
+		return 0, fmt.Errorf("%w: another snapshot is being restored as collection %q", ErrConflict, schema.Name)
+	}
+	if err := admission.admitSchema(next.basis, schema); err != nil {
+		return 0, err
+	}
+	r.putRestore(next, restore)
+	return schema.Id, nil
 }
 
 // CommitRestoredShard stores the first manifest of a shard, which has version 1, unless it has one. It returns ErrNotFound if
@@ -114,7 +118,9 @@ func (r Recovery) CommitRestoredShard(ctx context.Context, id shard.ID, first ma
 	if !response.Succeeded && getFirstValue(response) == nil {
 		return newRestoreNotFoundError(id.Collection)
 	}
-	if time.Until(time.UnixMilli(r.Snapshot().Restores[id.Collection].GetExpireUnixMs())) > restoreLifetime-restoreRenewalInterval {
+	// A renewal time in the future comes from another wall clock.
+	renewalTime := time.UnixMilli(r.Snapshot().Restores[id.Collection].GetExpireUnixMs()).Add(-restoreLifetime)
+	if r.store.readWallClock().Sub(renewalTime).Abs() < restoreRenewalInterval {
 		return nil
 	}
 	return r.updateRestore(ctx, id.Collection, func(*metapb.Restore) {})
@@ -127,18 +133,19 @@ func (r Recovery) FailRestore(ctx context.Context, collectionID uint64, cause er
 
 func (r Recovery) updateRestore(ctx context.Context, collectionID uint64, update func(*metapb.Restore)) error {
 	return r.applyChange(ctx, func(next *change) error {
-		if restore := next.basis.Restores[collectionID].CloneVT(); restore != nil {
+		if restore := next.basis.Restores[collectionID].CloneVT(); restore != nil && restore.Error == "" {
 			update(restore)
-			next.putRestore(restore)
+			r.putRestore(next, restore)
 		}
 		return nil
 	})
 }
 
-// AbandonRestore writes the tombstone of a restore, if that is unfinished. Flush nodes then delete its objects.
+// AbandonRestore writes the tombstone of a restore, if that is unfinished. Flush nodes then delete its objects. A restore that a
+// purge has canceled stays, so that a retry of the purge still erases nothing.
 func (r Recovery) AbandonRestore(ctx context.Context, collectionID uint64) error {
 	return r.applyChange(ctx, func(next *change) error {
-		if next.basis.Restores[collectionID] != nil {
+		if restore := next.basis.Restores[collectionID]; restore != nil && restore.Error != canceledRestoreError {
 			next.writes = buildDropOperations(collectionID)
 		}
 		return nil
@@ -155,7 +162,7 @@ func (r Recovery) PublishRestore(ctx context.Context, settings *metapb.Collectio
 		switch {
 		case next.basis.Collections[schema.Id] != nil:
 			return nil
-		case restore == nil || restore.SnapshotId != 0 && source == nil:
+		case restore == nil || restore.Error != "" || restore.SnapshotId != 0 && source == nil:
 			return newRestoreNotFoundError(schema.Id)
 		case next.basis.CheckNameIsFree(schema.Name) != nil:
 			return next.basis.CheckNameIsFree(schema.Name)

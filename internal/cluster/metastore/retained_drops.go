@@ -2,7 +2,9 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -11,18 +13,64 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// CloseCollection drops a collection and keeps it for retention. A flush node then seals its last rows and completes the
-// drop's snapshot. It does nothing if the collection is already dropped.
-func (c *Catalog) CloseCollection(ctx context.Context, collectionID uint64, retention time.Duration) error {
-	return Recovery{c}.applyChange(ctx, func(next *change) error {
-		if now := time.Now(); next.basis.checkLive(collectionID) == nil {
-			next.putSnapshot(&metapb.CollectionSnapshot{
-				Id: collectionID, Name: "drop-" + shard.FormatCollectionID(collectionID), Kind: metapb.SnapshotKind_SNAPSHOT_KIND_DROP,
-				Settings: next.basis.getSettings(collectionID), CreateUnixMs: now.UnixMilli(), ExpireUnixMs: now.Add(retention).UnixMilli(),
-			})
+// maxClosedPerPurge tombstones fit into one transaction beside those of a live collection and a restore.
+const maxClosedPerPurge = 4
+
+// findDropTarget returns the collection that a drop of name removes, or nil if none has name and expectedID.
+func (s *Snapshot) findDropTarget(name string, expectedID uint64) (*metapb.Collection, error) {
+	live := s.CollectionsByName[name]
+	if live == nil || expectedID != AnyCollectionID && live.Id != expectedID {
+		return nil, s.CheckNotAlias(name)
+	}
+	return live, s.checkNotAliasTarget(name)
+}
+
+func newCollectionNotFoundError(name string) error {
+	return fmt.Errorf("collection %q: %w", name, ErrNotFound)
+}
+
+// DropRequest selects what a drop or a purge applies to.
+type DropRequest struct {
+	Name string
+	// ExpectedID, unless it is AnyCollectionID, requires a live collection with that ID.
+	ExpectedID uint64
+	// KeepLive spares the live collection and its snapshots.
+	KeepLive bool
+}
+
+// CloseCollection drops a collection, keeps it for retention, and returns it. A flush node then seals its last rows and completes
+// the drop's snapshot. Without a live collection, it abandons the unfinished restore of the name and returns nil. The error is
+// ErrNotFound if there is neither, ErrConflict for an alias, and ErrInUse for the target of one.
+func (c *Catalog) CloseCollection(ctx context.Context, request DropRequest, retention time.Duration) (live *metapb.Collection, err error) {
+	var restore *metapb.Restore
+	err = c.applyChange(ctx, func(next *change) (err error) {
+		if live != nil {
+			// A repeated decision must not select a successor.
+			request.ExpectedID = live.Id
 		}
+		if live != nil && next.basis.CollectionSnapshots[live.Id] != nil || restore != nil && next.basis.Dropped[restore.GetSchema().Id] {
+			return nil
+		}
+		if !request.KeepLive {
+			if live, err = next.basis.findDropTarget(request.Name, request.ExpectedID); err != nil {
+				return err
+			}
+		}
+		if live != nil {
+			now := c.store.readWallClock()
+			next.putSnapshot(&metapb.CollectionSnapshot{
+				Id: live.Id, Name: "drop-" + shard.FormatCollectionID(live.Id), Kind: metapb.SnapshotKind_SNAPSHOT_KIND_DROP, Settings: next.basis.getSettings(live.Id),
+				CreateUnixMs: now.UnixMilli(), ExpireUnixMs: now.Add(retention).UnixMilli(), RetentionMs: retention.Milliseconds(),
+			})
+			return nil
+		}
+		if restore = next.basis.FindRestoreByName(request.Name); restore == nil || request.ExpectedID != AnyCollectionID {
+			return newCollectionNotFoundError(request.Name)
+		}
+		next.writes = buildDropOperations(restore.GetSchema().Id)
 		return nil
 	})
+	return live, err
 }
 
 // ReleaseName frees the name of a closed collection before its logs have ended. It requires that every gateway has seen the
@@ -36,35 +84,73 @@ func (r Recovery) ReleaseName(ctx context.Context, schema *metapb.Collection) er
 	})
 }
 
-// PurgeCollection erases everything that has had name: dropped collections, snapshots, unfinished restores, and the live
-// collection if it has liveID. It returns ErrNotFound if there is none of these.
-func (r Recovery) PurgeCollection(ctx context.Context, name string, liveID uint64) error {
-	isFound := false
-	// One transaction has room for only a few tombstones. The live collection goes last, so that a retry still finds it.
-	for isDone := false; !isDone; {
-		if err := r.applyChange(ctx, func(next *change) error {
-			records, live := next.basis.ListSnapshotsByName(name), next.basis.CollectionsByName[name]
-			restore := next.basis.FindRestoreByName(name)
-			isDone, isFound = false, isFound || len(records) > 0 || restore != nil || live != nil && live.Id == liveID
-			for _, record := range records {
-				if record.ClosesCollection() {
-					return r.removeSnapshot(ctx, next, record)
-				}
+// PurgeCollection erases everything that has had a name: dropped collections, snapshots, an unfinished restore and the live
+// collection. Its errors are those of CloseCollection. Feature version 2 documented a purge as the way to cancel a restore, so if the
+// name has a restore and snapshots but no live collection, it only cancels the restore and returns ErrInUse. So does every repeat.
+func (r Recovery) PurgeCollection(ctx context.Context, request DropRequest) error {
+	var live *metapb.Collection
+	var isFound, isDone, isCancellation bool
+	decide := func(next *change) (err error) {
+		if live != nil && next.basis.IsDropped(live.Id) || isFound && live == nil {
+			// A successor is not part of this purge.
+			request.KeepLive = true
+		}
+		if live = nil; !request.KeepLive {
+			if live, err = next.basis.findDropTarget(request.Name, request.ExpectedID); err != nil {
+				return err
 			}
-			isDone, next.writes = true, []clientv3.Op{clientv3.OpDelete(snapshotPrefix+name+"/", clientv3.WithPrefix())}
-			if restore != nil {
-				next.writes = append(next.writes, buildDropOperations(restore.GetSchema().Id)...)
-			}
-			if live != nil && live.Id == liveID {
-				return r.addTombstone(ctx, next, live)
-			}
-			return nil
-		}); err != nil {
+		}
+		keptID, restore := next.basis.CollectionsByName[request.Name].GetId(), next.basis.FindRestoreByName(request.Name)
+		records := slices.DeleteFunc(next.basis.ListSnapshotsByName(request.Name), func(record *metapb.CollectionSnapshot) bool {
+			return live == nil && record.GetSchema().Id == keptID
+		})
+		if !isFound && live == nil && (request.ExpectedID != AnyCollectionID || len(records) == 0 && restore == nil) {
+			return newCollectionNotFoundError(request.Name)
+		}
+		isFound = true
+		if isCancellation = isCancellation || live == nil && restore != nil && len(records) > 0; !isCancellation {
+			isDone, err = r.addPurge(ctx, next, request.Name, records, live)
+			return err
+		}
+		if isDone = true; restore != nil && restore.Error == "" {
+			restore = restore.CloneVT()
+			restore.Error = canceledRestoreError
+			r.putRestore(next, restore)
+		}
+		return nil
+	}
+	for !isDone {
+		if err := r.applyChange(ctx, decide); err != nil {
 			return err
 		}
 	}
-	if !isFound {
-		return fmt.Errorf("collection %q: %w", name, ErrNotFound)
+	if isCancellation {
+		return fmt.Errorf("%w: collection %q was being restored, so the purge only cancels that and keeps its drops and snapshots; to erase them, drop the name and then purge it",
+			ErrInUse, request.Name)
 	}
 	return nil
+}
+
+// addPurge removes records, the restore of name, and live unless that is nil. If one transaction has no room for all that, it
+// removes only some records, so that a retry still finds the live collection.
+func (r Recovery) addPurge(ctx context.Context, next *change, name string, records []*metapb.CollectionSnapshot, live *metapb.Collection) (isComplete bool, err error) {
+	closed := slices.DeleteFunc(slices.Clone(records), func(record *metapb.CollectionSnapshot) bool { return !record.ClosesCollection() })
+	switch {
+	case len(closed) > maxClosedPerPurge:
+		return false, r.removeSnapshots(ctx, next, closed)
+	case len(records) == len(next.basis.ListSnapshotsByName(name)):
+		next.writes = append(next.writes, clientv3.OpDelete(snapshotPrefix+name+"/", clientv3.WithPrefix()))
+	case len(records) > 0:
+		return false, r.removeSnapshots(ctx, next, records)
+	}
+	if restore := next.basis.FindRestoreByName(name); restore != nil {
+		next.writes = append(next.writes, buildDropOperations(restore.GetSchema().Id)...)
+	}
+	for _, record := range closed {
+		err = errors.Join(err, r.addTombstone(ctx, next, record.GetSchema()))
+	}
+	if live != nil {
+		err = errors.Join(err, r.addTombstone(ctx, next, live))
+	}
+	return true, err
 }

@@ -2,7 +2,9 @@ package metastore
 
 import (
 	"errors"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -52,7 +54,11 @@ type Snapshot struct {
 	nameHolders map[string]uint64
 	// dropRevisions holds the revision of each tombstone.
 	dropRevisions map[uint64]int64
-	changed       chan struct{}
+	// snapshotRevisions holds the revision that created each of CollectionSnapshots.
+	snapshotRevisions map[uint64]int64
+	// expiryClock is the last stored value of the clock that Expirer advances.
+	expiryClock time.Duration
+	changed     chan struct{}
 }
 
 // PendingDrop is a collection with a tombstone whose logs may not have ended yet.
@@ -112,6 +118,7 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 		Restores:            map[uint64]*metapb.Restore{},
 		nameHolders:         map[string]uint64{},
 		dropRevisions:       map[uint64]int64{},
+		snapshotRevisions:   map[uint64]int64{},
 		keyCount:            int64(len(entries)),
 		changed:             make(chan struct{}),
 	}
@@ -131,7 +138,7 @@ func buildSnapshot(entries map[string]catalogEntry, revision int64) *Snapshot {
 }
 
 // decodeCatalogEntry ignores unknown keys, which a later release may add.
-func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry, error) {
+func decodeCatalogEntry(key string, value []byte, createRevision, revision int64) (catalogEntry, error) {
 	_, name, _ := strings.Cut(strings.TrimPrefix(key, catalogPrefix), "/")
 	switch strings.TrimSuffix(key, name) {
 	case clusterKey:
@@ -140,6 +147,9 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 		return func(s *Snapshot) { s.ClusterID, s.FeatureVersion = cluster.Id, feature.Version(cluster.FeatureVersion) }, err
 	case coordinatorKey:
 		return func(s *Snapshot) { s.Coordinator = string(value) }, nil
+	case expiryClockKey:
+		nanoseconds, err := strconv.ParseInt(string(value), 10, 64)
+		return func(s *Snapshot) { s.expiryClock = time.Duration(nanoseconds) }, err
 	case nodePrefix:
 		node := &metapb.Node{}
 		return func(s *Snapshot) { s.Nodes[name] = node }, node.UnmarshalVT(value)
@@ -181,6 +191,7 @@ func decodeCatalogEntry(key string, value []byte, revision int64) (catalogEntry,
 	case snapshotPrefix:
 		record := &metapb.CollectionSnapshot{}
 		return func(s *Snapshot) {
+			s.snapshotRevisions[record.Id] = createRevision
 			if s.CollectionSnapshots[record.Id] = record; record.ClosesCollection() {
 				s.Collections[record.Id], s.Closed[record.Id], s.CollectionsRevision = record.GetSchema(), true, max(s.CollectionsRevision, revision)
 			}

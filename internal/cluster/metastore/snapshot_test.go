@@ -16,7 +16,7 @@ func FuzzDecodeCatalogEntry(f *testing.F) {
 	f.Add("nodes/log-0", []byte("\x0a\x05log-0"))
 	f.Add("dropped/zz", []byte{})
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
-		entry, err := decodeCatalogEntry(catalogPrefix+key, value, 1)
+		entry, err := decodeCatalogEntry(catalogPrefix+key, value, 1, 1)
 		if err != nil {
 			return
 		}

@@ -6,7 +6,9 @@ package metastore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
@@ -17,6 +19,10 @@ var (
 	ErrConflict = errors.New("conflict")
 	// ErrNotFound means that the named collection or node does not exist.
 	ErrNotFound = errors.New("not found")
+	// ErrRequestReused is the ErrConflict of a request ID that belongs to another request.
+	ErrRequestReused = fmt.Errorf("%w: request_id", ErrConflict)
+	// ErrInUse means that an alias or a restore prevents a drop or a purge.
+	ErrInUse = errors.New("in use")
 	// ErrFenced means that the caller does not own the shard, or that its collection was dropped.
 	ErrFenced = errors.New("fenced")
 	// ErrClosed means that Close was called.
@@ -33,7 +39,11 @@ type Config struct {
 }
 
 // Store is a client of the meta nodes. It is safe for concurrent use.
-type Store struct{ etcd etcdConnection }
+type Store struct {
+	etcd etcdConnection
+	// readWallClock gives the times that records display. No deletion and no order depends on it.
+	readWallClock func() time.Time
+}
 
 // Open returns a Store without waiting for a connection. The Store outlives ctx, until Close.
 func Open(ctx context.Context, config Config) (*Store, error) {
@@ -44,7 +54,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{etcdConnection{logger: config.Logger, endpoints: endpoints, history: historyGuard{logger: config.Logger}}}
+	store := &Store{etcdConnection{logger: config.Logger, endpoints: endpoints, history: historyGuard{logger: config.Logger}}, time.Now}
 	store.etcd.lifetime, store.etcd.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	store.etcd.background.Go(func() { endpoints.monitorHealth(store.etcd.lifetime, store.etcd.probeClient) })
 	return store, nil

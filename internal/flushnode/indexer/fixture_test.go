@@ -73,7 +73,7 @@ func newFixtureInStore(t *testing.T, shardCount uint32, storeURL string) *fixtur
 	var err error
 	f.store, err = objectstore.Open(f.storeURL, nil)
 	require.NoError(t, err)
-	f.schema, err = f.Store.CreateCollection(t.Context(), &metapb.Collection{Name: "photos", Dimension: testDimension, Metric: metapb.Metric_METRIC_L2, ShardCount: shardCount})
+	f.schema, err = f.Catalog.CreateCollection(t.Context(), &metapb.Collection{Name: "photos", Dimension: testDimension, Metric: metapb.Metric_METRIC_L2, ShardCount: shardCount}, nil)
 	require.NoError(t, err)
 	placement := &metapb.Placement{}
 	for shardIndex := range shardCount {

@@ -17,7 +17,7 @@ import (
 func (m *Manager) createCurrentSnapshot(
 	ctx context.Context, schema *metapb.Collection, requested *metapb.CollectionSnapshot, retention time.Duration,
 ) (record *metapb.CollectionSnapshot, err error) {
-	requested.CreateUnixMs = time.Now().UnixMilli()
+	requested.CreateUnixMs, requested.RetentionMs = time.Now().UnixMilli(), retention.Milliseconds()
 	err = m.retryOperation(ctx, "create_snapshot", schema.Name, func(ctx context.Context) (err error) {
 		if m.Metadata.Snapshot().IsDropped(schema.Id) {
 			return fmt.Errorf("collection %q: %w", schema.Name, metastore.ErrNotFound)
@@ -37,19 +37,21 @@ func (m *Manager) createCurrentSnapshot(
 	return record, err
 }
 
+// isSnapshotDue ignores a snapshot from a clock that was far ahead, which would stop the schedule while the others expire.
 func isSnapshotDue(records []*metapb.CollectionSnapshot, schedule *metapb.SnapshotSchedule, now time.Time) bool {
 	return !slices.ContainsFunc(records, func(record *metapb.CollectionSnapshot) bool {
-		return record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED && record.IsComplete && now.UnixMilli() < record.CreateUnixMs+schedule.IntervalMs
+		return record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED && record.IsComplete &&
+			now.Sub(time.UnixMilli(record.CreateUnixMs)).Abs().Milliseconds() < schedule.IntervalMs
 	})
 }
 
 func (m *Manager) createScheduledSnapshot(ctx context.Context, schema *metapb.Collection, schedule *metapb.SnapshotSchedule) error {
-	// A failed task is repeated at once, so it must not seal the collection each time.
-	if err := m.Metadata.Snapshot().CheckSnapshotLimit(schema.Name); err != nil {
-		return err
-	}
 	name := "scheduled-" + bucket.FormatSnapshotTime(time.Now())
 	requested := &metapb.CollectionSnapshot{Name: name, RequestId: name, Kind: metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED}
+	// A failed task is repeated at once, so it must not seal the collection each time.
+	if err := m.Metadata.Snapshot().CheckSnapshotLimit(schema.Name, requested); err != nil {
+		return err
+	}
 	_, err := m.createCurrentSnapshot(ctx, schema, requested, time.Duration(schedule.RetentionMs)*time.Millisecond)
 	return err
 }

@@ -41,11 +41,12 @@ type Config struct {
 type Manager struct {
 	Config
 	*Pins
+	expirer *metastore.Expirer
 }
 
 // NewManager performs no I/O.
 func NewManager(config Config) *Manager {
-	return &Manager{config, NewPins(config.Metadata, config.Store)}
+	return &Manager{config, NewPins(config.Metadata, config.Store), metastore.NewExpirer(config.Metadata)}
 }
 
 // taskKey identifies a task. A running task is canceled when the catalog no longer calls for its key.
@@ -117,11 +118,12 @@ func (m *Manager) planTasks(catalog *metastore.Snapshot, now time.Time) map[task
 			tasks[key] = func(ctx context.Context) error { return m.restoreSnapshot(ctx, restore, source, rank, len(nodes)) }
 		}
 	}
+	hasExpiryWork := m.expirer.HasWork(catalog)
 	if rank != 0 {
 		return tasks
 	}
-	if catalog.HasExpired(now) {
-		tasks[taskKey{"expire_snapshots", ""}] = func(ctx context.Context) error { return m.Metadata.DeleteExpired(ctx, time.Now()) }
+	if hasExpiryWork {
+		tasks[taskKey{"expire_snapshots", ""}] = m.expirer.DeleteExpired
 	}
 	for id := range catalog.Closed {
 		record := catalog.CollectionSnapshots[id]

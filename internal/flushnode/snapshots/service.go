@@ -49,7 +49,7 @@ func convertError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, errInvalidRequest):
+	case errors.Is(err, errInvalidRequest), errors.Is(err, metastore.ErrRequestReused):
 		code = codes.InvalidArgument
 	case errors.Is(err, metastore.ErrConflict), errors.Is(err, objectstore.ErrExists):
 		code = codes.AlreadyExists
@@ -90,7 +90,7 @@ func (s *Service) CreateSnapshot(ctx context.Context, request *flushpb.CreateSna
 	if err != nil {
 		return nil, convertError(err)
 	}
-	requested := &metapb.CollectionSnapshot{Name: strings.Clone(request.Name), RequestId: strings.Clone(request.RequestId)}
+	requested := &metapb.CollectionSnapshot{Name: strings.Clone(request.Name), HasDefaultName: request.HasDefaultName, RequestId: strings.Clone(request.RequestId)}
 	record, err := s.manager.createCurrentSnapshot(ctx, schema, requested, time.Duration(request.RetentionMs)*time.Millisecond)
 	return record, convertError(err)
 }

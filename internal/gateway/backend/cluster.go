@@ -19,7 +19,8 @@ import (
 type Catalog interface {
 	Snapshot() *metastore.Snapshot
 	Sync(ctx context.Context) (*metastore.Snapshot, error)
-	CloseCollection(ctx context.Context, collectionID uint64, retention time.Duration) error
+	CreateCollection(ctx context.Context, schema *metapb.Collection, admission metastore.Admission) (*metapb.Collection, error)
+	CloseCollection(ctx context.Context, request metastore.DropRequest, retention time.Duration) (*metapb.Collection, error)
 	DrainNode(ctx context.Context, name string) (assignmentCount int, err error)
 	CancelDrain(ctx context.Context, name string) error
 	CreateIndex(ctx context.Context, collectionID uint64, targetRecall float64) error
@@ -31,7 +32,6 @@ type Catalog interface {
 
 // Store is the metadata on the meta nodes.
 type Store interface {
-	CreateCollection(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error)
 	DropCollection(ctx context.Context, name string, expectedID uint64) error
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
 	GetRecordedCheckpoints(ctx context.Context, collectionID uint64) ([]uint64, error)

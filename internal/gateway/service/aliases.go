@@ -81,22 +81,3 @@ func (a *administrator) listAliases(ctx context.Context, _ *veclogv1.ListAliases
 	}
 	return response, nil
 }
-
-// checkNotAlias returns a conflict if a new collection cannot have name.
-func checkNotAlias(snapshot *metastore.Snapshot, name string) error {
-	if alias := snapshot.Aliases[name]; alias != nil && snapshot.CollectionsByName[name] == nil {
-		return apierror.New(codes.AlreadyExists, "%q is an alias of collection %q, expected the name of a collection", name, alias.Collection)
-	}
-	return nil
-}
-
-// checkNoAliasUses refuses the drop of an alias, and of a collection whose callers through an alias would then fail.
-func checkNoAliasUses(snapshot *metastore.Snapshot, name string, expectedID uint64) error {
-	collection := snapshot.CollectionsByName[name]
-	for _, aliasName := range slices.Sorted(maps.Keys(snapshot.Aliases)) {
-		if collection != nil && snapshot.Aliases[aliasName].Collection == name && (expectedID == metastore.AnyCollectionID || expectedID == collection.Id) {
-			return apierror.New(codes.FailedPrecondition, "collection %q is the target of alias %q; switch or delete the alias first", name, aliasName)
-		}
-	}
-	return checkNotAlias(snapshot, name)
-}

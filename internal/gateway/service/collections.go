@@ -93,12 +93,7 @@ func buildSchema(request *veclogv1.CreateCollectionRequest) (*metapb.Collection,
 	}, nil
 }
 
-// chooseLogGroupCount prefers the count of an existing collection, so that a repeated create still
-// succeeds after the cluster has grown.
 func chooseLogGroupCount(schema *metapb.Collection, snapshot *metastore.Snapshot) uint32 {
-	if existing := snapshot.CollectionsByName[schema.Name]; existing != nil {
-		return min(schema.ShardCount, existing.LogGroupCount)
-	}
 	var groupCount uint32
 	for _, registration := range snapshot.Nodes {
 		if registration.Role == metapb.RoleLog {
@@ -116,10 +111,10 @@ func (a *administrator) createCollection(ctx context.Context, request *veclogv1.
 	if err := a.checkSchemaVersion(ctx, schema); err != nil {
 		return nil, err
 	}
-	if schema, err = a.storeSchema(ctx, schema, request.LogGroupCount == nil); err != nil {
-		return nil, err
+	if request.LogGroupCount == nil {
+		schema.LogGroupCount = 0
 	}
-	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
+	if schema, err = a.storeSchema(ctx, schema); err != nil {
 		return nil, err
 	}
 	// A strong count succeeds once every shard has a log leader and a serving query replica.
@@ -150,41 +145,29 @@ func waitForFeatureVersion2(ctx context.Context, catalog backend.Catalog, subjec
 	return err
 }
 
-// storeSchema runs for one create at a time, so that each capacity check counts the earlier collections.
-func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collection, choosesLogGroupCount bool) (*metapb.Collection, error) {
+// storeSchema runs for one create at a time, because concurrent transactions would only make each other repeat.
+func (a *administrator) storeSchema(ctx context.Context, schema *metapb.Collection) (*metapb.Collection, error) {
 	if err := a.createPermit.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer a.createPermit.Release(1)
-	// The first sync fails fast without meta nodes, where the create would wait for its whole timeout.
-	snapshot, err := a.Collections.SyncCatalog(ctx)
-	if err != nil {
+	// This fails fast without meta nodes, where the create would wait for its whole timeout.
+	if _, err := a.Collections.SyncCatalog(ctx); err != nil {
 		return nil, err
 	}
-	if err := checkNotAlias(snapshot, schema.Name); err != nil {
-		return nil, err
-	}
-	schema.KeyHashSecret = snapshot.GenerateKeyHashSecret()
-	if choosesLogGroupCount {
-		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
-	}
-	if snapshot.CollectionsByName[schema.Name] == nil {
-		if err := checkCapacity(snapshot, schema); err != nil {
-			return nil, err
-		}
-	}
-	stored, err := a.Store.CreateCollection(ctx, schema)
-	if errors.Is(err, metastore.ErrConflict) {
-		return nil, apierror.New(codes.AlreadyExists, "%v", err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("create collection %q: %w", schema.Name, err)
-	}
-	return stored, nil
+	stored, err := a.Catalog.CreateCollection(ctx, schema, admitCollection)
+	return stored, convertMetadataError(err)
 }
 
-// checkCapacity does not count closed collections, which are about to leave the nodes.
-func checkCapacity(snapshot *metastore.Snapshot, schema *metapb.Collection) error {
+// admitCollection is a metastore.Admission that chooses a LogGroupCount of zero and checks the cluster's capacity. It does not count
+// closed collections, which are about to leave the nodes, and skips the check for a copy that replaces a live collection.
+func admitCollection(snapshot *metastore.Snapshot, schema *metapb.Collection) error {
+	if schema.LogGroupCount == 0 {
+		schema.LogGroupCount = chooseLogGroupCount(schema, snapshot)
+	}
+	if snapshot.CollectionsByName[schema.Name] != nil {
+		return nil
+	}
 	cluster := placement.Inventory{Nodes: snapshot.Nodes, Draining: snapshot.Draining, Collections: maps.Clone(snapshot.Collections), Placements: maps.Clone(snapshot.Placements)}
 	for id := range snapshot.Closed {
 		delete(cluster.Collections, id)

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -24,31 +23,24 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	if err != nil {
 		return nil, err
 	}
-	if request.KeepLive && (!request.Purge || expectedID != metastore.AnyCollectionID) {
-		return nil, apierror.NewInvalid("keep_live: value is true, which requires purge and excludes expected_id")
+	if request.KeepLive && expectedID != metastore.AnyCollectionID {
+		return nil, apierror.NewInvalid("keep_live: value is true, which excludes expected_id")
 	}
+	// This fails fast without meta nodes.
 	snapshot, err := a.Collections.SyncCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if !request.KeepLive {
-		if err := checkNoAliasUses(snapshot, request.Name, expectedID); err != nil {
-			return nil, err
-		}
-	}
-	live := snapshot.CollectionsByName[request.Name]
-	if request.KeepLive || expectedID != metastore.AnyCollectionID && live.GetId() != expectedID {
-		live = nil
-	}
-	switch {
-	case request.Purge && snapshot.FeatureVersion >= feature.Version2 && (live != nil || expectedID == metastore.AnyCollectionID):
-		err = a.Recovery.PurgeCollection(ctx, request.Name, live.GetId())
-	case live == nil:
+	var live *metapb.Collection
+	switch drop := (metastore.DropRequest{Name: request.Name, ExpectedID: expectedID, KeepLive: request.KeepLive}); {
+	case snapshot.FeatureVersion < feature.Version2 && request.KeepLive:
 		err = metastore.ErrNotFound
 	case snapshot.FeatureVersion < feature.Version2:
-		err = a.Store.DropCollection(ctx, request.Name, live.Id)
+		err = a.Store.DropCollection(ctx, request.Name, expectedID)
+	case request.Purge:
+		err = a.Recovery.PurgeCollection(ctx, drop)
 	default:
-		err = a.Catalog.CloseCollection(ctx, live.Id, a.DropRetention)
+		live, err = a.Catalog.CloseCollection(ctx, drop, a.DropRetention)
 	}
 	switch {
 	case errors.Is(err, metastore.ErrNotFound) && expectedID != metastore.AnyCollectionID:
@@ -56,7 +48,7 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	case errors.Is(err, metastore.ErrNotFound):
 		return nil, apierror.NewCollectionNotFound(request.Name)
 	case err != nil:
-		return nil, fmt.Errorf("drop collection %q: %w", request.Name, err)
+		return nil, convertMetadataError(err)
 	}
 	if snapshot = a.Collections.GetLatestSnapshot(ctx); a.syncGateways(ctx, snapshot) && snapshot.Closed[live.GetId()] {
 		// Otherwise the name becomes free when the collection's logs have ended.

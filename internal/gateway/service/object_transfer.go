@@ -121,19 +121,10 @@ func (r *Recovery) beginRestore(ctx context.Context, request *veclogv1.BeginRest
 	if err != nil {
 		return nil, err
 	}
-	catalog, err := r.syncCatalog(ctx)
-	if err != nil {
+	if _, err := r.syncCatalog(ctx); err != nil {
 		return nil, err
 	}
-	if settings.Schema.LogGroupCount == 0 {
-		settings.Schema.LogGroupCount = chooseLogGroupCount(settings.Schema, catalog)
-	}
-	if catalog.CollectionsByName[settings.Schema.Name] == nil {
-		if err := checkCapacity(catalog, settings.Schema); err != nil {
-			return nil, err
-		}
-	}
-	collectionID, err := r.Recovery.BeginRestore(ctx, &metapb.Restore{Settings: settings, Source: request.Source})
+	collectionID, err := r.Recovery.BeginUpload(ctx, settings, request.Source, admitCollection)
 	if err != nil {
 		return nil, convertMetadataError(err)
 	}

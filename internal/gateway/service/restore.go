@@ -3,15 +3,12 @@ package service
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
-	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
@@ -20,71 +17,39 @@ import (
 // maxProgressInterval is the time after which a caller that can repeat its request gets the progress of a restore.
 const maxProgressInterval = 5 * time.Second
 
-type snapshotFinder func(*metastore.Snapshot) (*metapb.CollectionSnapshot, error)
-
 func (r *Recovery) restoreSnapshot(ctx context.Context, request *veclogv1.RestoreSnapshotRequest) (*veclogv1.RestoreProgress, error) {
-	return r.runRestore(ctx, cmp.Or(request.TargetName, request.Collection), request.RequestId, func(catalog *metastore.Snapshot) (*metapb.CollectionSnapshot, error) {
-		return catalog.FindCollectionSnapshot(request.Collection, request.Name)
+	return r.runRestore(ctx, metastore.RestoreRequest{
+		RequestID: request.RequestId, CollectionName: request.Collection, TargetName: cmp.Or(request.TargetName, request.Collection), SnapshotName: request.Name,
 	})
 }
 
 func (r *Recovery) undropCollection(ctx context.Context, request *veclogv1.UndropCollectionRequest) (*veclogv1.RestoreProgress, error) {
-	return r.runRestore(ctx, cmp.Or(request.TargetName, request.Name), request.RequestId, func(catalog *metastore.Snapshot) (*metapb.CollectionSnapshot, error) {
-		drops := catalog.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool {
-			return record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_DROP && record.GetSchema().Name == request.Name &&
-				(request.Id == "" || strings.EqualFold(request.Id, shard.FormatCollectionID(record.Id)))
-		})
-		if len(drops) > 0 {
-			return drops[len(drops)-1], nil
-		}
-		if request.Id != "" {
-			return nil, apierror.New(codes.NotFound, "no dropped collection %.80q with ID %.64q is kept", request.Name, request.Id)
-		}
-		return nil, apierror.New(codes.NotFound, "no dropped collection %.80q is kept: none was dropped, or it has expired, was purged or is already restored", request.Name)
+	return r.runRestore(ctx, metastore.RestoreRequest{
+		RequestID: request.RequestId, CollectionName: request.Name, TargetName: cmp.Or(request.TargetName, request.Name), IsUndrop: true, DropID: request.Id,
 	})
 }
 
-func (r *Recovery) runRestore(ctx context.Context, targetName, requestID string, findSource snapshotFinder) (*veclogv1.RestoreProgress, error) {
-	if err := validateName("target_name", targetName); err != nil {
+func (r *Recovery) runRestore(ctx context.Context, request metastore.RestoreRequest) (_ *veclogv1.RestoreProgress, err error) {
+	if err := validateName("target_name", request.TargetName); err != nil {
 		return nil, err
 	}
-	source, err := resolveRequestID(requestID)
-	if err != nil {
+	isRepeatable := request.RequestID != ""
+	if request.RequestID, err = resolveRequestID(request.RequestID); err != nil {
 		return nil, err
 	}
-	collectionID, err := r.beginSnapshotRestore(ctx, targetName, source, findSource)
-	if live := r.Catalog.Snapshot().CollectionsByName[targetName]; err != nil && live != nil {
-		// An earlier attempt of this request may have created it.
-		if completedSource, readErr := r.Recovery.GetRestoreSource(ctx, live.Id); readErr != nil || completedSource == source {
-			collectionID, err = live.Id, readErr
-		}
+	if _, err := r.syncCatalog(ctx); err != nil {
+		return nil, err
 	}
+	collectionID, err := r.Recovery.BeginRestore(ctx, request, admitCollection)
 	if err != nil {
 		return nil, convertMetadataError(err)
 	}
 	deadline, _ := ctx.Deadline()
 	waitDuration := time.Until(deadline) * 3 / 4
-	if requestID != "" {
+	if isRepeatable {
 		waitDuration = min(waitDuration, maxProgressInterval)
 	}
 	return r.waitForRestore(ctx, collectionID, waitDuration)
-}
-
-func (r *Recovery) beginSnapshotRestore(ctx context.Context, targetName, source string, findSource snapshotFinder) (collectionID uint64, err error) {
-	catalog, err := r.syncCatalog(ctx)
-	if err != nil {
-		return 0, err
-	}
-	record, err := findSource(catalog)
-	if err != nil {
-		return 0, err
-	}
-	restore := &metapb.Restore{Settings: record.Settings.CloneVT(), SnapshotId: record.Id, Source: source}
-	restore.GetSchema().Name = targetName
-	if err := cmp.Or(catalog.CheckNameIsFree(targetName), checkCapacity(catalog, restore.GetSchema())); err != nil {
-		return 0, err
-	}
-	return r.Recovery.BeginRestore(ctx, restore)
 }
 
 func (r *Recovery) waitForRestore(ctx context.Context, collectionID uint64, waitDuration time.Duration) (*veclogv1.RestoreProgress, error) {

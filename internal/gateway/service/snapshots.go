@@ -46,10 +46,19 @@ func convertMetadataError(err error) error {
 	switch {
 	case errors.Is(err, metastore.ErrNotFound):
 		return apierror.New(codes.NotFound, "%v", err)
+	case errors.Is(err, metastore.ErrRequestReused):
+		return apierror.NewInvalid("%v", err)
+	case errors.Is(err, metastore.ErrInUse):
+		return apierror.New(codes.FailedPrecondition, "%v", err)
 	case errors.Is(err, metastore.ErrConflict):
 		return apierror.New(codes.AlreadyExists, "%v", err)
 	}
 	return err
+}
+
+// checkNotAlias returns a conflict if name is an alias.
+func checkNotAlias(catalog *metastore.Snapshot, name string) error {
+	return convertMetadataError(catalog.CheckNotAlias(name))
 }
 
 // syncCatalog fails unless the cluster's feature version has snapshots.
@@ -115,8 +124,9 @@ func (r *Recovery) createSnapshot(ctx context.Context, request *veclogv1.CreateS
 	if err != nil {
 		return nil, err
 	}
-	record, err := forwardCall(ctx, r, flushpb.RecoveryClient.CreateSnapshot,
-		&flushpb.CreateSnapshotRequest{CollectionId: target.Schema.Id, Name: name, RequestId: requestID, RetentionMs: retention.Milliseconds()})
+	record, err := forwardCall(ctx, r, flushpb.RecoveryClient.CreateSnapshot, &flushpb.CreateSnapshotRequest{
+		CollectionId: target.Schema.Id, Name: name, HasDefaultName: request.Name == "", RequestId: requestID, RetentionMs: retention.Milliseconds(),
+	})
 	if err != nil {
 		return nil, cmp.Or(r.Collections.CheckNotDropped(target), err)
 	}

@@ -1,5 +1,6 @@
 """The calls of the API, which Client also runs."""
 
+import contextlib
 import itertools
 import os
 import time
@@ -131,16 +132,14 @@ class AsyncClient:
         """Remove a collection, or raise NotFoundError if its ID is not expected_id. It can be undropped for 24 hours.
 
         expected_id defaults to the current ID, so that a retry cannot drop a successor of the same name.
+        If no collection has the name, it cancels the name's unfinished undrop or restore.
         purge erases the collection now, with its snapshots and the earlier dropped collections of its name.
         """
         if expected_id == "":
             raise InvalidArgumentError(f"expected_id is empty, expected the ID of collection {name!r}")
         deadline = self._start_call()
-        try:
+        with contextlib.suppress(NotFoundError):
             expected_id = expected_id or (await self._fetch_collection(name, deadline)).id
-        except NotFoundError:
-            if not purge:
-                raise
         request = api.DropCollectionRequest(name=name, expected_id=expected_id, purge=purge, keep_live=not expected_id)
         await self._call_deletion("DropCollection", request, api.DropCollectionResponse, deadline)
         if expected_id:

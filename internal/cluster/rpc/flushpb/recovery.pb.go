@@ -29,9 +29,11 @@ type CreateSnapshotRequest struct {
 	Name         string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	RequestId    string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Zero means without end.
-	RetentionMs   int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetentionMs int64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The gateway chose name.
+	HasDefaultName bool `protobuf:"varint,20,opt,name=has_default_name,json=hasDefaultName,proto3" json:"has_default_name,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateSnapshotRequest) Reset() {
@@ -92,17 +94,25 @@ func (x *CreateSnapshotRequest) GetRetentionMs() int64 {
 	return 0
 }
 
+func (x *CreateSnapshotRequest) GetHasDefaultName() bool {
+	if x != nil {
+		return x.HasDefaultName
+	}
+	return false
+}
+
 var File_internal_cluster_rpc_flushpb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_flushpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/cluster/rpc/flushpb/recovery.proto\x12\fveclog.flush\x1a\x19api/veclogv1/veclog.proto\x1a*internal/cluster/rpc/metapb/recovery.proto\"\x92\x01\n" +
+	"+internal/cluster/rpc/flushpb/recovery.proto\x12\fveclog.flush\x1a\x19api/veclogv1/veclog.proto\x1a*internal/cluster/rpc/metapb/recovery.proto\"\xbc\x01\n" +
 	"\x15CreateSnapshotRequest\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12!\n" +
-	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs2\xe7\x03\n" +
+	"\fretention_ms\x18\x04 \x01(\x03R\vretentionMs\x12(\n" +
+	"\x10has_default_name\x18\x14 \x01(\bR\x0ehasDefaultName2\xe7\x03\n" +
 	"\bRecovery\x12V\n" +
 	"\x0eCreateSnapshot\x12#.veclog.flush.CreateSnapshotRequest\x1a\x1f.veclog.meta.CollectionSnapshot\x12a\n" +
 	"\x12ReadSnapshotObject\x12$.veclog.v1.ReadSnapshotObjectRequest\x1a%.veclog.v1.ReadSnapshotObjectResponse\x12c\n" +

@@ -30,6 +30,7 @@ func (m *CreateSnapshotRequest) CloneVT() *CreateSnapshotRequest {
 	r.Name = m.Name
 	r.RequestId = m.RequestId
 	r.RetentionMs = m.RetentionMs
+	r.HasDefaultName = m.HasDefaultName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -57,6 +58,9 @@ func (this *CreateSnapshotRequest) EqualVT(that *CreateSnapshotRequest) bool {
 		return false
 	}
 	if this.RetentionMs != that.RetentionMs {
+		return false
+	}
+	if this.HasDefaultName != that.HasDefaultName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -98,6 +102,18 @@ func (m *CreateSnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDefaultName {
+		i--
+		if m.HasDefaultName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.RetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionMs))
@@ -146,6 +162,9 @@ func (m *CreateSnapshotRequest) SizeVT() (n int) {
 	}
 	if m.RetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionMs))
+	}
+	if m.HasDefaultName {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -273,6 +292,26 @@ func (m *CreateSnapshotRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDefaultName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDefaultName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -425,6 +464,26 @@ func (m *CreateSnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDefaultName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDefaultName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -197,12 +197,17 @@ type CollectionSnapshot struct {
 	IsComplete bool `protobuf:"varint,5,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The snapshot holds every write that was acknowledged before this time.
 	CreateUnixMs int64 `protobuf:"varint,6,opt,name=create_unix_ms,json=createUnixMs,proto3" json:"create_unix_ms,omitempty"`
-	// Zero means never.
-	ExpireUnixMs  int64  `protobuf:"varint,7,opt,name=expire_unix_ms,json=expireUnixMs,proto3" json:"expire_unix_ms,omitempty"`
-	RequestId     string `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	SizeBytes     int64  `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Zero means never. It is a wall clock's estimate for display; expiry_timer decides.
+	ExpireUnixMs int64  `protobuf:"varint,7,opt,name=expire_unix_ms,json=expireUnixMs,proto3" json:"expire_unix_ms,omitempty"`
+	RequestId    string `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	SizeBytes    int64  `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The requested retention. It is absent from the records of feature version 2.
+	RetentionMs int64 `protobuf:"varint,20,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The request had no name, so each of its attempts has another.
+	HasDefaultName bool         `protobuf:"varint,21,opt,name=has_default_name,json=hasDefaultName,proto3" json:"has_default_name,omitempty"`
+	ExpiryTimer    *ExpiryTimer `protobuf:"bytes,22,opt,name=expiry_timer,json=expiryTimer,proto3" json:"expiry_timer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CollectionSnapshot) Reset() {
@@ -298,18 +303,40 @@ func (x *CollectionSnapshot) GetSizeBytes() int64 {
 	return 0
 }
 
+func (x *CollectionSnapshot) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *CollectionSnapshot) GetHasDefaultName() bool {
+	if x != nil {
+		return x.HasDefaultName
+	}
+	return false
+}
+
+func (x *CollectionSnapshot) GetExpiryTimer() *ExpiryTimer {
+	if x != nil {
+		return x.ExpiryTimer
+	}
+	return nil
+}
+
 // Restore is a collection whose objects are being copied. No client sees it until it is published.
 type Restore struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *CollectionSettings    `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The snapshot that flush nodes copy. Zero means that a client uploads the objects.
 	SnapshotId uint64 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	// Identifies a repeated call: the fingerprint of the uploaded data, or the request ID.
+	// Identifies a repeated call: the fingerprint of the uploaded data, or the request ID with its collection and snapshot.
 	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// When it is abandoned. Each copied shard postpones that.
 	ExpireUnixMs int64 `protobuf:"varint,4,opt,name=expire_unix_ms,json=expireUnixMs,proto3" json:"expire_unix_ms,omitempty"`
-	// Set by a flush node if the snapshot cannot be restored.
-	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// Set if the snapshot cannot be restored, or if a purge has canceled the restore.
+	Error         string       `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	ExpiryTimer   *ExpiryTimer `protobuf:"bytes,20,opt,name=expiry_timer,json=expiryTimer,proto3" json:"expiry_timer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +406,68 @@ func (x *Restore) GetError() string {
 	return ""
 }
 
+func (x *Restore) GetExpiryTimer() *ExpiryTimer {
+	if x != nil {
+		return x.ExpiryTimer
+	}
+	return nil
+}
+
+// ExpiryTimer is started by a flush node for a record that expires.
+type ExpiryTimer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The record's expire_unix_ms at the start. The timer is void if that differs, because an older node has renewed the record.
+	ExpireUnixMs int64 `protobuf:"varint,1,opt,name=expire_unix_ms,json=expireUnixMs,proto3" json:"expire_unix_ms,omitempty"`
+	// The value of the expiry clock from which the record is expired.
+	DeadlineNs    int64 `protobuf:"varint,2,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryTimer) Reset() {
+	*x = ExpiryTimer{}
+	mi := &file_internal_cluster_rpc_metapb_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryTimer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryTimer) ProtoMessage() {}
+
+func (x *ExpiryTimer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_metapb_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryTimer.ProtoReflect.Descriptor instead.
+func (*ExpiryTimer) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_metapb_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExpiryTimer) GetExpireUnixMs() int64 {
+	if x != nil {
+		return x.ExpireUnixMs
+	}
+	return 0
+}
+
+func (x *ExpiryTimer) GetDeadlineNs() int64 {
+	if x != nil {
+		return x.DeadlineNs
+	}
+	return 0
+}
+
 var File_internal_cluster_rpc_metapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
@@ -391,7 +480,7 @@ const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
 	"\x10SnapshotSchedule\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
 	"intervalMs\x12!\n" +
-	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"\xcf\x02\n" +
+	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"\xd9\x03\n" +
 	"\x12CollectionSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -404,14 +493,22 @@ const file_internal_cluster_rpc_metapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\b \x01(\tR\trequestId\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\t \x01(\x03R\tsizeBytes\"\xbb\x01\n" +
+	"size_bytes\x18\t \x01(\x03R\tsizeBytes\x12!\n" +
+	"\fretention_ms\x18\x14 \x01(\x03R\vretentionMs\x12(\n" +
+	"\x10has_default_name\x18\x15 \x01(\bR\x0ehasDefaultName\x12;\n" +
+	"\fexpiry_timer\x18\x16 \x01(\v2\x18.veclog.meta.ExpiryTimerR\vexpiryTimer\"\xf8\x01\n" +
 	"\aRestore\x12;\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1f.veclog.meta.CollectionSettingsR\bsettings\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
 	"snapshotId\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12$\n" +
 	"\x0eexpire_unix_ms\x18\x04 \x01(\x03R\fexpireUnixMs\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error*]\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12;\n" +
+	"\fexpiry_timer\x18\x14 \x01(\v2\x18.veclog.meta.ExpiryTimerR\vexpiryTimer\"T\n" +
+	"\vExpiryTimer\x12$\n" +
+	"\x0eexpire_unix_ms\x18\x01 \x01(\x03R\fexpireUnixMs\x12\x1f\n" +
+	"\vdeadline_ns\x18\x02 \x01(\x03R\n" +
+	"deadlineNs*]\n" +
 	"\fSnapshotKind\x12\x18\n" +
 	"\x14SNAPSHOT_KIND_MANUAL\x10\x00\x12\x1b\n" +
 	"\x17SNAPSHOT_KIND_SCHEDULED\x10\x01\x12\x16\n" +
@@ -430,28 +527,31 @@ func file_internal_cluster_rpc_metapb_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_rpc_metapb_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_rpc_metapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_rpc_metapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_rpc_metapb_recovery_proto_goTypes = []any{
 	(SnapshotKind)(0),          // 0: veclog.meta.SnapshotKind
 	(*CollectionSettings)(nil), // 1: veclog.meta.CollectionSettings
 	(*SnapshotSchedule)(nil),   // 2: veclog.meta.SnapshotSchedule
 	(*CollectionSnapshot)(nil), // 3: veclog.meta.CollectionSnapshot
 	(*Restore)(nil),            // 4: veclog.meta.Restore
-	(*Collection)(nil),         // 5: veclog.meta.Collection
-	(*Index)(nil),              // 6: veclog.meta.Index
+	(*ExpiryTimer)(nil),        // 5: veclog.meta.ExpiryTimer
+	(*Collection)(nil),         // 6: veclog.meta.Collection
+	(*Index)(nil),              // 7: veclog.meta.Index
 }
 var file_internal_cluster_rpc_metapb_recovery_proto_depIdxs = []int32{
-	5, // 0: veclog.meta.CollectionSettings.schema:type_name -> veclog.meta.Collection
-	6, // 1: veclog.meta.CollectionSettings.index:type_name -> veclog.meta.Index
+	6, // 0: veclog.meta.CollectionSettings.schema:type_name -> veclog.meta.Collection
+	7, // 1: veclog.meta.CollectionSettings.index:type_name -> veclog.meta.Index
 	2, // 2: veclog.meta.CollectionSettings.schedule:type_name -> veclog.meta.SnapshotSchedule
 	0, // 3: veclog.meta.CollectionSnapshot.kind:type_name -> veclog.meta.SnapshotKind
 	1, // 4: veclog.meta.CollectionSnapshot.settings:type_name -> veclog.meta.CollectionSettings
-	1, // 5: veclog.meta.Restore.settings:type_name -> veclog.meta.CollectionSettings
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 5: veclog.meta.CollectionSnapshot.expiry_timer:type_name -> veclog.meta.ExpiryTimer
+	1, // 6: veclog.meta.Restore.settings:type_name -> veclog.meta.CollectionSettings
+	5, // 7: veclog.meta.Restore.expiry_timer:type_name -> veclog.meta.ExpiryTimer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_recovery_proto_init() }
@@ -467,7 +567,7 @@ func file_internal_cluster_rpc_metapb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_metapb_recovery_proto_rawDesc), len(file_internal_cluster_rpc_metapb_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

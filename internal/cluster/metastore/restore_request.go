@@ -1,0 +1,96 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+// RestoreRequest is a call that copies a snapshot or a retained drop of CollectionName to TargetName.
+type RestoreRequest struct {
+	RequestID, CollectionName, TargetName string
+	// IsUndrop selects the drop with DropID, or the last one if that is empty. Otherwise SnapshotName selects a snapshot.
+	IsUndrop             bool
+	DropID, SnapshotName string
+}
+
+// formatSource returns the Source of the request's restore. Its prefixes identify the request ID, and then the collection name.
+func (q RestoreRequest) formatSource() string {
+	return fmt.Sprintf("%q %q %t %q %q", q.RequestID, q.CollectionName, q.IsUndrop, strings.ToLower(q.DropID), q.SnapshotName)
+}
+
+func (q RestoreRequest) findSnapshot(catalog *Snapshot) (*metapb.CollectionSnapshot, error) {
+	if !q.IsUndrop {
+		return catalog.FindCollectionSnapshot(q.CollectionName, q.SnapshotName)
+	}
+	drops := catalog.ListCollectionSnapshots(func(record *metapb.CollectionSnapshot) bool {
+		return record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_DROP && record.GetSchema().Name == q.CollectionName &&
+			(q.DropID == "" || strings.EqualFold(q.DropID, shard.FormatCollectionID(record.Id)))
+	})
+	if len(drops) > 0 {
+		return drops[len(drops)-1], nil
+	}
+	if q.DropID != "" {
+		return nil, fmt.Errorf("%w: no dropped collection %.80q with ID %.64q is kept", ErrNotFound, q.CollectionName, q.DropID)
+	}
+	return nil, fmt.Errorf("%w: no dropped collection %.80q is kept: none was dropped, or it has expired, was purged or is already restored", ErrNotFound, q.CollectionName)
+}
+
+// BeginRestore returns the ID of the collection that request creates. If an earlier attempt has begun or completed it, or if another
+// request is giving the same snapshot the same name, that is the ID of the existing copy. It returns ErrRequestReused if another
+// request for the same collection name or target name has used the request ID, and ErrConflict if the target name is taken.
+func (r Recovery) BeginRestore(ctx context.Context, request RestoreRequest, admission Admission) (collectionID uint64, err error) {
+	err = r.applyChange(ctx, func(next *change) (err error) {
+		if collectionID, err = r.findEarlierAttempt(ctx, next.basis, request); collectionID != 0 || err != nil {
+			return err
+		}
+		record, err := request.findSnapshot(next.basis)
+		if err == nil {
+			err = next.basis.CheckNameIsFree(request.TargetName)
+		}
+		if err != nil {
+			return err
+		}
+		restore := &metapb.Restore{Settings: record.Settings.CloneVT(), SnapshotId: record.Id, Source: request.formatSource()}
+		restore.GetSchema().Name = request.TargetName
+		collectionID, err = r.addRestore(next, restore, admission)
+		return err
+	})
+	return collectionID, err
+}
+
+// findEarlierAttempt returns the ID of the unfinished restore or the live collection that request has created, or 0.
+func (r Recovery) findEarlierAttempt(ctx context.Context, basis *Snapshot, request RestoreRequest) (collectionID uint64, _ error) {
+	// A source is written once, together with its collection, so a later revision has those of basis that are still live.
+	completed, err := r.store.etcd.readRange(ctx, restoreSourcePrefix, clientv3.WithPrefix())
+	if err != nil {
+		return 0, err
+	}
+	sources := map[*metapb.Collection]string{}
+	for _, pair := range completed.Kvs {
+		if id, err := parseCollectionID(strings.TrimPrefix(string(pair.Key), restoreSourcePrefix)); err == nil && basis.checkLive(id) == nil {
+			sources[basis.Collections[id]] = string(pair.Value)
+		}
+	}
+	for _, restore := range basis.Restores {
+		sources[restore.GetSchema()] = restore.Source
+	}
+	expected, idPrefix := request.formatSource(), fmt.Sprintf("%q ", request.RequestID)
+	collectionPrefix := fmt.Sprintf("%s%q ", idPrefix, request.CollectionName)
+	for schema, source := range sources {
+		isSameTarget := schema.Name == request.TargetName
+		// An older gateway stores the request ID alone.
+		if isSameTarget && (source == expected || source == request.RequestID) {
+			return schema.Id, nil
+		}
+		if isSameTarget && strings.HasPrefix(source, idPrefix) || strings.HasPrefix(source, collectionPrefix) {
+			err = fmt.Errorf("%w %.64q was already used for another request, whose target_name is %q", ErrRequestReused, request.RequestID, schema.Name)
+		}
+	}
+	return 0, err
+}
