@@ -12,6 +12,20 @@ type Workers struct {
 	Count int
 	// Prepare, if not nil, is the first call of each new goroutine. The caller then takes no part in the work.
 	Prepare func()
+	// Acquire, if not nil, admits each batch.
+	Acquire func(context.Context) (release func(), err error)
+}
+
+// RunTurn calls work on the caller, once Acquire admits it.
+func (w Workers) RunTurn(ctx context.Context, work func() error) error {
+	if w.Acquire != nil {
+		release, err := w.Acquire(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	return work()
 }
 
 // Run calls work once on each worker, and waits for all calls.
@@ -45,7 +59,7 @@ func (w Workers) RunBatches(ctx context.Context, count, batchSize int, work func
 			if start >= count {
 				return
 			}
-			if err := work(start, min(start+batchSize, count)); err != nil {
+			if err := w.RunTurn(ctx, func() error { return work(start, min(start+batchSize, count)) }); err != nil {
 				cancel(err)
 			}
 		}
