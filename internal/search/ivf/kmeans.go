@@ -6,7 +6,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
 const (
@@ -16,7 +18,8 @@ const (
 	// A cluster is removed in order to split one that has more than maxSizeRatio times its rows.
 	maxSizeRatio = 3
 	// A row's weight in its centroid falls once its squared distance exceeds outlierRatio times the cluster's median.
-	outlierRatio = 9
+	outlierRatio       = 9
+	prefetchedRowCount = 16
 )
 
 // member is a sample row with its squared distance from the centroid of its cluster.
@@ -73,12 +76,24 @@ func (c *clustering) dropEmptyClusters() {
 // nearestFinder returns the index of a row's cluster.
 type nearestFinder func(row member) (nearest int, squaredDistance float64)
 
+// prefetchRows overlaps the cache misses of up to prefetchedRowCount rows.
+func prefetchRows(rows []member) {
+	var values [prefetchedRowCount][]byte
+	for index, row := range rows {
+		values[index] = cast.Slice[byte](row.values)
+	}
+	vector.TouchSlices(values[:len(rows)])
+}
+
 // assignMembers replaces the members of clusters, and keeps the order of the rows.
 func assignMembers(ctx context.Context, workers parallel.Workers, clusters []*cluster, rows []member, newFinder func() nearestFinder) error {
 	nearest, distances := make([]int, len(rows)), make([]float64, len(rows))
 	err := workers.RunBatches(ctx, len(rows), 2048, func(start, end int) error {
 		findNearest := newFinder()
 		for index := start; index < end; index++ {
+			if index%prefetchedRowCount == 0 {
+				prefetchRows(rows[index:min(index+prefetchedRowCount, end)])
+			}
 			nearest[index], distances[index] = findNearest(rows[index])
 		}
 		return nil
@@ -101,7 +116,7 @@ func (c *clustering) appendClusters(clusters []*cluster) []*cluster {
 }
 
 func (c *clustering) assignRows(ctx context.Context, rows []member) error {
-	return assignMembers(ctx, c.workers, c.appendClusters(nil), rows, func() nearestFinder { return c.findNearest })
+	return assignMembers(ctx, c.workers, c.appendClusters(nil), rows, c.prepareSearch())
 }
 
 func (c *clustering) updateCentroids(ctx context.Context) error {
@@ -113,15 +128,51 @@ func (c *clustering) updateCentroids(ctx context.Context) error {
 	})
 }
 
-// findNearest takes a row with its squared distance from the parent.
-func (c *clustering) findNearest(row member) (nearest int, squaredDistance float64) {
-	bestScore := math.Inf(1)
-	for index := range c.clusters {
-		if score := c.clusters[index].computeScore(row); score < bestScore {
-			nearest, bestScore = index, score
+// prepareSearch returns a constructor of finders, which take a row with its squared distance from the parent. They
+// estimate all scores with one product of bytes, and compute those that its rounding errors leave in doubt.
+func (c *clustering) prepareSearch() func() nearestFinder {
+	const errorMargin = 3
+	count := (len(c.clusters) + laneCount - 1) / laneCount * laneCount
+	squaredNorms := slices.Repeat([]float32{math.MaxFloat32}, count)
+	var maxScale, maxSquaredNorm float32 = minWorkingNorm, 0
+	for index, cluster := range c.clusters {
+		offset := cluster.getCentroid(make([]float32, len(c.parent)))
+		squaredNorms[index] = activeKernel.computeDot(offset, offset)
+		maxScale, maxSquaredNorm = max(maxScale, cluster.scale), max(maxSquaredNorm, squaredNorms[index])
+	}
+	offsets := newByteMatrix(count, len(c.parent), func(row, column int) int8 {
+		if row >= len(c.clusters) {
+			return 0
+		}
+		return int8(math.Float32bits(float32(c.clusters[row].offset[column])*(c.clusters[row].scale/maxScale) + roundingBias))
+	})
+	// This is the standard error of an estimate for a row at a distance of 1 from the parent.
+	unitError := 2 * math.Sqrt(float64(maxSquaredNorm)*byteVectorError/float64(len(c.parent))+float64(maxScale)*float64(maxScale)/12)
+	return func() nearestFinder {
+		residual, buffer, estimates := make([]float32, len(c.parent)), make([][4]uint8, len(c.parent)/4), make([]float32, count)
+		var candidates []uint32
+		return func(row member) (nearest int, squaredDistance float64) {
+			activeKernel.combine(residual, c.parent, c.parent, -1, 0)
+			row.addTo(residual, 1)
+			copy(estimates, squaredNorms)
+			offsets.addProduct(activeKernel, estimates, residual, -2*float64(maxScale), buffer)
+			lowest := estimates[0]
+			for _, estimate := range estimates {
+				if estimate < lowest {
+					lowest = estimate
+				}
+			}
+			margin := errorMargin * unitError * math.Sqrt(float64(activeKernel.computeDot(residual, residual)))
+			candidates = activeKernel.appendIndexesAtMost(candidates[:0], estimates, lowest+float32(margin))
+			bestScore := math.Inf(1)
+			for _, index := range candidates {
+				if score := c.clusters[index].computeScore(row); score < bestScore {
+					nearest, bestScore = int(index), score
+				}
+			}
+			return nearest, max(0, row.squaredDistance+bestScore)
 		}
 	}
-	return nearest, max(0, row.squaredDistance+bestScore)
 }
 
 // computeScore returns the squared distance of row from the centroid, less that from the parent.
@@ -166,7 +217,10 @@ func (c *cluster) updateCentroid(parent []float32) {
 	// The upper median keeps a cluster of two rows from staying at the one that seeded it.
 	limit := outlierRatio * selectQuantile(distances, 0.5+0.5/float64(len(distances)))
 	sum, weightSum, distanceSum, plainSum := make([]float32, len(parent)), 0.0, 0.0, 0.0
-	for _, row := range c.members {
+	for index, row := range c.members {
+		if index%prefetchedRowCount == 0 {
+			prefetchRows(c.members[index:min(index+prefetchedRowCount, len(c.members))])
+		}
 		weight := 1.0
 		if row.squaredDistance > limit {
 			weight = limit / row.squaredDistance

@@ -58,6 +58,9 @@ func chooseGroupCount(listCount int) int {
 
 // Trainer collects sample rows and trains one codebook. It is not safe for concurrent use.
 type Trainer struct {
+	// UsesIdleCores confines Train to the cores that other work leaves idle.
+	UsesIdleCores bool
+
 	space     vector.Space
 	listCount int
 	seed      uint64
@@ -66,7 +69,7 @@ type Trainer struct {
 
 // NewTrainer returns a trainer of about listCount lists. A sample with few distinct rows gives fewer.
 func NewTrainer(space vector.Space, listCount int, seed uint64) *Trainer {
-	return &Trainer{space, max(listCount, 1), seed, sample{layout: newLayout(space.Dimension), metric: space.Metric, hashes: map[uint64]struct{}{}}}
+	return &Trainer{space: space, listCount: max(listCount, 1), seed: seed, sample: sample{layout: newLayout(space.Dimension), metric: space.Metric, hashes: map[uint64]struct{}{}}}
 }
 
 // AddRow adds a copy of v, which passes Space.Validate, to the sample. Rows may arrive in any order.
@@ -80,6 +83,9 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 		return nil, errors.New("cannot train a codebook on a sample of 0 rows")
 	}
 	workers := processors.NewLowPriorityWorkers(workerCount)
+	if t.UsesIdleCores {
+		workers = processors.NewIdleWorkers(workerCount)
+	}
 	order := rand.New(rand.NewPCG(t.seed, 1)).Perm(len(sample.rows))
 	transform := t.fitTransform(&sample, order[:min(len(order), centerRowCount)])
 	rows, err := mapSample(ctx, workers, &transform, &sample, order)
@@ -114,7 +120,7 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 	}
 	levels := append([]*clustering{groups}, lists...)
 	for range refinementCount {
-		if err := refineLists(ctx, workers, assembleCodebook(quantizer, levels), lists, rows); err != nil {
+		if err := refineLists(ctx, workers, assembleCodebook(quantizer, levels), lists); err != nil {
 			return nil, err
 		}
 	}
@@ -135,10 +141,15 @@ func computeMaxResidualRatio(lists []*clustering) float32 {
 }
 
 // refineLists runs one iteration of k-means across the borders of the groups. book is assembled from lists.
-func refineLists(ctx context.Context, workers parallel.Workers, book *Codebook, lists []*clustering, rows []member) error {
+func refineLists(ctx context.Context, workers parallel.Workers, book *Codebook, lists []*clustering) error {
 	var clusters []*cluster
 	for _, children := range lists {
 		clusters = children.appendClusters(clusters)
+	}
+	// In the order of the lists, consecutive rows read the same parts of the codebook.
+	var rows []member
+	for _, cluster := range clusters {
+		rows = append(rows, cluster.members...)
 	}
 	err := assignMembers(ctx, workers, clusters, rows, func() nearestFinder {
 		router := router{scorer: book.newScorer(distanceObjective), isAssigning: true}
