@@ -128,7 +128,7 @@ func TestIndexBuildSurvivesACrashAtEveryStage(t *testing.T) {
 	background := d.StartLoad(load.Config{KeyCount: 2000, TopK: 10, ReaderCount: 1, MaxBatchSize: 8, DeleteFraction: 0.1})
 	var codebook *metapb.Codebook
 	for _, rule := range []faults.Rule{
-		{Point: indexer.FaultBeforeTraining}, {Point: indexer.FaultBeforePublish}, {Point: objectstore.FaultAfterPut, Subject: ".index"}, {Point: indexer.FaultBeforePromotion},
+		{Point: indexer.FaultBeforeTraining}, {Point: indexer.FaultBeforePublish}, {Point: objectstore.FaultAfterPut, Subject: ".index"},
 	} {
 		trainer := d.ListShards()[0].FlushNode
 		rule.Action = faults.Crash

@@ -93,7 +93,7 @@ func TestKillsDuringTrainingAndCodebookSwitches(t *testing.T) {
 	d.InsertKeys(0, 2*trainingRowCount)
 	codebook := d.waitForNewCodebook(nil)
 	background := d.StartLoad(indexLoadConfig)
-	for round, point := range []string{indexer.FaultBeforePublish, indexer.FaultBeforePromotion} {
+	for round, point := range []string{indexer.FaultBeforeTraining, indexer.FaultBeforePublish} {
 		queryNode, trainer := "query-"+strconv.Itoa(round), d.ListShards()[0].FlushNode
 		d.cluster.AddFaults(trainer, faults.Rule{Point: point, Action: faults.Crash})
 		d.requestTraining(2 * trainingRowCount)

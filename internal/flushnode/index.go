@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,15 +12,12 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/flushnode/indexer"
 )
 
-// backfillStallTimeout lets the shards of a failed flush node move before a codebook is promoted without their files.
-const backfillStallTimeout = 15 * time.Second
-
 func (n *flushNode) createIndexer() {
 	n.indexer = indexer.New(indexer.Config{
 		NodeName: n.runtime.Name, Store: n.environment.Store, Catalog: n.runtime.Catalog, Metadata: n.runtime.Meta,
 		SealCollection: n.sealCollection, ReportFailure: n.reportFailure, Logger: n.runtime.Logger, Faults: n.runtime.Faults,
 		CoreCount: runtime.GOMAXPROCS(0), MemoryLimit: int64(n.runtime.MemoryLimit),
-		GracePeriod: n.config.GarbageGracePeriod, IdleInterval: n.config.getIdleCollectionInterval(), StallTimeout: backfillStallTimeout,
+		GracePeriod: n.config.GarbageGracePeriod, IdleInterval: n.config.getIdleCollectionInterval(),
 	})
 	counters := &n.indexer.Counters
 	n.registerCounter("index_trainings_total", "Codebooks trained and stored.", &counters.Trainings)

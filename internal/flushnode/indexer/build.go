@@ -23,22 +23,21 @@ func isBuilding(index *metapb.Index) bool {
 	return index.GetTrainingRequest() != nil || index.GetNextCodebook() != nil
 }
 
-// buildIndex takes index to its next stage: from a request to a published next codebook, or from there to its promotion.
-// The stage is all the state there is, so any node can take over at any time.
+// buildIndex answers the training request of index. The request is all the state there is, so any node can take over at any time.
 func (c *Collection) buildIndex(ctx context.Context, index *metapb.Index) {
-	if index.NextCodebook == nil {
-		processors.LowerThreadPriority()
-		c.retryOperation(ctx, "train_index", c.schema.Name, func(ctx context.Context) error { return c.publishCodebook(ctx, index) })
-		return
-	}
-	c.waitForBackfill(ctx, index)
-	c.retryOperation(ctx, "promote_codebook", c.schema.Name, func(ctx context.Context) error {
-		if err := c.Faults.Inject(ctx, FaultBeforePromotion, c.schema.Name); err != nil {
-			return err
+	processors.LowerThreadPriority()
+	c.retryOperation(ctx, "train_index", c.schema.Name, func(ctx context.Context) error {
+		if index.NextCodebook != nil {
+			return c.setCodebook(ctx, index, index.NextCodebook)
 		}
-		return c.updateStage(ctx, index, func(index *metapb.Index) {
-			index.Codebook, index.NextCodebook, index.TrainingRequest, index.BackfillProgress = index.NextCodebook, nil, nil, 0
-		})
+		return c.publishCodebook(ctx, index)
+	})
+}
+
+// setCodebook does not wait for index files: the query nodes have the rows, and many more cores to assign them.
+func (c *Collection) setCodebook(ctx context.Context, basis *metapb.Index, codebook *metapb.Codebook) error {
+	return c.updateStage(ctx, basis, func(index *metapb.Index) {
+		index.Codebook, index.NextCodebook, index.TrainingRequest = codebook, nil, nil
 	})
 }
 
@@ -59,7 +58,7 @@ func (c *Collection) publishCodebook(ctx context.Context, index *metapb.Index) e
 	}
 	defer c.trainingPermit.Release(1)
 	startTime := time.Now()
-	trained, err := c.trainCodebook(ctx, index.TrainingRequest)
+	trained, err := c.trainCodebook(ctx, index)
 	if err != nil {
 		return err
 	}
@@ -84,5 +83,5 @@ func (c *Collection) publishCodebook(ctx context.Context, index *metapb.Index) e
 	if err := c.Faults.Inject(ctx, FaultBeforePublish, c.schema.Name); err != nil {
 		return err
 	}
-	return c.updateStage(ctx, index, func(index *metapb.Index) { index.NextCodebook, index.BackfillProgress = reference, 0 })
+	return c.setCodebook(ctx, index, reference)
 }

@@ -61,10 +61,7 @@ func (c *Collection) loadCodebook(ctx context.Context, active *activeCodebook) e
 // replaceLostCodebook requests a training. Query nodes that hold the codebook in memory would notice the loss only at their next start.
 func (c *Collection) replaceLostCodebook(ctx context.Context, lost *metapb.Codebook) error {
 	return c.Metadata.UpdateIndex(ctx, c.schema.Id, func(index *metapb.Index) bool {
-		switch {
-		case index.NextCodebook.GetId() == lost.Id:
-			index.NextCodebook, index.BackfillProgress = nil, 0
-		case index.Codebook.GetId() != lost.Id || isBuilding(index):
+		if index.Codebook.GetId() != lost.Id || isBuilding(index) {
 			return false
 		}
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: lost.RowCount, Reason: "the codebook is missing or corrupt"}

@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
@@ -20,6 +21,8 @@ const (
 	// The first attempt of a job has baseJobTimeout and rowTimeout for each row. Each failure doubles that.
 	baseJobTimeout = 30 * time.Second
 	rowTimeout     = time.Millisecond
+	// turnRowCount rows are encoded in one turn at the idle cores.
+	turnRowCount = 256
 )
 
 // errEntryMissing ends an attempt that reads no vectors.
@@ -88,7 +91,7 @@ func (j *fileJob) writeFile(ctx context.Context, files indexfile.Shard, codebook
 	if codebook == nil {
 		visitRows = func(visit func(uint64, record.Row) error) error { return j.visitKeys(ctx, visit) }
 	} else {
-		appender.encoder, appender.vectorType, appender.entry = codebook.NewEncoder(), vectortype.Type(c.schema.VectorType), make([]byte, files.EntrySize)
+		appender.encoder, appender.vectorType, appender.entrySize = codebook.NewEncoder(), vectortype.Type(c.schema.VectorType), files.EntrySize
 	}
 	if visitRows == nil {
 		visitRows = func(visit func(uint64, record.Row) error) error { return j.visitStoredRows(ctx, visit) }
@@ -101,7 +104,10 @@ func (j *fileJob) writeFile(ctx context.Context, files indexfile.Shard, codebook
 		}
 		defer c.workerPermits.Release(1)
 		timer.Reset(timeout)
-		return visitRows(func(position uint64, row record.Row) error { return appender.appendRow(ctx, writer, position, row) })
+		if err := visitRows(func(position uint64, row record.Row) error { return appender.appendRow(ctx, writer, position, row) }); err != nil {
+			return err
+		}
+		return appender.appendPendingRows(ctx, writer)
 	})
 	if err != nil {
 		return err
@@ -151,11 +157,13 @@ func (j *fileJob) visitStoredRows(ctx context.Context, visit func(uint64, record
 // rowAppender finds the list and the entry of each row of one attempt.
 type rowAppender struct {
 	sources sourceCursor
-	// encoder is nil if the rows have no vectors. vector and entry are its buffers.
-	encoder                         *ivf.Encoder
-	vectorType                      vectortype.Type
-	vector                          []float32
-	entry                           []byte
+	// encoder is nil if the rows have no vectors.
+	encoder    *ivf.Encoder
+	vectorType vectortype.Type
+	entrySize  int
+	// positions and vectors hold the rows that wait to be encoded.
+	positions                       []uint64
+	vectors                         []float32
 	copiedRowCount, encodedRowCount int64
 }
 
@@ -164,6 +172,9 @@ func (a *rowAppender) appendRow(ctx context.Context, writer *indexfile.Writer, p
 		return nil
 	}
 	if list, entry := a.sources.findEntry(ctx, position); entry != nil {
+		if err := a.appendPendingRows(ctx, writer); err != nil {
+			return err
+		}
 		a.copiedRowCount++
 		return writer.Append(position, list, entry)
 	}
@@ -173,6 +184,32 @@ func (a *rowAppender) appendRow(ctx context.Context, writer *indexfile.Writer, p
 	if a.encoder == nil {
 		return errEntryMissing
 	}
-	a.encodedRowCount++
-	return writer.Append(position, a.encoder.EncodeRow(a.vectorType.Decode(row.Vector, &a.vector), a.entry), a.entry)
+	if a.positions, a.vectors = append(a.positions, position), a.vectorType.AppendDecoded(a.vectors, row.Vector); len(a.positions) < turnRowCount {
+		return nil
+	}
+	return a.appendPendingRows(ctx, writer)
+}
+
+// appendPendingRows waits for an idle core, because a file only speeds up a restart. It holds none during I/O, which may stall.
+func (a *rowAppender) appendPendingRows(ctx context.Context, writer *indexfile.Writer) error {
+	if len(a.positions) == 0 {
+		return nil
+	}
+	release, err := processors.AcquireIdleCore(ctx)
+	if err != nil {
+		return err
+	}
+	lists, entries := make([]uint32, 0, len(a.positions)), make([]byte, len(a.positions)*a.entrySize)
+	for vector := range slices.Chunk(a.vectors, len(a.vectors)/len(a.positions)) {
+		lists = append(lists, a.encoder.EncodeRow(vector, entries[len(lists)*a.entrySize:][:a.entrySize]))
+	}
+	release()
+	for index, position := range a.positions {
+		if err := writer.Append(position, lists[index], entries[index*a.entrySize:][:a.entrySize]); err != nil {
+			return err
+		}
+	}
+	a.encodedRowCount += int64(len(a.positions))
+	a.positions, a.vectors = a.positions[:0], a.vectors[:0]
+	return nil
 }

@@ -13,8 +13,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/segment"
 )
 
-// listingTimeout bounds a sweep, so that a hung request stops a shard's index files only for that long.
-const listingTimeout = 30 * time.Second
+const (
+	// listingTimeout bounds a sweep, so that a hung request stops a shard's index files only for that long.
+	listingTimeout       = 30 * time.Second
+	trainingPollInterval = time.Second
+)
 
 // fileWriter makes the index files of one shard and one codebook follow the shard's manifest.
 type fileWriter struct {
@@ -136,6 +139,8 @@ func (w *fileWriter) startMissingFiles(ctx context.Context, current manifest.Man
 	c, now := w.shard.collection, time.Now()
 	// A few shards need several jobs each to use every worker.
 	maxJobCount := 1 + uploadsPerWorker*c.workerCount/int(c.schema.ShardCount)
+	// The files of a codebook that is about to be replaced would take idle cores from the training.
+	isOutgrown := isBuilding(c.Catalog.Snapshot().Indexes[c.schema.Id])
 	var missingRowCount int64
 	for _, entry := range slices.Backward(current.Segments) {
 		if _, hasFile := w.files[entry.SegmentID]; hasFile {
@@ -143,7 +148,11 @@ func (w *fileWriter) startMissingFiles(ctx context.Context, current manifest.Man
 			continue
 		}
 		missingRowCount += entry.RowCount
-		if retryTime := w.failures[entry.SegmentID].retryTime; now.Before(retryTime) {
+		retryTime := w.failures[entry.SegmentID].retryTime
+		if isOutgrown {
+			retryTime = now.Add(trainingPollInterval)
+		}
+		if now.Before(retryTime) {
 			deadline = slices.MinFunc([]time.Time{deadline, retryTime}, time.Time.Compare)
 		} else if len(w.jobs) <= maxJobCount && w.jobs[entry.SegmentID] == nil {
 			w.startJob(ctx, &fileJob{segment: entry, sources: w.listSources(entry.SegmentID)}, func() {})

@@ -108,7 +108,7 @@ func (f *fixture) startNode(changes ...func(*Config)) *testNode {
 				f.t.Log(operation, subject, err)
 			}
 		},
-		CoreCount: 4, MemoryLimit: 1 << 30, GracePeriod: time.Hour, IdleInterval: time.Hour, StallTimeout: time.Hour,
+		CoreCount: 4, MemoryLimit: 1 << 30, GracePeriod: time.Hour, IdleInterval: time.Hour,
 	}
 	for _, change := range changes {
 		change(&config)

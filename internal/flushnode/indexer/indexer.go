@@ -25,9 +25,8 @@ import (
 
 // The fault injection points of a build. The subject is the collection's name.
 const (
-	FaultBeforeTraining  = "index.before_training"
-	FaultBeforePublish   = "index.before_publish"
-	FaultBeforePromotion = "index.before_promotion"
+	FaultBeforeTraining = "index.before_training"
+	FaultBeforePublish  = "index.before_publish"
 )
 
 const (
@@ -68,8 +67,6 @@ type Config struct {
 	MemoryLimit int64
 	// GracePeriod and IdleInterval have the meaning that they have for segments.
 	GracePeriod, IdleInterval time.Duration
-	// StallTimeout is the least time without progress after which a codebook is promoted with index files missing.
-	StallTimeout time.Duration
 }
 
 // Counters accumulate the work of an Indexer.

@@ -45,19 +45,17 @@ func (f *fixture) waitForRowCounts(node *testNode, expectedEncoded, expectedCopi
 	require.Equal(f.t, []int64{expectedEncoded, expectedCopied}, []int64{counters.EncodedRows.Load(), counters.CopiedRows.Load()})
 }
 
-func TestPromotionFollowsTheBackfill(t *testing.T) {
-	f := newFixture(t, 4)
-	f.fillShards(200)
-	node := f.startNode(withFaults(faults.Rule{Point: objectstore.FaultPut, Subject: "/0003/", Action: faults.Hang}))
-	f.requestTraining(800)
-	index := f.waitForIndex("three shards are covered", func(index *metapb.Index) bool { return index.BackfillProgress == 0.75 })
-	require.Nil(t, index.Codebook)
-	node.Faults.SetRules()
-	codebook := f.waitForPromotion()
-	require.True(t, codebook.EqualVT(index.NextCodebook))
-	require.EqualValues(t, 800, codebook.RowCount)
-	require.Equal(t, f.listExpectedKeys(codebook), f.listIndexKeys())
-	f.verifyFiles(codebook)
+func TestCodebookOfAnEarlierReleaseIsPromoted(t *testing.T) {
+	f := newFixture(t, 2)
+	node, codebook := f.startTrainedNode(200)
+	node.stop()
+	require.NoError(t, f.Store.UpdateIndex(t.Context(), f.schema.Id, func(index *metapb.Index) bool {
+		index.Codebook, index.NextCodebook, index.TrainingRequest = nil, codebook, &metapb.TrainingRequest{LiveRowCount: 400}
+		return true
+	}))
+	node = f.startNode()
+	require.True(t, codebook.EqualVT(f.waitForPromotion()))
+	require.Zero(t, node.Counters.Trainings.Load())
 }
 
 func TestSampleIsUniformOverLiveRows(t *testing.T) {
@@ -236,7 +234,7 @@ func TestFailingIndexFilesDoNotBlockThePromotion(t *testing.T) {
 			f := newFixture(t, 2)
 			f.fillShards(200)
 			rule.Action = faults.Fail
-			node := f.startNode(withFaults(rule), func(config *Config) { config.StallTimeout = 200 * time.Millisecond })
+			node := f.startNode(withFaults(rule))
 			f.requestTraining(400)
 			codebook := f.waitForPromotion()
 			require.NotContains(t, f.listIndexKeys(), f.getFileKey(codebook, 1, 0))

@@ -29,7 +29,7 @@ type trainingResult struct {
 	sampleTime time.Time
 }
 
-func (c *Collection) trainCodebook(ctx context.Context, request *metapb.TrainingRequest) (trainingResult, error) {
+func (c *Collection) trainCodebook(ctx context.Context, index *metapb.Index) (trainingResult, error) {
 	if err := c.Faults.Inject(ctx, FaultBeforeTraining, c.schema.Name); err != nil {
 		return trainingResult{}, err
 	}
@@ -44,11 +44,13 @@ func (c *Collection) trainCodebook(ctx context.Context, request *metapb.Training
 	for _, current := range manifests {
 		sealedRowCount += compaction.SumRowCounts(current.Segments)
 	}
-	liveRowCount := cmp.Or(int64(request.LiveRowCount), sealedRowCount)
+	liveRowCount := cmp.Or(int64(index.TrainingRequest.LiveRowCount), sealedRowCount)
 	space := vector.Space{Dimension: int(c.schema.Dimension), Metric: vector.Metric(c.schema.Metric)}
 	for liveRowCount > 0 {
 		listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, c.MemoryLimit/4)
 		trainer := ivf.NewTrainer(space, listCount, rand.Uint64())
+		// Without a codebook, exact searches may leave no core idle.
+		trainer.UsesIdleCores = index.Codebook != nil
 		addedRowCount, readErr := c.readSample(ctx, manifests, int64(sampleRowCount), trainer.AddRow)
 		if 2*addedRowCount >= int64(sampleRowCount) {
 			result := trainingResult{liveRowCount: liveRowCount, sampleRowCount: addedRowCount, sampleTime: time.Now()}

@@ -15,8 +15,7 @@ const (
 
 	// The shares of the progress that the stages of a build have. Calibration has the rest.
 	trainingProgressShare = 0.2
-	backfillProgressShare = 0.5
-	listProgressShare     = 0.25
+	listProgressShare     = 0.75
 )
 
 // FindIndexStatus returns an empty status if the query node that sent response does not know the index yet.
@@ -47,15 +46,13 @@ func SummarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclo
 		}
 	}
 	switch {
-	case index.GetNextCodebook() != nil:
-		description.Progress = trainingProgressShare + backfillProgressShare*index.BackfillProgress
 	case index.GetTrainingRequest() != nil:
 	case index.GetCodebook() == nil:
 		description.State = indexStateUntrained
 	case builtNodeCount > 0 && builtNodeCount == len(statuses) && index.Calibration.GetCodebookId() == index.Codebook.Id:
 		description.State, description.Progress = indexStateReady, 1
 	default:
-		description.Progress = trainingProgressShare + backfillProgressShare + listProgressShare*listProgress
+		description.Progress = trainingProgressShare + listProgressShare*listProgress
 	}
 	return description
 }

@@ -21,11 +21,10 @@ func TestIndexStateFollowsTheBuild(t *testing.T) {
 	}{
 		"too few rows":        {&metapb.Index{}, nil, "untrained", 0},
 		"training":            {&metapb.Index{TrainingRequest: request}, nil, "building", 0},
-		"backfill":            {&metapb.Index{TrainingRequest: request, NextCodebook: first, BackfillProgress: 0.5}, nil, "building", 0.45},
-		"lists":               {&metapb.Index{Codebook: first, Calibration: calibration}, []*querypb.IndexStatus{built, halfBuilt}, "building", 0.8875},
+		"lists":               {&metapb.Index{Codebook: first, Calibration: calibration}, []*querypb.IndexStatus{built, halfBuilt}, "building", 0.7625},
 		"calibration":         {&metapb.Index{Codebook: first}, []*querypb.IndexStatus{built, built}, "building", 0.95},
 		"ready":               {&metapb.Index{Codebook: first, Calibration: calibration}, []*querypb.IndexStatus{built, built}, "ready", 1},
-		"no node answers":     {&metapb.Index{Codebook: first, Calibration: calibration}, nil, "building", 0.7},
+		"no node answers":     {&metapb.Index{Codebook: first, Calibration: calibration}, nil, "building", 0.2},
 		"retraining":          {&metapb.Index{Codebook: first, Calibration: calibration, TrainingRequest: request}, []*querypb.IndexStatus{built}, "building", 0},
 		"earlier calibration": {&metapb.Index{Codebook: second, Calibration: calibration}, []*querypb.IndexStatus{{CodebookId: 2, Progress: 1}}, "building", 0.95},
 	} {

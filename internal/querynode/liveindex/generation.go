@@ -2,12 +2,15 @@ package liveindex
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -68,13 +71,27 @@ func (g *generation) stop() {
 }
 
 func (g *generation) listMissingShards(shards []*Shard) []*Shard {
-	return slices.DeleteFunc(slices.Clone(shards), func(s *Shard) bool { return s.findMember(g) != nil })
+	return slices.DeleteFunc(slices.Clone(shards), func(s *Shard) bool { return s.findMember(g).isComplete() })
 }
 
-// isComplete reports whether the lists hold every loaded shard. A shard that loads later adds itself.
+// isComplete reports whether the lists hold every shard that is loaded or in the serving lists. Any other adds itself.
 func (g *generation) isComplete() bool {
-	_, loadedShardCount := countLiveRows(g.listMissingShards(g.collection.listShards()))
-	return loadedShardCount == 0
+	missing, serving := g.listMissingShards(g.collection.listShards()), g.collection.serving.Load()
+	_, loadedShardCount := countLiveRows(missing)
+	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findMember(serving) != nil })
+}
+
+// getBuildWorkers returns workers that take the idle cores. While searches are exact and may leave none, they also take
+// the node's buildSlots.
+func (g *generation) getBuildWorkers() parallel.Workers {
+	c, workers := g.collection, processors.NewIdleWorkers(processors.GetComputeWorkerCount())
+	workers.Acquire = func(ctx context.Context) (release func(), err error) {
+		if serving := c.serving.Load(); (serving == nil || serving == g) && c.buildSlots.TryAcquire(1) {
+			return func() { c.buildSlots.Release(1) }, nil
+		}
+		return processors.AcquireIdleCore(ctx)
+	}
+	return workers
 }
 
 // addMissingShards adds the shards that were loaded before the generation existed.
@@ -82,12 +99,15 @@ func (g *generation) addMissingShards() {
 	c := g.collection
 	for {
 		if missing := g.listMissingShards(c.listShards()); len(missing) > 0 {
-			err := getUrgentWorkers().RunEach(g.ctx, len(missing), func(index int) error {
-				if err := c.buildSlots.Acquire(g.ctx, 1); err != nil {
-					return err
+			workers := g.getBuildWorkers()
+			// A worker waits for a turn inside a shard, so these workers take none for the shard itself.
+			err := processors.NewLowPriorityWorkers(workers.Count).RunEach(g.ctx, len(missing), func(index int) error {
+				build, err := missing[index].startBuild(g)
+				if err == nil {
+					err = build.addStoredRows(g.ctx, workers)
+					build.finish()
 				}
-				defer c.buildSlots.Release(1)
-				if err := missing[index].joinInBackground(g); err != nil && g.ctx.Err() == nil {
+				if err != nil && !errors.Is(err, errShardUnloaded) && g.ctx.Err() == nil {
 					c.logger.Warn("cannot add a shard to the lists", "shard", missing[index].id.Index, "error", err)
 				}
 				return nil

@@ -3,6 +3,8 @@ package liveindex
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +17,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
+// turnRowCount stored rows take some milliseconds to encode.
+const turnRowCount = 512
+
 // rowEncoder is the buffers of one goroutine.
 type rowEncoder struct {
 	encoder *ivf.Encoder
@@ -22,30 +27,32 @@ type rowEncoder struct {
 	values  []float32
 }
 
-// member is the entries of one shard in one generation. It has one writer at a time.
+// member is the entries of one shard in one generation. It has one writer of arriving rows at a time, and one of stored rows.
 type member struct {
 	generation *generation
 	shardID    shard.ID
 	slot       postings.Slot
 	// Every row that is live in a view with an applied position from firstCovered to lastCovered has an entry.
-	// No later row has one. firstCovered is set before searches can find the member.
-	firstCovered uint64
-	lastCovered  atomic.Uint64
+	// No later row has one. firstCovered is incomplete until the stored rows are added.
+	firstCovered, lastCovered atomic.Uint64
+	// referenceCount counts the shard and a background build.
+	referenceCount atomic.Int32
 }
 
-func newMember(g *generation, shardID shard.ID) (*member, error) {
-	slot, err := g.lists.AllocateSlot()
-	if err != nil {
-		return nil, err
+const incomplete = math.MaxUint64
+
+func (m *member) release() {
+	if m.referenceCount.Add(-1) == 0 {
+		m.generation.lists.RetireSlot(m.slot)
 	}
-	return &member{generation: g, shardID: shardID, slot: slot}, nil
 }
 
-func (m *member) retire() { m.generation.lists.RetireSlot(m.slot) }
+// isComplete may be called on a nil member.
+func (m *member) isComplete() bool { return m != nil && m.firstCovered.Load() != incomplete }
 
 // covers may be called on a nil member.
 func (m *member) covers(view *replica.View) bool {
-	return m != nil && m.firstCovered <= view.Applied() && view.Applied() <= m.lastCovered.Load()
+	return m != nil && m.firstCovered.Load() <= view.Applied() && view.Applied() <= m.lastCovered.Load()
 }
 
 // addRecord skips the rows that it has, which a replacement for a discarded replica replays. It also skips a record
@@ -71,25 +78,29 @@ func (m *member) encodeRow(encoder *rowEncoder, position uint64, storedVector, k
 	m.generation.lists.Add(m.slot, &postings.Row{Position: position, List: list, Entry: encoder.entry, Key: key, Attributes: attributes})
 }
 
-// addStoredRows adds the live rows of view after lastCovered, from index files where it can. After an error the
-// member must be retired.
-func (m *member) addStoredRows(ctx context.Context, view *replica.View) error {
-	for _, segment := range view.Manifest().Segments {
-		if segment.End <= m.lastCovered.Load() {
-			continue
-		}
-		// The file is optional, and whatever it did not provide is encoded.
-		if segment.RowCount > 0 && m.generation.collection.shouldReadFiles() && m.loadIndexFile(ctx, view, segment) == nil {
-			m.lastCovered.Store(segment.End)
-		}
-		if err := m.encodeStoredRows(ctx, view, segment.End); err != nil {
-			return err
-		}
-	}
-	return m.encodeStoredRows(ctx, view, view.Applied())
+// backlog is the positions in (start, end] whose rows lack an entry.
+type backlog struct {
+	start, end uint64
+	// fileEnd is the end of the last segment whose index file has been tried, or of the growing rows.
+	fileEnd uint64
 }
 
-func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment manifest.Segment) error {
+// loadNextFile adds what the index file of the backlog's first segment provides, unless that has been tried.
+func (m *member) loadNextFile(ctx context.Context, view *replica.View, rows *backlog) {
+	if rows.start < rows.fileEnd {
+		return
+	}
+	rows.fileEnd = rows.end
+	segments := view.Manifest().Segments
+	if index := slices.IndexFunc(segments, func(segment manifest.Segment) bool { return segment.End > rows.start }); index >= 0 {
+		rows.fileEnd = min(segments[index].End, rows.end)
+		if segments[index].RowCount > 0 && m.generation.collection.shouldReadFiles() && m.loadIndexFile(ctx, view, segments[index], rows) == nil {
+			rows.start = rows.fileEnd
+		}
+	}
+}
+
+func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment manifest.Segment, rows *backlog) error {
 	g := m.generation
 	files := indexfile.Shard{Store: g.collection.Objects, ID: m.shardID, Layout: indexfile.Layout{
 		CodebookID: g.id, ListCount: uint32(g.codebook.ListCount()), EntrySize: g.codebook.EntrySize(),
@@ -107,7 +118,7 @@ func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment 
 		defer func() { g.collection.metrics.loadedRows.Add(float64(loadedCount)) }()
 		for index, position := range block.Positions {
 			row, isLive := view.FindLiveRow(position)
-			if !isLive || position <= m.lastCovered.Load() {
+			if !isLive || position <= rows.start || position > rows.end {
 				continue
 			}
 			if err := verifier.VerifyFields(row); err != nil {
@@ -116,32 +127,29 @@ func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment 
 			g.lists.Add(m.slot, &postings.Row{
 				Position: position, List: block.Lists[index], Entry: block.GetEntry(index), Key: row.GetKey(), Attributes: row.GetAttributes(),
 			})
-			m.lastCovered.Store(position)
+			rows.start = position
 			loadedCount++
 		}
 		return ctx.Err()
 	})
 }
 
-// encodeStoredRows adds the live rows through position end.
-func (m *member) encodeStoredRows(ctx context.Context, view *replica.View, end uint64) error {
-	start := m.lastCovered.Load()
-	if end <= start {
-		return nil
-	}
+// encodeNextRows adds up to turnRowCount of the rows that loadNextFile has left.
+func (m *member) encodeNextRows(ctx context.Context, view *replica.View, rows *backlog) error {
 	encoder := m.generation.encoders.Get().(*rowEncoder)
 	defer m.generation.encoders.Put(encoder)
 	var verifier replica.RowVerifier
-	for row := range view.IterateLiveRows(start, end) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
+	rowCount := 0
+	defer func() { m.generation.collection.metrics.reassignedRows.Add(float64(rowCount)) }()
+	for row := range view.IterateLiveRows(rows.start, rows.fileEnd) {
 		if err := verifier.VerifyRow(row); err != nil {
 			return err
 		}
 		m.encodeRow(encoder, row.GetPosition(), row.GetStoredVector(), row.GetKey(), row.GetAttributes())
-		m.generation.collection.metrics.reassignedRows.Inc()
+		if rows.start, rowCount = row.GetPosition(), rowCount+1; rowCount == turnRowCount {
+			return ctx.Err()
+		}
 	}
-	m.lastCovered.Store(end)
-	return nil
+	rows.start = rows.fileEnd
+	return ctx.Err()
 }

@@ -37,7 +37,7 @@ type Config struct {
 type Node struct {
 	Config
 	metrics *metrics
-	// buildSlots bounds the shards that are added to lists in the background.
+	// buildSlots bounds the cores that builds take from exact searches.
 	buildSlots *semaphore.Weighted
 	// unsummarizedSlots has an element for each search that runs while its summary columns are being built.
 	unsummarizedSlots chan struct{}

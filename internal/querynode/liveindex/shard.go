@@ -2,18 +2,20 @@ package liveindex
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
-// maxBlockingRowCount is how far behind a background build may be when it pauses the shard's log to finish.
-const maxBlockingRowCount = 64
+// errShardUnloaded ends a background build. The shard adds itself when it has been rebuilt.
+var errShardUnloaded = errors.New("the shard's replica is being replaced")
 
 // Shard adds the rows of one shard replica to the lists of every generation.
 type Shard struct {
@@ -31,8 +33,6 @@ type Shard struct {
 	members atomic.Pointer[[]*member]
 	// firstMember is members[0] or nil. It avoids two cache misses per shard in a search.
 	firstMember atomic.Pointer[member]
-	// resetCount signals to a background build that the replica which it has read was discarded.
-	resetCount atomic.Uint64
 	// liveRowCount is that of the latest view that a background task has seen.
 	liveRowCount atomic.Int64
 }
@@ -57,7 +57,6 @@ func (s *Shard) Close() {
 
 // Reset discards the shard's entries. The shard must have no replica.
 func (s *Shard) Reset() {
-	s.resetCount.Add(1)
 	s.removeMembers(func(*member) bool { return true })
 }
 
@@ -93,14 +92,23 @@ func (s *Shard) removeMembersLocked(shouldRemove func(*member) bool) {
 	s.setMembersLocked(slices.DeleteFunc(slices.Clone(previous), shouldRemove))
 	for _, m := range previous {
 		if shouldRemove(m) {
-			m.retire()
+			m.release()
 		}
 	}
 }
 
-func (s *Shard) attachMemberLocked(m *member) {
-	m.firstCovered = m.lastCovered.Load()
+// attachMemberLocked returns an incomplete member that receives the rows after position.
+func (s *Shard) attachMemberLocked(g *generation, position uint64) (*member, error) {
+	slot, err := g.lists.AllocateSlot()
+	if err != nil {
+		return nil, err
+	}
+	m := &member{generation: g, shardID: s.id, slot: slot}
+	m.firstCovered.Store(incomplete)
+	m.lastCovered.Store(position)
+	m.referenceCount.Store(1)
 	s.setMembersLocked(append(slices.Clip(*s.members.Load()), m))
+	return m, nil
 }
 
 // ApplyRecord adds the record's rows to the lists, and then calls apply. Searches ignore an entry until their view has its row.
@@ -130,72 +138,104 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *generation, view *r
 	ctx, cancel := wait.JoinContexts(ctx, g.ctx)
 	defer cancel()
 	m := s.findMember(g)
-	if m != nil {
-		if err = m.addStoredRows(ctx, view); err != nil {
-			s.removeMembersLocked(func(other *member) bool { return other == m })
+	if !m.isComplete() {
+		s.removeMembersLocked(func(other *member) bool { return other == m })
+		if serving := s.collection.serving.Load(); serving != g && s.findMember(serving) != nil {
+			// The shard need not wait for lists that do not serve yet.
+			return nil
 		}
-		return err
+		if m, err = s.attachMemberLocked(g, 0); err != nil {
+			return err
+		}
 	}
-	if m, err = newMember(g, s.id); err != nil {
-		return err
+	rows := backlog{start: m.lastCovered.Load(), end: view.Applied()}
+	for rows.start < rows.end {
+		m.loadNextFile(ctx, view, &rows)
+		if err := m.encodeNextRows(ctx, view, &rows); err != nil {
+			s.removeMembersLocked(func(other *member) bool { return other == m })
+			return err
+		}
 	}
-	if err = m.addStoredRows(ctx, view); err != nil {
-		m.retire()
-		return err
-	}
-	s.attachMemberLocked(m)
+	m.lastCovered.Store(rows.start)
+	m.firstCovered.CompareAndSwap(incomplete, rows.start)
 	return nil
 }
 
-// joinInBackground adds the shard's rows to g while the log continues. It returns nil early if the shard
-// is being rebuilt.
-func (s *Shard) joinInBackground(g *generation) error {
-	resetCount := s.resetCount.Load()
-	var m *member
-	isAttached := false
-	defer func() {
-		if m != nil && !isAttached {
-			m.retire()
-		}
-	}()
-	addCurrentRows := func(readsFiles bool) (addedCount uint64, isLoaded bool, err error) {
-		view, isLoaded := s.acquireView()
-		if !isLoaded {
-			return 0, false, nil
-		}
-		defer view.Release()
-		if m == nil {
-			if m, err = newMember(g, s.id); err != nil {
-				return 0, true, err
-			}
-		}
-		previous := m.lastCovered.Load()
-		if readsFiles {
-			err = m.addStoredRows(g.ctx, &view)
-		} else {
-			err = m.encodeStoredRows(g.ctx, &view, view.Applied())
-		}
-		return m.lastCovered.Load() - previous, true, err
-	}
-	// A pass that is no shorter than the previous one means that the log is as fast as the build.
-	for previousCount := ^uint64(0); ; {
-		addedCount, isLoaded, err := addCurrentRows(true)
-		if !isLoaded || err != nil {
-			return err
-		}
-		if addedCount <= maxBlockingRowCount || addedCount >= previousCount {
-			break
-		}
-		previousCount = addedCount
-	}
-	// The mutex pauses the log stream of many shards, so this pass must not wait for the object store.
+// shardBuild adds the stored rows of a shard to a member that already receives the arriving ones, so the log never waits for it.
+type shardBuild struct {
+	shard  *Shard
+	member *member
+	rows   backlog
+	// applied is that of the newest view in which the build has skipped dead rows.
+	applied uint64
+}
+
+// startBuild returns errShardUnloaded if there is nothing to do. Otherwise the caller must call finish.
+func (s *Shard) startBuild(g *generation) (*shardBuild, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, isLoaded, err := addCurrentRows(false)
-	if isAttached = isLoaded && err == nil && s.resetCount.Load() == resetCount && s.findMember(g) == nil; isAttached {
-		s.attachMemberLocked(m)
+	view, isLoaded := s.acquireView()
+	if !isLoaded {
+		return nil, errShardUnloaded
 	}
-	return err
+	defer view.Release()
+	if s.findMember(g) != nil {
+		return nil, errShardUnloaded
+	}
+	m, err := s.attachMemberLocked(g, view.Applied())
+	if err != nil {
+		return nil, err
+	}
+	m.referenceCount.Add(1)
+	return &shardBuild{shard: s, member: m, rows: backlog{end: view.Applied()}, applied: view.Applied()}, nil
+}
+
+// acquireView is called for each step, because a view that is held for long pins the growing rows.
+func (b *shardBuild) acquireView() (replica.View, error) {
+	view, isLoaded := b.shard.acquireView()
+	if !isLoaded {
+		return view, errShardUnloaded
+	}
+	if view.Applied() < b.applied || b.shard.findMember(b.member.generation) != b.member {
+		view.Release()
+		return view, errShardUnloaded
+	}
+	b.applied = view.Applied()
+	return view, nil
+}
+
+// addStoredRows encodes rows in turns of workers. It reads index files between turns, because the store may stall.
+func (b *shardBuild) addStoredRows(ctx context.Context, workers parallel.Workers) error {
+	for b.rows.start < b.rows.end {
+		view, err := b.acquireView()
+		if err != nil {
+			return err
+		}
+		b.member.loadNextFile(ctx, &view, &b.rows)
+		view.Release()
+		err = workers.RunTurn(ctx, func() error {
+			view, err := b.acquireView()
+			if err != nil {
+				return err
+			}
+			defer view.Release()
+			return b.member.encodeNextRows(ctx, &view, &b.rows)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// finish completes the member, or removes it if rows are missing.
+func (b *shardBuild) finish() {
+	if b.rows.start == b.rows.end {
+		b.member.firstCovered.Store(b.applied)
+	} else {
+		b.shard.removeMembers(func(m *member) bool { return m == b.member })
+	}
+	b.member.release()
 }
 
 // countNeededEntries estimates the entries of the shard that a sweep would keep.
