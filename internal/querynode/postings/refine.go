@@ -61,14 +61,16 @@ func (r *refiner) refineCandidates(candidates []candidate, firstBlock int) {
 	r.estimates = r.estimates[:len(r.rows)]
 	for group := range slices.Chunk(candidates, recordGroupSize) {
 		var records [recordGroupSize]rowRecord
+		var layers [recordGroupSize]uint8
 		// The first loop has no dependent branch, so the CPU overlaps its cache misses.
 		for index, row := range group {
 			block := &r.scanner.blocks[firstBlock+row.getIndex()/ivf.BlockRowCount]
 			records[index] = layout.getRecord(block.page, int(block.firstRow)+row.getIndex()%ivf.BlockRowCount)
+			layers[index] = block.layer
 			r.rows = append(r.rows, refinedRow{*records[index].reference, block.rank})
 		}
 		for index, row := range group {
-			r.estimates = append(r.estimates, r.scanner.query.RefineEstimate(row.getEstimate(), layout.getSketch(records[index])))
+			r.estimates = append(r.estimates, r.scanner.query.RefineEstimate(row.getEstimate(), layers[index], layout.getSketch(records[index])))
 		}
 	}
 	r.estimates = padEstimates(r.estimates)

@@ -34,6 +34,8 @@ type scannedBlock struct {
 	selectableRows uint16
 	// firstRow is the index of the block's first row in page.
 	firstRow uint8
+	// layer is that of the block's list in the codebook.
+	layer uint8
 }
 
 // blockRun is adjacent blocks of one page.
@@ -88,7 +90,7 @@ func (s *listScanner) scanLists(probeCount int) {
 	for group := range slices.Chunk(s.pendingLists, listGroupSize) {
 		s.loadLists(group)
 		for index := range group {
-			s.addRuns(&s.loadedLists[index], s.probeCount+index)
+			s.addRuns(&s.loadedLists[index], s.probeCount+index, s.query.GetLayer(group[index]))
 		}
 		s.probeCount += len(group)
 	}
@@ -165,7 +167,7 @@ func (s *listScanner) computeMasks(loaded *loadedList) []uint64 {
 }
 
 // addRuns appends the blocks of a list in which a row may match.
-func (s *listScanner) addRuns(loaded *loadedList, rank int) {
+func (s *listScanner) addRuns(loaded *loadedList, rank int, layer uint8) {
 	layout := s.lists.layout
 	for pageIndex, pageMask := range s.computeMasks(loaded) {
 		current, runLength := loaded.pages[pageIndex], 0
@@ -174,7 +176,7 @@ func (s *listScanner) addRuns(loaded *loadedList, rank int) {
 				runLength = 0
 				continue
 			}
-			s.blocks = append(s.blocks, scannedBlock{current, uint32(rank), uint16(pageMask), uint8(block * ivf.BlockRowCount)})
+			s.blocks = append(s.blocks, scannedBlock{current, uint32(rank), uint16(pageMask), uint8(block * ivf.BlockRowCount), layer})
 			if runLength++; runLength == 1 {
 				s.runs = append(s.runs, blockRun{rank: rank})
 			}

@@ -52,8 +52,10 @@ type quantizer struct {
 	maxResidualRatio float32
 }
 
-// Codebook is immutable, and safe for concurrent use.
+// Codebook is immutable, and safe for concurrent use. It is a base, or the last layer of a base with extensions. Exported
+// methods describe all layers, and the others only this one.
 type Codebook struct {
+	extension
 	quantizer
 	headAxis centerAxis
 	// nodes holds the root, the groups, and then the lists in the order of their groups.
@@ -67,15 +69,26 @@ type Codebook struct {
 }
 
 // ListCount returns the number of lists, which is at least 1.
-func (c *Codebook) ListCount() int { return len(c.nodes) - len(c.children) }
+func (c *Codebook) ListCount() int { return int(c.firstList) + c.getOwnListCount() }
+
+func (c *Codebook) getOwnListCount() int { return len(c.nodes) - len(c.children) }
 
 // GetByteCount returns the memory that the codebook occupies.
-func (c *Codebook) GetByteCount() int64 {
-	return int64(3*len(c.basis) + len(c.offsets) + len(c.nodes)*int(unsafe.Sizeof(node{})) + len(c.children)*int(unsafe.Sizeof(childRange{})) +
-		len(c.childBlocks[distanceObjective]) + len(c.childBlocks[dotObjective]) + 4*(len(c.center)+len(c.axis.direction)+len(c.rotation.signs)))
+func (c *Codebook) GetByteCount() (byteCount int64) {
+	if c.earlier != nil {
+		byteCount = c.earlier.GetByteCount()
+	}
+	return byteCount + int64(2*len(c.gate)+3*len(c.basis)+len(c.offsets)+len(c.nodes)*int(unsafe.Sizeof(node{}))+len(c.children)*int(unsafe.Sizeof(childRange{}))+
+		len(c.childBlocks[distanceObjective])+len(c.childBlocks[dotObjective])+4*(len(c.center)+len(c.axis.direction)+len(c.rotation.signs)))
 }
 
-func (c *Codebook) getListNode(list uint32) uint32 { return list + uint32(len(c.children)) }
+func (c *Codebook) getListNode(list uint32) uint32 {
+	return list - c.firstList + uint32(len(c.children))
+}
+
+func (c *Codebook) getNodeList(index uint32) uint32 {
+	return index + c.firstList - uint32(len(c.children))
+}
 
 func (c *Codebook) getOffset(index uint32) []int8 {
 	return c.offsets[int(index)*c.componentCount:][:c.componentCount]

@@ -38,11 +38,18 @@ type fileHeader struct {
 // storedNode is the part of a node that is not derived.
 type storedNode struct{ scale, radius float32 }
 
-// Encode returns the stored form of the codebook.
+// Encode returns the stored form of the last layer.
 func (c *Codebook) Encode() []byte {
+	if c.earlier != nil {
+		return c.encodeExtension()
+	}
+	return c.encodeLayer()
+}
+
+func (c *Codebook) encodeLayer() []byte {
 	header := fileHeader{
 		[4]byte([]byte(formatMagic)), formatVersion, uint32(c.space.Dimension), uint32(c.space.Metric),
-		uint32(len(c.children) - 1), uint32(c.ListCount()), c.seed, c.unit, uint16(len(c.scales)), 0, c.maxResidualRatio, c.tailStatistics,
+		uint32(len(c.children) - 1), uint32(c.getOwnListCount()), c.seed, c.unit, uint16(len(c.scales)), 0, c.maxResidualRatio, c.tailStatistics,
 	}
 	if len(c.basis) > 0 {
 		header.HeadBitCount = uint16(c.bitCount)

@@ -98,7 +98,7 @@ func (i *testIndex) scanLists(query *Query, probes []Probe) (candidates []candid
 		estimates := make([]float32, len(i.blocks[probe.List])/i.book.getScannedSize())
 		query.EstimateBlocks(probe, i.blocks[probe.List], estimates)
 		for position, row := range i.rows[probe.List] {
-			candidates = append(candidates, candidate{row, float64(query.RefineEstimate(estimates[position], i.sketches[row]))})
+			candidates = append(candidates, candidate{row, float64(query.RefineEstimate(estimates[position], query.GetLayer(probe.List), i.sketches[row]))})
 		}
 	}
 	return candidates

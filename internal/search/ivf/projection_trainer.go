@@ -2,6 +2,7 @@ package ivf
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
@@ -14,6 +15,8 @@ const (
 	probeRowCount      = 256
 	probeNeighborCount = 16
 	neighborRowCount   = 32768
+	// MinProjectedRowCount distinct rows are needed to fit a projection.
+	MinProjectedRowCount = 8 * probeRowCount
 )
 
 // headCodeSizes holds the sizes in bytes of the head codes that a trainer tries.
@@ -32,7 +35,8 @@ type neighborhood struct {
 
 // fitProjection returns the layout with which a search is cheapest. That is the full layout, without
 // a basis, unless most of the variance among neighbors lies in a subspace. rows are in random order.
-func fitProjection(ctx context.Context, workers parallel.Workers, transform *transform, rows []member) (layout, projection, error) {
+// An extension has the layout of its base.
+func (t *Trainer) fitProjection(ctx context.Context, workers parallel.Workers, transform *transform, rows []member) (layout, projection, error) {
 	full := newLayout(transform.space.Dimension)
 	var candidates []layout
 	for _, codeSize := range headCodeSizes {
@@ -42,7 +46,13 @@ func fitProjection(ctx context.Context, workers parallel.Workers, transform *tra
 			}
 		}
 	}
-	if len(candidates) == 0 || len(rows) < 8*probeRowCount {
+	if t.earlier != nil {
+		candidates = slices.DeleteFunc(candidates, func(candidate layout) bool { return candidate != t.earlier.layout })
+	}
+	if len(candidates) > 0 && len(rows) < MinProjectedRowCount && t.earlier != nil {
+		return full, projection{}, fmt.Errorf("the projection of an extension needs %d distinct rows, and the sample has %d", MinProjectedRowCount, len(rows))
+	}
+	if len(candidates) == 0 || len(rows) < MinProjectedRowCount {
 		return full, projection{}, nil
 	}
 	fittedCount := min(len(rows)/2, principalRowCount)
@@ -56,7 +66,7 @@ func fitProjection(ctx context.Context, workers parallel.Workers, transform *tra
 	}
 	best, bestCost := full, estimateSearchCost(neighborhoods, full)
 	for _, candidate := range candidates {
-		if cost := estimateSearchCost(neighborhoods, candidate); cost < bestCost {
+		if cost := estimateSearchCost(neighborhoods, candidate); cost < bestCost || t.earlier != nil {
 			best, bestCost = candidate, cost
 		}
 	}

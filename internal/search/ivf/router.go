@@ -65,7 +65,7 @@ func (r *router) reset() {
 
 // getLists returns the first count lists, or all lists.
 func (r *router) getLists(count int) []scoredNode {
-	count = min(count, r.book.ListCount())
+	count = min(count, r.book.getOwnListCount())
 	for len(r.lists.accepted) < count {
 		r.runRound()
 	}

@@ -65,6 +65,8 @@ type Trainer struct {
 	listCount int
 	seed      uint64
 	sample    sample
+	// earlier is nil, or the codebook to extend.
+	earlier *Codebook
 }
 
 // NewTrainer returns a trainer of about listCount lists. A sample with few distinct rows gives fewer.
@@ -93,7 +95,7 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 		return nil, err
 	}
 	quantizer := quantizer{transform: transform}
-	if quantizer.layout, quantizer.projection, err = fitProjection(ctx, workers, &transform, rows); err != nil {
+	if quantizer.layout, quantizer.projection, err = t.fitProjection(ctx, workers, &transform, rows); err != nil {
 		return nil, err
 	}
 	if err := projectSample(ctx, workers, &quantizer, rows); err != nil {
@@ -125,7 +127,11 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 		}
 	}
 	quantizer.maxResidualRatio = computeMaxResidualRatio(lists)
-	return assembleCodebook(quantizer, levels), nil
+	book := assembleCodebook(quantizer, levels)
+	if t.earlier != nil {
+		book.extension = newExtension(t.earlier)
+	}
+	return book, nil
 }
 
 func computeMaxResidualRatio(lists []*clustering) float32 {
@@ -157,7 +163,7 @@ func refineLists(ctx context.Context, workers parallel.Workers, book *Codebook, 
 			router.setSampleRow(row.sampleRow)
 			router.reset()
 			nearest := router.getLists(1)[0]
-			return int(nearest.index - book.getListNode(0)), max(0, nearest.score)
+			return int(book.getNodeList(nearest.index)), max(0, nearest.score)
 		}
 	})
 	if err != nil {

@@ -30,16 +30,18 @@ type Index struct {
 	TargetRecall float64 `protobuf:"fixed64,2,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
 	// The codebook that query nodes build their lists for. Absent until the first training has finished.
 	Codebook *Codebook `protobuf:"bytes,3,opt,name=codebook,proto3" json:"codebook,omitempty"`
-	// Set while flush nodes write the index files of a new codebook. It then replaces codebook.
+	// Set only by releases before feature version 3, while they write the index files of a new codebook. It then replaces codebook.
 	NextCodebook *Codebook `protobuf:"bytes,4,opt,name=next_codebook,json=nextCodebook,proto3" json:"next_codebook,omitempty"`
-	// The share of the sealed rows that have an index file for next_codebook.
+	// Set only with next_codebook.
 	BackfillProgress float64 `protobuf:"fixed64,5,opt,name=backfill_progress,json=backfillProgress,proto3" json:"backfill_progress,omitempty"`
-	// Set by a query node, and cleared when next_codebook replaces codebook.
+	// Set by a query node, and cleared when codebook is replaced.
 	TrainingRequest *TrainingRequest `protobuf:"bytes,6,opt,name=training_request,json=trainingRequest,proto3" json:"training_request,omitempty"`
 	// Set by a query node.
 	Calibration *Calibration `protobuf:"bytes,7,opt,name=calibration,proto3" json:"calibration,omitempty"`
 	// The summary columns of the query node that last changed its own. A node that starts builds them with its lists.
-	SummaryKeys   []*SummaryKey `protobuf:"bytes,15,rep,name=summary_keys,json=summaryKeys,proto3" json:"summary_keys,omitempty"`
+	SummaryKeys []*SummaryKey `protobuf:"bytes,15,rep,name=summary_keys,json=summaryKeys,proto3" json:"summary_keys,omitempty"`
+	// The further layers of codebook, and of its predecessor while that still serves, in order. Set by a query node, from feature version 3 on.
+	Extensions    []*Codebook `protobuf:"bytes,20,rep,name=extensions,proto3" json:"extensions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,13 @@ func (x *Index) GetSummaryKeys() []*SummaryKey {
 	return nil
 }
 
+func (x *Index) GetExtensions() []*Codebook {
+	if x != nil {
+		return x.Extensions
+	}
+	return nil
+}
+
 // SummaryKey is an attributeindex.SummaryKey.
 type SummaryKey struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -194,7 +203,9 @@ type Codebook struct {
 	Checksum  uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	ListCount uint32 `protobuf:"varint,4,opt,name=list_count,json=listCount,proto3" json:"list_count,omitempty"`
 	// The number of live rows that list_count was chosen for.
-	RowCount      uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	RowCount uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// Of an extension, the ID of the codebook that it extends.
+	BaseId        uint64 `protobuf:"fixed64,6,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +271,13 @@ func (x *Codebook) GetListCount() uint32 {
 func (x *Codebook) GetRowCount() uint64 {
 	if x != nil {
 		return x.RowCount
+	}
+	return 0
+}
+
+func (x *Codebook) GetBaseId() uint64 {
+	if x != nil {
+		return x.BaseId
 	}
 	return 0
 }
@@ -400,7 +418,7 @@ var File_internal_cluster_rpc_metapb_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\x99\x03\n" +
+	"'internal/cluster/rpc/metapb/index.proto\x12\vveclog.meta\"\xd0\x03\n" +
 	"\x05Index\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x121\n" +
@@ -409,19 +427,23 @@ const file_internal_cluster_rpc_metapb_index_proto_rawDesc = "" +
 	"\x11backfill_progress\x18\x05 \x01(\x01R\x10backfillProgress\x12G\n" +
 	"\x10training_request\x18\x06 \x01(\v2\x1c.veclog.meta.TrainingRequestR\x0ftrainingRequest\x12:\n" +
 	"\vcalibration\x18\a \x01(\v2\x18.veclog.meta.CalibrationR\vcalibration\x12:\n" +
-	"\fsummary_keys\x18\x0f \x03(\v2\x17.veclog.meta.SummaryKeyR\vsummaryKeys\"I\n" +
+	"\fsummary_keys\x18\x0f \x03(\v2\x17.veclog.meta.SummaryKeyR\vsummaryKeys\x125\n" +
+	"\n" +
+	"extensions\x18\x14 \x03(\v2\x15.veclog.meta.CodebookR\n" +
+	"extensions\"I\n" +
 	"\n" +
 	"SummaryKey\x12\x1f\n" +
 	"\vcolumn_name\x18\x01 \x01(\fR\n" +
 	"columnName\x12\x1a\n" +
-	"\bencoding\x18\x02 \x01(\rR\bencoding\"\x86\x01\n" +
+	"\bencoding\x18\x02 \x01(\rR\bencoding\"\x9f\x01\n" +
 	"\bCodebook\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
 	"list_count\x18\x04 \x01(\rR\tlistCount\x12\x1b\n" +
-	"\trow_count\x18\x05 \x01(\x04R\browCount\"O\n" +
+	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x17\n" +
+	"\abase_id\x18\x06 \x01(\x06R\x06baseId\"O\n" +
 	"\x0fTrainingRequest\x12$\n" +
 	"\x0elive_row_count\x18\x01 \x01(\x04R\fliveRowCount\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xbd\x01\n" +
@@ -459,11 +481,12 @@ var file_internal_cluster_rpc_metapb_index_proto_depIdxs = []int32{
 	3, // 2: veclog.meta.Index.training_request:type_name -> veclog.meta.TrainingRequest
 	4, // 3: veclog.meta.Index.calibration:type_name -> veclog.meta.Calibration
 	1, // 4: veclog.meta.Index.summary_keys:type_name -> veclog.meta.SummaryKey
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 5: veclog.meta.Index.extensions:type_name -> veclog.meta.Codebook
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_metapb_index_proto_init() }
