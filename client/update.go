@@ -12,7 +12,7 @@ import (
 // minFilterDeleteTimeout is the gateway's default timeout of a delete by filter.
 const minFilterDeleteTimeout = time.Minute
 
-// RowUpdate changes top-level attributes of one row.
+// RowUpdate changes attributes of one row. A name such as "camera.make" leads into a nested object.
 type RowUpdate struct {
 	Key string
 	// Set holds the attributes to add or replace, with the types of Row.Attributes. A nil value removes one.

@@ -228,7 +228,7 @@ func (i *importer) validateRow(row client.Row) (size int, err error) {
 	}
 	encoded, err := attributes.EncodeMap(row.Attributes)
 	if err == nil {
-		err = i.schema.CheckRow(encoded)
+		_, err = i.schema.BindRow(encoded)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%w; --ignore-columns skips a column", err)

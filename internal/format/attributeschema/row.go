@@ -3,18 +3,24 @@ package attributeschema
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 )
 
-// CheckRow returns an error for the first of a row's encoded attributes that is undeclared or has another type.
-// Any declared attribute may be absent.
-func (s *Schema) CheckRow(encodedAttributes []byte) error {
+// BindRow returns a row's encoded attributes with each dotted name moved to its path, or an error for the first
+// attribute that is undeclared or has another type. Any declared attribute may be absent.
+func (s *Schema) BindRow(encodedAttributes []byte) (_ []byte, err error) {
 	if s == nil {
-		return nil
+		return encodedAttributes, nil
 	}
-	return s.checkFields(attributes.GetRoot(encodedAttributes), "")
+	if attributes.HasDottedName(encodedAttributes) {
+		if encodedAttributes, err = attributes.NestDottedNames(encodedAttributes); err != nil {
+			return nil, err
+		}
+	}
+	return encodedAttributes, s.checkFields(attributes.GetRoot(encodedAttributes), "")
 }
 
 // checkFields takes the object at prefix, which is empty or ends with a dot.
@@ -23,6 +29,9 @@ func (s *Schema) checkFields(object attributes.Value, prefix string) error {
 		found, exists := s.declarations[prefix+string(name)]
 		if !exists {
 			return s.describeUndeclared(prefix + string(name))
+		}
+		if slices.Contains(name, '.') {
+			return fmt.Errorf("attribute %q: the name %q has a dot, expected a nested object, or the whole path at the top level", prefix+string(name), string(name))
 		}
 		if !found.declaredType.acceptsValue(value) {
 			return fmt.Errorf("attribute %q: %s, expected type %s", prefix+string(name), found.declaredType.describeMismatch(value), found.declaredType)

@@ -116,6 +116,11 @@ func (s *Schema) GetType(name string) (Type, error) {
 	return Any, s.describeUndeclared(name)
 }
 
+// DeclaresFields reports whether the object at path, which is empty for the row, can hold only declared attributes.
+func (s *Schema) DeclaresFields(path string) bool {
+	return path == "" || s.declarations[path].fieldPrefix != ""
+}
+
 func (s *Schema) describeUndeclared(name string) error {
 	// The bound keeps the time of an error independent of the request.
 	compared := strings.ToLower(name[:min(len(name), maxNameSize)])

@@ -16,6 +16,11 @@ var photoTypes = map[string]Type{
 	"faces": "list<object>", "camera.make": String, "camera.lens.length": Number, "extra": Object,
 }
 
+func checkRow(schema *Schema, encodedAttributes []byte) error {
+	_, err := schema.BindRow(encodedAttributes)
+	return err
+}
+
 func TestRowsAreChecked(t *testing.T) {
 	schema, err := New(photoTypes)
 	require.NoError(t, err)
@@ -28,10 +33,16 @@ func TestRowsAreChecked(t *testing.T) {
 		"licence": "2026-01-31", "width": uint64(1<<63 + 1), "price": 3, "safe": false, "taken": "2026-01-31", "tags": []any{}, "absent": nil,
 		"faces": []any{object{"x": 1}}, "camera": object{"lens": object{"length": 3.5}}, "extra": object{"any": []int{1}},
 	})
-	require.NoError(t, schema.CheckRow(valid))
-	require.NoError(t, schema.CheckRow(nil))
-	require.Zero(t, testing.AllocsPerRun(10, func() { _ = schema.CheckRow(valid) }))
+	require.NoError(t, checkRow(schema, valid))
+	require.NoError(t, checkRow(schema, nil))
+	require.Zero(t, testing.AllocsPerRun(10, func() { _ = checkRow(schema, valid) }))
+	nested, err := schema.BindRow(encodeRow(object{"camera.lens.length": 3.5, "camera": object{"make": "a"}, "extra.a.b": 1}))
+	require.NoError(t, err)
+	require.Equal(t, encodeRow(object{"camera": object{"make": "a", "lens": object{"length": 3.5}}, "extra": object{"a": object{"b": 1}}}), nested)
+	require.ErrorContains(t, checkRow(schema, encodeRow(object{"camera": object{"lens.length": 1}})), `the name "lens.length" has a dot`)
+	require.ErrorContains(t, checkRow(schema, encodeRow(object{"camera": object{"make": "a"}, "camera.make": "b"})), "occurs twice")
 	for message, row := range map[string]object{
+		`attribute "camera.make": value is 1, expected type string`:                            {"camera.make": 1},
 		`attribute "license" is not declared; the nearest declared name is "licence"`:          {"license": "a"},
 		`attribute "TAGS" is not declared; the nearest declared name is "tags"`:                {"TAGS": "a"},
 		`attribute "camera.maker" is not declared; the nearest declared name is "camera.make"`: {"camera": object{"maker": "a"}},
@@ -45,8 +56,8 @@ func TestRowsAreChecked(t *testing.T) {
 		`attribute "tags": element 1 is 9007199254740993, expected type list<string>`:          {"tags": []any{"a", 1<<53 + 1}},
 		`attribute "camera": value is "Leica", expected type object`:                           {"camera": "Leica"},
 	} {
-		require.EqualError(t, schema.CheckRow(encodeRow(row)), message)
-		require.NoError(t, (*Schema)(nil).CheckRow(encodeRow(row)))
+		require.EqualError(t, checkRow(schema, encodeRow(row)), message)
+		require.NoError(t, checkRow(nil, encodeRow(row)))
 	}
 }
 

@@ -38,6 +38,8 @@ type Request struct {
 	Rows []record.Row
 	// RemovedNames holds the ascending names to remove from each row of an Update.
 	RemovedNames [][]string
+	// CreatesObjects is the parameter of attributes.ApplyUpdate.
+	CreatesObjects bool
 
 	expression string
 	// condition is nil if expression is empty.
@@ -57,7 +59,8 @@ func (r *Request) SetCondition(expression string, schema *attributeschema.Schema
 	if err != nil {
 		return err
 	}
-	return r.condition.CheckDeclarations(schema)
+	r.condition, err = r.condition.BindDeclarations(schema)
+	return err
 }
 
 // ExtendHash adds the rest of the request to a hash of its Rows. A retry therefore matches whatever rows it finds stored.
@@ -115,7 +118,7 @@ func (r *Request) computeRow(rowIndex int, stored record.Row, exists bool) (row 
 	}
 	if r.Operation == Update {
 		row.Vector = stored.Vector
-		if row.Attributes, err = attributes.AppendMerged(nil, stored.Attributes, row.Attributes, r.RemovedNames[rowIndex]); err != nil {
+		if row.Attributes, err = attributes.ApplyUpdate(stored.Attributes, row.Attributes, r.RemovedNames[rowIndex], r.CreatesObjects); err != nil {
 			return row, false, fmt.Errorf("rows[%d].set: %w (key %.64q)", rowIndex, err, row.Key)
 		}
 	}

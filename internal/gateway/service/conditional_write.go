@@ -99,7 +99,7 @@ func parseConditionalWrite(request WriteRequest, target *backend.Collection) (pa
 		}
 		parsed.Rows, err = buildInsertRows(typed, target)
 	case *decode.Update:
-		parsed.Operation = conditional.Update
+		parsed.Operation, parsed.CreatesObjects = conditional.Update, target.Attributes != nil
 		parsed.Rows, parsed.RemovedNames, err = buildUpdateRows(typed, target.Attributes)
 	case *veclogv1.DeleteRequest:
 		parsed.Operation = conditional.Delete
@@ -140,5 +140,6 @@ func buildUpdateRows(request *decode.Update, schema *attributeschema.Schema) (ro
 		}
 		rows, removedNames = append(rows, record.Row{Key: aliasBytes(row.Key), Attributes: set}), append(removedNames, slices.Compact(row.Remove))
 	}
-	return rows, removedNames, checkDeclaredRows(schema, rows, "set")
+	// The rows keep their dotted names, because a nested object in set would replace the stored one.
+	return rows, removedNames, bindDeclaredRows(schema, slices.Clone(rows), "set")
 }

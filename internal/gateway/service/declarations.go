@@ -9,6 +9,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
 // buildDeclarations validates the attribute_types of a request, and returns copies in name order.
@@ -22,15 +23,31 @@ func buildDeclarations(typesByName map[string]string) (declarations []*metapb.At
 	return declarations, nil
 }
 
-// checkDeclaredRows checks the attributes of rows, which the request holds in its field fieldName.
-func checkDeclaredRows(schema *attributeschema.Schema, rows []record.Row, fieldName string) error {
+// bindDeclaredRows replaces the attributes of rows, which the request holds in its field fieldName, with the result of schema.BindRow.
+func bindDeclaredRows(schema *attributeschema.Schema, rows []record.Row, fieldName string) (err error) {
 	if schema == nil {
 		return nil
 	}
-	for index, row := range rows {
-		if err := schema.CheckRow(row.Attributes); err != nil {
-			return apierror.NewInvalid("rows[%d].%s: %v (key %.64q)", index, fieldName, err, string(row.Key))
+	for index := range rows {
+		if rows[index].Attributes, err = schema.BindRow(rows[index].Attributes); err != nil {
+			return apierror.NewInvalid("rows[%d].%s: %v (key %.64q)", index, fieldName, err, string(rows[index].Key))
 		}
 	}
+	return nil
+}
+
+// bindFilter validates the filter of a request, which may be empty, and replaces it with the one that query nodes evaluate.
+func bindFilter(expression *string, schema *attributeschema.Schema) error {
+	if *expression == "" {
+		return nil
+	}
+	compiled, err := filter.Compile(*expression)
+	if err == nil {
+		compiled, err = compiled.BindDeclarations(schema)
+	}
+	if err != nil {
+		return apierror.NewInvalid("filter: %v", err)
+	}
+	*expression = compiled.GetExpression()
 	return nil
 }

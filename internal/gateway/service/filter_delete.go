@@ -56,7 +56,10 @@ func (w *Writer) deleteMatches(ctx context.Context, target *backend.Collection, 
 	if len(request.Keys) > 0 || request.Condition != "" {
 		return nil, apierror.NewInvalid("filter is set together with %d keys and condition %.64q, expected neither", len(request.Keys), request.Condition)
 	}
-	if err := cmp.Or(validateWriteID(request.RequestId, request.Producer), validateFilter(request.Filter, target.Attributes), d.template.SetCondition(request.Filter, target.Attributes)); err != nil {
+	if err := cmp.Or(validateWriteID(request.RequestId, request.Producer), bindFilter(&request.Filter, target.Attributes)); err != nil {
+		return nil, err
+	}
+	if err := d.template.SetCondition(request.Filter, nil); err != nil {
 		return nil, err
 	}
 	heads, err := w.ReadHeads(ctx, target, target.AllShards)

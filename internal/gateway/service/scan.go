@@ -12,11 +12,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
-	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
-	"github.com/gunnarsen-visual/veclog/internal/search/filter"
 )
 
 const (
@@ -56,20 +54,6 @@ func decodeCursor(text string) (scanCursor, error) {
 	return scanCursor{binary.LittleEndian.Uint64(data[2:]), next, data[1] != 0}, nil
 }
 
-func validateFilter(expression string, schema *attributeschema.Schema) error {
-	if expression == "" {
-		return nil
-	}
-	compiled, err := filter.Compile(expression)
-	if err == nil {
-		err = compiled.CheckDeclarations(schema)
-	}
-	if err != nil {
-		return apierror.NewInvalid("filter: %v", err)
-	}
-	return nil
-}
-
 // planScan returns the start of the requested page.
 func (r *reader) planScan(ctx context.Context, request *veclogv1.ScanRequest) (plan *fanout.Plan, cursor scanCursor, err error) {
 	cursor.next = &querypb.ScanCursor{}
@@ -106,7 +90,7 @@ func (r *reader) scanRows(ctx context.Context, request *veclogv1.ScanRequest) (*
 	if request.Limit != nil && (*request.Limit < 1 || *request.Limit > limits.MaxRowCount) {
 		return nil, apierror.NewInvalid("limit: value is %d, expected 1 to %d", *request.Limit, limits.MaxRowCount)
 	}
-	if err := cmp.Or(validateFilter(request.Filter, plan.Attributes), requireFeatureVersion2(r.Catalog.Snapshot(), "a scan")); err != nil {
+	if err := cmp.Or(bindFilter(&request.Filter, plan.Attributes), requireFeatureVersion2(r.Catalog.Snapshot(), "a scan")); err != nil {
 		return nil, err
 	}
 	scan := fanout.Scan{

@@ -87,7 +87,7 @@ func validateSearch(plan *fanout.Plan, request *veclogv1.SearchRequest) error {
 	case math.IsNaN(maxDistance) || math.IsInf(maxDistance, 0):
 		return apierror.NewInvalid("max_distance: value is %v, expected a finite number", maxDistance)
 	}
-	return cmp.Or(validateQueryVector(plan, request), validateFilter(request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
+	return cmp.Or(validateQueryVector(plan, request), bindFilter(&request.Filter, plan.Attributes), validateTargetRecall(request.TargetRecall),
 		validateGrouping(request, plan.Attributes), validateOutputAttributes(request, plan.Attributes))
 }
 

@@ -77,7 +77,7 @@ func buildInsertRows(request *decode.Insert, target *backend.Collection) ([]reco
 		}
 		rows[index] = record.Row{Key: aliasBytes(row.Key), Attributes: attributeBuffer[attributeOffset:], Vector: storedVector}
 	}
-	return rows, checkDeclaredRows(target.Attributes, rows, "attributes")
+	return rows, bindDeclaredRows(target.Attributes, rows, "attributes")
 }
 
 func buildDeleteRows(keys []string) ([]record.Row, error) {

@@ -6,58 +6,94 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
 func TestDeclarationsAreChecked(t *testing.T) {
 	schema, err := attributeschema.New(map[string]string{
 		"licence": "string", "width": "integer", "price": "number", "safe": "boolean", "taken": "timestamp", "tags": "list<string>",
-		"faces": "list<object>", "camera.make": "string", "extra": "object",
+		"faces": "list<object>", "camera.make": "string", "extra": "object", "sizes": "list<integer>", "dates": "list<timestamp>",
 	})
 	require.NoError(t, err)
 	const typo = `attribute "license" is not declared; the nearest declared name is "licence"`
 	for expression, message := range map[string]string{
 		`attributes.licence in ["a", "b"] && attributes.width >= 3.5 && attributes.price == attributes.width && !attributes.safe`: "",
-		`attributes.taken >= "2024" && attributes.taken == timestamp("2024-03-01") && attributes.taken.startsWith("20")`:          "",
+		`attributes.taken >= "2024-01-01" && attributes.taken == timestamp("2024-03-01") && attributes.taken.startsWith("20")`:    "",
 		`timestamp(attributes.taken) + duration("1h") > timestamp(new.taken) && attributes.width * 2.0 > size(attributes.tags)`:   "",
 		`attributes.faces.exists(f, f.x > 1) && attributes.extra.a.b == 1 && "any" in attributes.extra && key in attributes.tags`: "",
 		`attributes.tags.exists(attributes, attributes == "a") && attributes.tags == ["a"] && attributes.tags[0] == key`:          "",
 		`attributes.licence != null && has(attributes.camera.make) && "make" in attributes.camera && attributes[key] == 1`:        "",
 		`timestamp(attributes.taken) - timestamp(new.taken) < duration("1h") && attributes.licence + "x" == "ax"`:                 "",
 
-		`attributes.license == "a"`:                       typo,
-		`!has(attributes.license)`:                        typo,
-		`"license" in attributes`:                         typo,
-		`attributes["license"] == null`:                   typo,
-		`attributes.width < 1 || size(new.license) > 1`:   typo,
-		`[{"a": attributes.license}].size() > 0`:          typo,
-		`attributes.tags.all(t, t != attributes.license)`: typo,
-		`attributes.camera.maker == "a"`:                  `the nearest declared name is "camera.make"`,
-		`attributes.width == "7"`:                         `attribute "width" has type integer, but the value "7" has type string`,
-		`7 < attributes.licence`:                          `the value 7 has type number, but attribute "licence" has type string`,
-		`attributes.price in [1, "2"]`:                    `attribute "price" has type number, but the value "2" has type string`,
-		`attributes.safe == "true"`:                       `attribute "safe" has type boolean, but the value "true" has type string`,
-		`attributes.tags == "a"`:                          `attribute "tags" has type list<string>, but the value "a" has type string`,
-		`4 in attributes.tags`:                            `an element of attribute "tags" has type string, but the value 4 has type number`,
-		`attributes.tags.exists(t, t in [4])`:             `an element of attribute "tags" has type string, but the value 4 has type number`,
-		`[4, 5].exists(t, t in attributes.tags)`:          `an element of attribute "tags" has type string, but the variable t has type number`,
-		`attributes.width < new.licence`:                  `attribute "width" has type integer, but attribute "licence" has type string`,
-		`attributes.width * 2.0 > attributes.licence`:     `a computed value has type number, but attribute "licence" has type string`,
-		`attributes.taken == "2024-13-01"`:                `attribute "taken" has type timestamp, but the value "2024-13-01" is no ISO 8601 date or time`,
-		`attributes.taken > 1700000000`:                   `attribute "taken" has type timestamp, but the value 1700000000 has type number`,
-		`attributes.width`:                                `attribute "width" has type integer, but is used as a boolean`,
-		`attributes.safe && !attributes.licence`:          `attribute "licence" has type string, but is used as a boolean`,
-		`attributes.tags.contains("a")`:                   `attribute "tags" has type list<string>, but is used as a string`,
-		`"a" in attributes.licence`:                       `attribute "licence" has type string, but is used as a list or an object`,
-		`attributes.licence == ["a"]`:                     `attribute "licence" has type string, but is used as a list`,
-		`attributes.licence.name == "a"`:                  `attribute "licence" has type string, but is used as an object`,
-		`size(attributes.price) > 1`:                      `attribute "price" has type number, but is used as a string, a list or an object`,
+		`attributes.license == "a"`:                                           typo,
+		`!has(attributes.license)`:                                            typo,
+		`"license" in attributes`:                                             typo,
+		`attributes["license"] == null`:                                       typo,
+		`attributes.width < 1 || size(new.license) > 1`:                       typo,
+		`[{"a": attributes.license}].size() > 0`:                              typo,
+		`attributes.tags.all(t, t != attributes.license)`:                     typo,
+		`attributes.camera.maker == "a"`:                                      `the nearest declared name is "camera.make"`,
+		`attributes.taken < "2027-2-1"`:                                       `"2027-2-1" is no ISO 8601`,
+		`"2024" <= .attributes.taken`:                                         `"2024" is no ISO 8601`,
+		`attributes.taken < "2027-" + "2-1"`:                                  `a computed value is no ISO 8601`,
+		`attributes.taken < dyn(attributes.safe ? "2027-01-01" : "2027-2-1")`: `"2027-2-1" is no ISO 8601`,
+		`["2027-01-01", "2027-2-1"].exists(d, attributes.taken < d)`:          `"2027-2-1" is no ISO 8601`,
+		`["2027-2-1"].all(d, attributes.taken < timestamp(d))`:                `"2027-2-1" is no ISO 8601`,
+		`(has(attributes.taken) ? attributes.taken : "") < "2027-2-1"`:        `"2027-2-1" is no ISO 8601`,
+		`attributes.dates.filter(d, true).map(d, d)[0] < "2027-2-1"`:          `"2027-2-1" is no ISO 8601`,
+		`attributes.dates == ["2027-2-1"]`:                                    `"2027-2-1" is no ISO 8601`,
+		`attributes.dates == new.dates`:                                       `would be read as text`,
+		`attributes.taken.getHours("Europe/Bern") == 1`:                       `is no time zone`,
+		`double(attributes.taken) > 1.0`:                                      `"double" is not defined for attribute "taken" of type timestamp`,
+		`attributes.licence.getFullYear() == 2027`:                            `"getFullYear" is not defined for attribute "licence" of type string`,
+		`attributes.width + duration("1h") > new.taken`:                       `"+" is not defined for attribute "width" of type integer`,
+		`timestamp(attributes.width) > new.taken`:                             `convert it with int()`,
+		`attributes.width % attributes.width == 0`:                            `convert it with int()`,
+		`attributes.width * attributes.price + 1 > 2`:                         `write 2.0 for 2`,
+		`attributes.sizes.exists(s, -s + 1 == 2)`:                             `write 2.0 for 2`,
+		`attributes.licence - new.licence == ""`:                              `"-" is not defined`,
+		`attributes.width == 1.5`:                                             `the value 1.5 has a fraction`,
+		`type(attributes.width) == int`:                                       `its declared type integer`,
+		`attributes.tags < new.tags`:                                          `has no order`,
+		`attributes.tags == ["a", 1]`:                                         `the value 1 has type number`,
+		`attributes.tags == attributes.sizes`:                                 `an element of attribute "sizes" has type integer`,
+		`attributes.tags[key] == "a"`:                                         `is used as an index of a list`,
+		`attributes.camera == {"make": 1}`:                                    `attribute "camera.make" has type string`,
+		`attributes["camera.make"] == "a"`:                                    `write attributes.camera.make`,
+		`"camera.make" in attributes`:                                         `write attributes.camera.make`,
+		`size(attributes.tags) == attributes.licence`:                         `a computed value has type number`,
+		`attributes.taken > duration("1h")`:                                   `has type duration`,
+		`attributes.licence == b"a"`:                                          `has type bytes`,
+		`attributes.extra["a.b"] == 1 && int(attributes.width) % 2 == 0 && attributes.sizes.exists_one(s, s > 1)`:                           ``,
+		`(has(attributes.width) ? attributes.width : 0) > 1 && attributes.tags + ["a"] != [] && attributes.tags.map(t, size(t))[0] + 1 > 2`: ``,
+		`attributes.width == "7"`:                     `attribute "width" has type integer, but the value "7" has type string`,
+		`7 < attributes.licence`:                      `the value 7 has type number, but attribute "licence" has type string`,
+		`attributes.price in [1, "2"]`:                `attribute "price" has type number, but the value "2" has type string`,
+		`attributes.safe == "true"`:                   `attribute "safe" has type boolean, but the value "true" has type string`,
+		`attributes.tags == "a"`:                      `attribute "tags" has type list<string>, but the value "a" has type string`,
+		`4 in attributes.tags`:                        `an element of attribute "tags" has type string, but the value 4 has type number`,
+		`attributes.tags.exists(t, t in [4])`:         `an element of attribute "tags" has type string, but the value 4 has type number`,
+		`[4, 5].exists(t, t in attributes.tags)`:      `an element of attribute "tags" has type string, but the value 4 has type number`,
+		`attributes.width < new.licence`:              `attribute "width" has type integer, but attribute "licence" has type string`,
+		`attributes.width * 2.0 > attributes.licence`: `a computed value has type number, but attribute "licence" has type string`,
+		`attributes.taken == "2024-13-01"`:            `attribute "taken" has type timestamp, but the value "2024-13-01" is no ISO 8601 date or time`,
+		`attributes.taken > 1700000000`:               `attribute "taken" has type timestamp, but the value 1700000000 has type number`,
+		`attributes.width`:                            `attribute "width" has type integer, but is used as a boolean`,
+		`attributes.safe && !attributes.licence`:      `attribute "licence" has type string, but is used as a boolean`,
+		`attributes.tags.contains("a")`:               `attribute "tags" has type list<string>, but is used as a string`,
+		`"a" in attributes.licence`:                   `attribute "licence" has type string, but is used as a list or an object`,
+		`attributes.licence == ["a"]`:                 `attribute "licence" has type string, but is used as a list`,
+		`attributes.licence.name == "a"`:              `attribute "licence" has type string, but is used as an object`,
+		`size(attributes.price) > 1`:                  `attribute "price" has type number, but is used as a string, a list or an object`,
 	} {
 		compiled, err := CompileCondition(expression)
 		require.NoError(t, err)
-		require.NoError(t, compiled.CheckDeclarations(nil))
+		unbound, err := compiled.BindDeclarations(nil)
+		require.NoError(t, err)
+		require.Same(t, compiled, unbound)
 		for range 2 {
-			if err := compiled.CheckDeclarations(schema); message == "" {
+			if _, err := compiled.BindDeclarations(schema); message == "" {
 				require.NoError(t, err, expression)
 			} else {
 				require.ErrorContains(t, err, message, expression)
@@ -72,7 +108,41 @@ func TestDeclarationsAcceptEveryUseOfUndeclaredFields(t *testing.T) {
 	untyped := grammar{operands: []string{"attributes.a.a", `attributes["a"].b.c`}, literals: fullGrammar.literals, tests: standardGrammar.tests[:6]}
 	rapid.Check(t, func(t *rapid.T) {
 		if compiled, err := Compile(untyped.drawExpression(t, 2)); err == nil {
-			require.NoError(t, compiled.CheckDeclarations(schema))
+			bound, err := compiled.BindDeclarations(schema)
+			require.NoError(t, err)
+			require.Same(t, compiled, bound)
 		}
 	})
+}
+
+func TestDeclaredTimestampIsAnInstant(t *testing.T) {
+	schema, err := attributeschema.New(map[string]string{"a.t": "timestamp", "t": "timestamp", "dates": "list<timestamp>", "text": "string"})
+	require.NoError(t, err)
+	row, err := attributes.EncodeMap(map[string]any{
+		"t": "2027-02-01T01:00:00+01:00", "a": map[string]any{"t": "20270201"}, "dates": []string{"2027-02-01T00:00Z"}, "text": "soon",
+	})
+	require.NoError(t, err)
+	for expression, isMatch := range map[string]bool{
+		`attributes.t == "2027-02-01"`:                                                       true,
+		`"2027-02-01" != attributes.t`:                                                       false,
+		`attributes.t == attributes.a.t`:                                                     true,
+		`attributes.t < attributes.text`:                                                     false,
+		`attributes.t == new.t && attributes.t != null`:                                      true,
+		`key != "é😀" &&` + "\n" + `attributes . a["t"] in ["2020-01-01", "2027-02-01"]`:      true,
+		`(attributes).t == r'2027-02-01' && (attributes.t) == """2027-02-01"""`:              true,
+		`"2027-02-01" in attributes.dates && attributes.dates == ["2027-02-01"]`:             true,
+		`attributes.dates.exists(d, d == "2027-02-01" && d.getFullYear() == 2027)`:           true,
+		`attributes.dates[0].getMonth() == 1 && attributes.t.getHours("Europe/Berlin") == 1`: true,
+		`attributes.t + duration("24h") == timestamp("2027-02-02")`:                          true,
+		`attributes.t - attributes.a.t == duration("0s") && int(attributes.t) == 1801440000`: true,
+		`attributes.t.startsWith("2027-02") && string(attributes.a.t) == "20270201"`:         true,
+	} {
+		compiled, err := CompileCondition(expression)
+		require.NoError(t, err)
+		bound, err := compiled.BindDeclarations(schema)
+		require.NoError(t, err, expression)
+		actual, err := bound.MatchWrite([]byte("key"), row, row)
+		require.NoError(t, err)
+		require.Equal(t, isMatch, actual, bound.GetExpression())
+	}
 }

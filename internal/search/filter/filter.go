@@ -11,7 +11,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 )
 
@@ -42,12 +41,12 @@ type source struct {
 type Filter struct {
 	plan
 	// program evaluates the rows for which the plan returns outcomeUndecided. It is nil if there can be none.
-	program     *program
-	readsKey    bool
-	isExpensive bool
-	expression  string
-	// checkedSchema is the latest one that passed CheckDeclarations.
-	checkedSchema atomic.Pointer[attributeschema.Schema]
+	program       *program
+	readsKey      bool
+	isExpensive   bool
+	expression    string
+	declaresNew   bool
+	latestBinding atomic.Pointer[binding]
 }
 
 // Compile returns the filter of expression, from a cache if it was compiled recently.
@@ -86,7 +85,7 @@ func compileUncached(expression string, declaresNew bool) (*Filter, error) {
 		return nil, err
 	}
 	var p planner
-	compiled := &Filter{expression: expression, plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
+	compiled := &Filter{expression: expression, declaresNew: declaresNew, plan: p.buildPlan(parsed.tree.Expr(), outcomeTrue)}
 	if p.testCount > maxTestCount {
 		return nil, fmt.Errorf("%d or more tests exceed the limit of %d; write many values as one list, such as attributes.id in [1, 2]", p.testCount, maxTestCount)
 	}
@@ -102,6 +101,9 @@ func compileUncached(expression string, declaresNew bool) (*Filter, error) {
 	}
 	return compiled, nil
 }
+
+// GetExpression returns the text that compiles to f.
+func (f *Filter) GetExpression() string { return f.expression }
 
 // GetSelector returns a selector of at least the rows that match, or nil if an index cannot exclude any row.
 func (f *Filter) GetSelector() *attributeindex.Selector { return f.selector }

@@ -1,0 +1,101 @@
+package attributes
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// HasDottedName reports whether a top-level attribute of data has a dot in its name.
+func HasDottedName(data []byte) bool {
+	for name := range GetRoot(data).Fields() {
+		if slices.Contains(name, '.') {
+			return true
+		}
+	}
+	return false
+}
+
+// NestDottedNames returns data with each top-level attribute such as "camera.make" moved to that path.
+func NestDottedNames(data []byte) ([]byte, error) {
+	values, err := DecodeMap(data)
+	if err != nil {
+		return nil, err
+	}
+	// An object sorts before the paths into it.
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if value := values[name]; strings.Contains(name, ".") {
+			delete(values, name)
+			if isReplaced, err := setPath(values, name, value, true); err != nil {
+				return nil, err
+			} else if isReplaced {
+				return nil, fmt.Errorf("attribute %.64q occurs twice, under its dotted name and in an object", name)
+			}
+		}
+	}
+	return EncodeMap(values)
+}
+
+// ApplyUpdate returns stored with the attributes of set and without those in removedNames, which ascend. A dot in a name leads into
+// a nested object, and a change of an object precedes the changes inside it. Unless createsObjects is set, a dotted name
+// is a path only if the row has an object under its first part, and no attribute with the whole name.
+func ApplyUpdate(stored, set []byte, removedNames []string, createsObjects bool) ([]byte, error) {
+	if !HasDottedName(set) && !slices.ContainsFunc(removedNames, func(name string) bool { return strings.Contains(name, ".") }) {
+		return AppendMerged(nil, stored, set, removedNames)
+	}
+	values, err := DecodeMap(stored)
+	if err != nil {
+		return nil, err
+	}
+	setValues, err := DecodeMap(set)
+	if err != nil {
+		return nil, err
+	}
+	if values == nil {
+		values = map[string]any{}
+	}
+	removePaths(values, "", removedNames)
+	removePaths(setValues, "", removedNames)
+	for _, name := range slices.Sorted(maps.Keys(setValues)) {
+		if createsObjects {
+			// Earlier releases stored a declared path as one name.
+			delete(values, name)
+		}
+		if _, err := setPath(values, name, setValues[name], createsObjects); err != nil {
+			return nil, err
+		}
+	}
+	return EncodeMap(values)
+}
+
+func setPath(object map[string]any, name string, value any, createsObjects bool) (isReplaced bool, err error) {
+	for remainder, depth := name, 1; ; depth++ {
+		first, rest, isDotted := strings.Cut(remainder, ".")
+		nested, isObject := object[first].(map[string]any)
+		switch _, exists := object[remainder]; {
+		case exists || !isDotted || !isObject && !createsObjects && depth == 1:
+			object[remainder] = value
+			return exists, nil
+		case depth == MaxDepth:
+			return false, fmt.Errorf("attribute %.64q: %w", name, ErrTooDeep)
+		case object[first] == nil:
+			nested = map[string]any{}
+			object[first] = nested
+		case !isObject:
+			return false, fmt.Errorf("attribute %.64q cannot be set, because %.64q is not an object", name, name[:len(name)-len(rest)-1])
+		}
+		object, remainder = nested, rest
+	}
+}
+
+// removePaths removes what AppendSelected would select by names from the object at prefix, which is empty or ends with a dot.
+func removePaths(object map[string]any, prefix string, names []string) {
+	for name, value := range object {
+		if _, isRemoved := slices.BinarySearch(names, prefix+name); isRemoved {
+			delete(object, name)
+		} else if nested, isObject := value.(map[string]any); isObject {
+			removePaths(nested, prefix+name+".", names)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package attributes
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUpdateFollowsDottedNames(t *testing.T) {
+	type object = map[string]any
+	encodeRow := func(row object) []byte {
+		encoded, err := EncodeMap(row)
+		require.NoError(t, err)
+		return encoded
+	}
+	owner := object{"id": uint64(1<<63 + 1), "mail": "a", "tags": []any{}}
+	for name, test := range map[string]struct {
+		stored, set, expected object
+		removedNames          []string
+		createsObjects        bool
+		expectedError         string
+	}{
+		"set":                      {stored: object{"o": owner}, set: object{"o.mail": "b"}, expected: object{"o": object{"id": owner["id"], "mail": "b", "tags": []any{}}}},
+		"remove":                   {stored: object{"o": owner, "o.mail": "a"}, removedNames: []string{"o.id", "o.mail", "x.y"}, expected: object{"o": object{"tags": []any{}}}},
+		"whole name is stored":     {stored: object{"o": owner, "o.mail": "a"}, set: object{"o.mail": "b"}, expected: object{"o": owner, "o.mail": "b"}},
+		"no object":                {set: object{"file.name": "b"}, expected: object{"file.name": "b"}},
+		"object is created":        {stored: object{"a.b.c": 1}, set: object{"a.b.c": 2}, createsObjects: true, expected: object{"a": object{"b": object{"c": 2}}}},
+		"object is changed first":  {stored: object{"a": owner}, set: object{"a.b": 1, "c": object{"d": 1}}, removedNames: []string{"a", "c.d"}, createsObjects: true, expected: object{"a": object{"b": 1}, "c": object{}}},
+		"path through a nonobject": {stored: object{"o": owner}, set: object{"o.mail.host": 1}, expectedError: `"o.mail" is not an object`},
+	} {
+		updated, err := ApplyUpdate(encodeRow(test.stored), encodeRow(test.set), test.removedNames, test.createsObjects)
+		if test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError, name)
+			continue
+		}
+		require.NoError(t, err, name)
+		require.Equal(t, encodeRow(test.expected), updated, name)
+	}
+}

@@ -1,0 +1,143 @@
+package filter
+
+import (
+	"cmp"
+	"fmt"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/types"
+
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
+)
+
+// typedValue is what is known of a subexpression. The zero value can have any type.
+type typedValue struct {
+	valueType attributeschema.Type
+	// kind is the type in evaluation, where an integer attribute is a double and a timestamp attribute a string.
+	kind types.Kind
+	// If isAttribute is set, text is its dotted path. Otherwise it describes the value in an error.
+	isAttribute bool
+	text        string
+	// isStored is set for a value that a row supplies unchanged.
+	isStored bool
+	// literal is nil, or one of the constants that the value can be.
+	literal ast.Expr
+	// element is set for a computed list that can have elements.
+	element *typedValue
+	// source is the subexpression. It is nil for a member of a container.
+	source ast.Expr
+}
+
+var (
+	storedKinds = map[attributeschema.Type]types.Kind{
+		attributeschema.String: types.StringKind, attributeschema.Timestamp: types.StringKind, attributeschema.Number: types.DoubleKind,
+		attributeschema.Integer: types.DoubleKind, attributeschema.Boolean: types.BoolKind, attributeschema.Object: types.MapKind,
+	}
+	computedTypes = map[types.Kind]attributeschema.Type{
+		types.StringKind: attributeschema.String, types.TimestampKind: attributeschema.Timestamp, types.BoolKind: attributeschema.Boolean,
+		types.DoubleKind: attributeschema.Number, types.IntKind: attributeschema.Number, types.UintKind: attributeschema.Number,
+		types.MapKind: attributeschema.Object, types.DurationKind: "duration", types.BytesKind: "bytes", types.NullTypeKind: "null", types.TypeKind: "type",
+	}
+)
+
+func newStoredValue(valueType attributeschema.Type, text string) typedValue {
+	value := typedValue{valueType: valueType, kind: storedKinds[valueType], text: text, isStored: true}
+	if _, isList := valueType.GetElement(); isList {
+		value.kind = types.ListKind
+	}
+	return value
+}
+
+func newComputedValue(kind types.Kind) typedValue {
+	if valueType, isKnown := computedTypes[kind]; isKnown {
+		return typedValue{valueType: valueType, kind: kind}
+	}
+	return typedValue{}
+}
+
+// newComputedList returns the list that can hold any of elements.
+func newComputedList(elements ...typedValue) typedValue {
+	list := typedValue{valueType: "list<>", kind: types.ListKind}
+	if len(elements) > 0 {
+		element := elements[0]
+		for _, other := range elements[1:] {
+			element = joinValues(element, other)
+		}
+		element.source = nil
+		list.valueType, list.element = "list<"+element.valueType+">", &element
+	}
+	return list
+}
+
+func (v typedValue) String() string {
+	switch {
+	case v.isAttribute:
+		return fmt.Sprintf("attribute %q", v.text)
+	case v.literal != nil && v.valueType == attributeschema.String:
+		return fmt.Sprintf("the value %.64q", v.literal.AsLiteral().Value())
+	case v.literal != nil && v.kind != types.NullTypeKind:
+		return fmt.Sprintf("the value %v", v.literal.AsLiteral().Value())
+	default:
+		return cmp.Or(v.text, "a computed value")
+	}
+}
+
+// getMember returns an element of a list, or a name of an object.
+func (v typedValue) getMember() typedValue {
+	switch element, _ := v.valueType.GetElement(); {
+	case v.element != nil:
+		return *v.element
+	case v.valueType == attributeschema.Object:
+		return newStoredValue(attributeschema.String, "a name in "+v.String())
+	default:
+		return newStoredValue(element, "an element of "+v.String())
+	}
+}
+
+// isTimeText reports whether v is a declared timestamp, which is stored as text.
+func (v typedValue) isTimeText() bool {
+	return v.valueType == attributeschema.Timestamp && v.kind == types.StringKind
+}
+
+func (v typedValue) isTimeLiteral() bool { return v.literal != nil && getConstant(v.literal).isTime }
+
+// isUncheckedText reports whether v is a string that the expression supplies and that is not known to be a time.
+func (v typedValue) isUncheckedText() bool {
+	return v.valueType == attributeschema.String && !v.isStored && !v.isTimeLiteral()
+}
+
+// getComparisonClass returns one type for all those whose values can be equal.
+func (v typedValue) getComparisonClass() attributeschema.Type {
+	switch {
+	case v.kind == types.ListKind:
+		return "list"
+	case v.valueType == attributeschema.Integer:
+		return attributeschema.Number
+	case v.valueType == attributeschema.Timestamp:
+		return attributeschema.String
+	default:
+		return v.valueType
+	}
+}
+
+// joinValues returns a value that can be left or right. It resembles the one that more checks apply to.
+func joinValues(left, right typedValue) typedValue {
+	switch {
+	case left.kind == types.NullTypeKind || left.kind == types.ListKind && !left.isStored && left.element == nil:
+		return right
+	case right.kind == types.NullTypeKind || right.kind == types.ListKind && !right.isStored && right.element == nil:
+		return left
+	case left.getComparisonClass() != right.getComparisonClass():
+		return typedValue{}
+	case left.kind == types.ListKind:
+		return newComputedList(left.getMember(), right.getMember())
+	case left.kind != right.kind:
+		return typedValue{valueType: left.getComparisonClass()}
+	case left.valueType == attributeschema.Object:
+		return newComputedValue(types.MapKind)
+	case right.isTimeText() || left.valueType == attributeschema.Integer || !left.isTimeText() && !left.isUncheckedText() && right.kind == types.StringKind && !right.isTimeLiteral():
+		return right
+	default:
+		return left
+	}
+}
