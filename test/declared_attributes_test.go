@@ -76,6 +76,45 @@ func TestDeclaredAttributes(t *testing.T) {
 	}
 }
 
+func TestDeclaredTimestampsAndDottedNames(t *testing.T) {
+	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})
+	api := newHTTPAPI(t, cluster)
+	api.post("", `{"name": "photos", "dimension": 2, "metric": "l2", "shard_count": 2,
+		"attribute_types": {"expires": "timestamp", "rights.licence": "string", "rights.owner": "string", "month": "integer"}}`, http.StatusOK)
+	directory := filepath.Join(t.TempDir(), "month=01")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "rows.jsonl"), []byte(`
+{"key": "a", "vector": [0, 0], "expires": "2027-01-15T00:00:00Z", "rights.licence": "editorial", "rights.owner": "Ann"}
+{"key": "b", "vector": [1, 0], "expires": "2027-12-01", "rights": {"licence": "editorial", "owner": "Bo"}}`), 0o600))
+	output, err := cluster.RunCommand("import", "photos", directory)
+	require.NoError(t, err, output)
+	requireMatches := func(filter string, expectedKeys ...string) {
+		t.Helper()
+		strong := client.WithStrongConsistency()
+		count, err := cluster.Client.CountByFilter(t.Context(), "photos", filter, strong)
+		require.NoError(t, err)
+		require.EqualValues(t, len(expectedKeys), count.RowCount, filter)
+		page, err := cluster.Client.Scan(t.Context(), "photos", client.ScanQuery{Filter: filter}, strong)
+		require.NoError(t, err)
+		require.Len(t, page.Rows, len(expectedKeys), filter)
+		var keys []string
+		for _, hit := range searchHits(t, cluster.Client, "photos", client.Query{Vector: []float32{0, 0}, Filter: filter}) {
+			keys = append(keys, hit.Key)
+		}
+		require.Equal(t, expectedKeys, keys, filter)
+	}
+	api.requireRejection("/photos/delete", `{"filter": "attributes.expires < '2027-2-1'"}`, http.StatusBadRequest, `"2027-2-1" is no ISO 8601 date`)
+	requireMatches(`attributes.rights.licence == "editorial" && attributes.month == 1 && attributes.expires.getFullYear() == 2027`, "a", "b")
+	requireMatches(`attributes.expires == "2027-01-15"`, "a")
+
+	api.post("/photos/update", `{"rows": [{"key": "a", "set": {"rights.licence": "withdrawn"}}, {"key": "b", "remove": ["rights.licence"]}],
+		"condition": "attributes.expires.getFullYear() == 2027"}`, http.StatusOK)
+	requireMatches(`attributes.rights == {"licence": "withdrawn", "owner": "Ann"}`, "a")
+	requireMatches(`attributes.rights == {"owner": "Bo"}`, "b")
+	api.post("/photos/delete", `{"filter": "attributes.expires + duration('24h') < timestamp('2027-02-01')"}`, http.StatusOK)
+	requireMatches("true", "b")
+}
+
 func TestCheckerDetectsIgnoredDeclarations(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Config{LogNodeCount: 1})
 	undeclared := cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})

@@ -45,6 +45,10 @@ func (f *fakeInserter) Insert(_ context.Context, _ string, rows []client.Row, _ 
 	return client.WriteResult{}, nil
 }
 
+func (*fakeInserter) Scan(context.Context, string, client.ScanQuery, ...client.ReadOption) (client.ScanResult, error) {
+	return client.ScanResult{}, nil
+}
+
 // formatLines returns rowCount rows over keyCount keys. The vector of a row is its index.
 func formatLines(rowCount, keyCount int) string {
 	var content strings.Builder

@@ -5,6 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -94,6 +98,41 @@ func TestInputsSelectFilesInOrder(t *testing.T) {
 			require.Zero(t, inserter.writeCount)
 		}
 	})
+}
+
+func TestDataDirectoryOfATableIsRefusedInEveryStore(t *testing.T) {
+	forEachRoot(t, func(t *testing.T, root inputRoot) {
+		for name, metadataPath := range map[string]string{"Iceberg": "metadata/v1.metadata.json", "Delta": "_delta_log/0.json"} {
+			root.writeFile(name+"/"+metadataPath, "{}")
+			root.writeFile(name+"/data/a.jsonl", formatLine("a", 0))
+			_, err := importInputs(t, ImportOptions{}, root.getLocation(name+"/data"))
+			require.ErrorContains(t, err, "whose files include deleted rows")
+		}
+	})
+}
+
+func TestImportNeedsNoAccessAboveItsInput(t *testing.T) {
+	location, err := url.Parse(s3test.CreateFakeBucket(t))
+	require.NoError(t, err)
+	parameters := location.Query()
+	endpoint, err := url.Parse(parameters.Get("endpoint"))
+	require.NoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if query := request.URL.Query(); query.Has("prefix") && !strings.Contains(query.Get("prefix"), "allowed") {
+			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(endpoint).ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	parameters.Set("endpoint", proxy.URL)
+	location.Path, location.RawQuery = location.Path+"/allowed", parameters.Encode()
+	bucket, prefix, err := objectstore.OpenS3Location(location.String())
+	require.NoError(t, err)
+	require.NoError(t, objectstore.CreateFromBytes(t.Context(), bucket, prefix+"/a.jsonl", []byte(formatLine("a", 0))))
+	inserter, err := importInputs(t, ImportOptions{}, location.String())
+	require.NoError(t, err)
+	require.Equal(t, 1, inserter.writeCount)
 }
 
 func TestPartitionTypesAreTheSameInEveryStore(t *testing.T) {

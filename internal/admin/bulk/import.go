@@ -40,6 +40,7 @@ type Progress struct {
 type ImportTarget interface {
 	Count(ctx context.Context, collection string, options ...client.ReadOption) (client.CountResult, error)
 	Get(ctx context.Context, collection string, keys []string, options ...client.ReadOption) (client.GetResult, error)
+	Scan(ctx context.Context, collection string, query client.ScanQuery, options ...client.ReadOption) (client.ScanResult, error)
 	Insert(ctx context.Context, collection string, rows []client.Row, options ...client.WriteOption) (client.WriteResult, error)
 }
 
@@ -117,6 +118,9 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		space:      vector.Space{Dimension: collection.Dimension, Metric: metricsByName[collection.Metric], Type: vectorType},
 		checkpoint: newCheckpointFile(options.CheckpointDirectory, collection.ID, dataset),
 	}
+	if err := dataset.BindPartitionTypes(func(column string) (attributeschema.Type, error) { return i.findColumnType(ctx, column) }); err != nil {
+		return 0, err
+	}
 	i.checkpointSaves.Interval = checkpointInterval
 	if options.SkipRowCount != nil {
 		// A checkpoint would claim that the skipped rows are written.
@@ -135,6 +139,24 @@ func Import(ctx context.Context, target ImportTarget, collection client.Collecti
 		err = fmt.Errorf("%s: %w", dataset.Name, err)
 	}
 	return i.writtenRowCount, err
+}
+
+// findColumnType returns the declared type of an attribute, or else its type in a stored row, or else Any.
+func (i *importer) findColumnType(ctx context.Context, column string) (attributeschema.Type, error) {
+	if i.schema != nil {
+		// validateRow reports an undeclared column.
+		declaredType, _ := i.schema.GetType(column)
+		return declaredType, nil
+	}
+	for query := (client.ScanQuery{Filter: fmt.Sprintf("attributes[%q] != null", column), Limit: 1}); ; {
+		page, err := i.target.Scan(ctx, i.collection.Name, query, client.WithStrongConsistency(), client.WithExpectedID(i.collection.ID))
+		if len(page.Rows) > 0 {
+			return rowfile.GetScalarType(page.Rows[0].Attributes[column]), nil
+		}
+		if query.Cursor = page.NextCursor; query.Cursor == "" {
+			return attributeschema.Any, err
+		}
+	}
 }
 
 func (i *importer) writeAllRows(ctx context.Context) error {

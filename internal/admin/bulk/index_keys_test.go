@@ -16,6 +16,7 @@ import (
 
 // memoryTarget is a collection in memory.
 type memoryTarget struct {
+	ImportTarget
 	mutex      sync.Mutex
 	rows       map[string]client.Row
 	writeCount int

@@ -57,6 +57,9 @@ func (d *Dataset) addInput(ctx context.Context, files fileSystem, inputPath stri
 	if err != nil {
 		return err
 	}
+	if err := checkOutsideTables(ctx, files, directory, entries); err != nil {
+		return err
+	}
 	absolutePath, err := files.getAbsolutePath(inputPath)
 	if err != nil {
 		return err

@@ -60,6 +60,26 @@ func TestInvalidDirectoryIsNamed(t *testing.T) {
 	}
 }
 
+func TestNoPartOfATableIsRead(t *testing.T) {
+	for name, metadataPath := range map[string]string{
+		"Delta Lake": "_delta_log/0.json", "Hudi": ".hoodie/hoodie.properties", "Iceberg": "metadata/00001-a.metadata.json", "Paimon": "schema/schema-0",
+	} {
+		directory := writeFiles(t, map[string]string{"table/" + metadataPath: "", "table/data/day=1/a.jsonl": formatLine("a"), "links/.empty": ""})
+		require.NoError(t, os.Symlink(filepath.Join(directory, "table/data/day=1/a.jsonl"), filepath.Join(directory, "links/a.jsonl")))
+		for _, input := range []string{"", "table", "table/data", "table/data/day=1", "table/data/day=1/a.jsonl", "*/data/*/*.jsonl", "links"} {
+			_, err := readPath(filepath.Join(directory, input), ReadOptions{})
+			require.ErrorContains(t, err, name+" table", input)
+		}
+	}
+	for name, path := range map[string]string{"DuckLake": "ducklake-0196f3a1-7c1e-7a3b-9d55-0a1b2c3d4e5f.parquet", "Hive": "delta_0000001_0000001_0000/000000_0"} {
+		_, err := readPath(writeFiles(t, map[string]string{path: ""}), ReadOptions{})
+		require.ErrorContains(t, err, name+" table")
+	}
+	directory := writeFiles(t, map[string]string{"metadata/notes.json": "", "schema": "", "data/a.jsonl": formatLine("a")})
+	_, err := readPath(filepath.Join(directory, "data"), ReadOptions{})
+	require.NoError(t, err)
+}
+
 func TestPartitionColumnsComeFromThePath(t *testing.T) {
 	paths := []string{
 		"year=2024/zip=01234/safe=true/city=S%C3%A3o%20Paulo%2FSP/a.jsonl",

@@ -11,13 +11,6 @@ import (
 	"strings"
 )
 
-// unreadableDirectoryCauses describes the entries that show that a directory's files are not its rows.
-var unreadableDirectoryCauses = map[string]string{
-	"_delta_log": "a Delta Lake table, whose files include deleted rows; export its current version to plain Parquet",
-	".hoodie":    "a Hudi table, whose files include deleted rows; export its current version to plain Parquet",
-	"_temporary": "the output of an unfinished job; complete the job, or remove that entry",
-}
-
 var digitsPattern = regexp.MustCompile(`\d+`)
 
 // listEntries returns the entries of a directory that can hold rows, in natural order.
@@ -29,8 +22,11 @@ func listEntries(ctx context.Context, files fileSystem, directory string) ([]fil
 	sortKeys := map[string]string{}
 	for _, entry := range entries {
 		name := path.Base(entry.path)
-		if cause, exists := unreadableDirectoryCauses[name]; exists {
-			return nil, fmt.Errorf("the directory holds %q, so it is %s", files.formatPath(entry.path), cause)
+		if name == "_temporary" {
+			return nil, fmt.Errorf("the directory holds %q, so it is the output of an unfinished job; complete the job, or remove that entry", files.formatPath(entry.path))
+		}
+		if err := checkMetadataDirectory(ctx, files, entry.path); err != nil {
+			return nil, err
 		}
 		// Writers put markers, checksums and summaries in names such as _SUCCESS and .part-0.crc.
 		if !strings.HasPrefix(name, ".") && (!strings.HasPrefix(name, "_") || strings.Contains(name, "=")) {

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
+	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
 )
 
 // nullPartitionValue is how Hive, Spark and PyArrow write null in a directory name.
@@ -23,7 +24,7 @@ var partitionNumberPattern = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.(0|\d*[1-9])(
 
 // partitionValue is the text of one partition column, and the value that it has if the file does not record its type.
 type partitionValue struct {
-	// text is a string, or nil for null.
+	// text is a string, or nil for null. BindPartitionTypes may set both fields to one value.
 	text, inferred any
 }
 
@@ -129,7 +130,7 @@ func inferConverter(column string, directoryNames []string) func(string) any {
 	for _, directoryName := range directoryNames {
 		if name, text, isPartition := parsePartition(directoryName); isPartition && name == column && text != nullPartitionValue {
 			isNumber = isNumber && isPartitionNumber(text)
-			isBoolean = isBoolean && (strings.EqualFold(text, "true") || strings.EqualFold(text, "false"))
+			isBoolean = isBoolean && convertPartitionText(text, attributeschema.Boolean) != nil
 		}
 	}
 	return func(text string) any {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"strings"
 
@@ -46,8 +47,13 @@ func OpenS3Location(location string) (bucket *S3Bucket, key string, err error) {
 }
 
 // ListObjects returns the objects and prefixes that start with prefix and have no further slash, except a final one.
+// The error is fs.ErrPermission if a policy denies that prefix.
 func (b *S3Bucket) ListObjects(ctx context.Context, prefix string) ([]ObjectInfo, error) {
-	return b.store.listObjects(ctx, prefix, false)
+	objects, err := b.store.listObjects(ctx, prefix, false)
+	if response, _ := errors.AsType[minio.ErrorResponse](err); response.Code == minio.AccessDenied {
+		return nil, fmt.Errorf("%w: %w", fs.ErrPermission, err)
+	}
+	return objects, err
 }
 
 // listObjects continues a listing that fails between two pages after its highest key.
