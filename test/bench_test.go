@@ -91,6 +91,16 @@ func TestProductionBenchMeasuresEachPhaseOnOnePreload(t *testing.T) {
 	require.Positive(t, reports[1].CheckedKeyCount)
 }
 
+func TestProductionBenchWritesShootsAndNewKeysAndFiltersByCategory(t *testing.T) {
+	t.Parallel()
+	harness.ReserveCores(t)
+	report, _, err := runBench(t, "production --dimension 16 --preload-rows 3000 --duration 2s --photo-shoots --new-keys --category-filters"+
+		" --filtered-search-fraction 1 --drift-fraction 0.25 --overwrite-fraction 0 --delete-fraction 0"+lightBenchLoad)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, report.RowCount, uint64(3000+report.AcknowledgedRowCount))
+	require.Equal(t, new(1.0), report.Filtered)
+}
+
 func TestBenchPartsStartTogetherAndMeasureRecallOfWholeCollection(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, devcluster.Config{ExtraFlags: map[string][]string{"query": {"--index-training-rows=2000"}}})

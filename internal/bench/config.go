@@ -23,8 +23,8 @@ type Config struct {
 	SealInterval                         time.Duration
 	VectorsFile, QueriesFile             string
 	// vectors is the content of those files.
-	vectors                 *vectorset.Set
-	HasAttributes, HasIndex bool
+	vectors                                           *vectorset.Set
+	HasAttributes, HasIndex, HasShoots, WritesNewKeys bool
 
 	Duration                                                      time.Duration
 	RowRate, SearchRate, ProbeRate                                float64
@@ -33,7 +33,7 @@ type Config struct {
 	TargetedSearchFraction, FilteredSearchFraction, DriftFraction float64
 	TargetRecall                                                  float64
 	FilterSelectivities                                           []float64
-	HasCorrelatedFilters                                          bool
+	HasCorrelatedFilters, HasCategoryFilters                      bool
 	BatchSize, TopK                                               int
 	SingleRowFraction, OverwriteFraction, DeleteFraction          float64
 	ZipfExponent                                                  float64
@@ -58,6 +58,10 @@ type Config struct {
 
 	PartIndex, PartCount, SampledKeyCount, PlantedSearchCount int
 	AllowOtherRows                                            bool
+
+	CellPattern                      string
+	CellQueryCount                   int
+	CellDuration, MeasurementTimeout time.Duration
 
 	Cluster ClusterConfig
 
@@ -114,9 +118,10 @@ func (c *Config) registerTrialFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.TargetRecall, "target-recall", c.TargetRecall, "target_recall of every search (0: that of the index, 0.95)")
 	flags.Float64Var(&c.TargetedSearchFraction, "targeted-search-fraction", c.TargetedSearchFraction,
 		"fraction of searches for the vector of a replaced or current row; the others are for held-out queries")
-	flags.Float64Var(&c.FilteredSearchFraction, "filtered-search-fraction", c.FilteredSearchFraction, "fraction of searches that have a range filter with random bounds")
+	flags.Float64Var(&c.FilteredSearchFraction, "filtered-search-fraction", c.FilteredSearchFraction, "fraction of searches that have a filter, by default a range with random bounds")
 	flags.Float64SliceVar(&c.FilterSelectivities, "filter-selectivities", c.FilterSelectivities, "fractions of the rows that those filters pass")
 	flags.BoolVar(&c.HasCorrelatedFilters, "correlated-filters", c.HasCorrelatedFilters, "filter on an attribute that depends on the vector")
+	flags.BoolVar(&c.HasCategoryFilters, "category-filters", c.HasCategoryFilters, "filter on a list of categories, of which there are 100 that depend on the vector")
 	flags.Float64Var(&c.DriftFraction, "drift-fraction", c.DriftFraction, "fraction of the written rows and held-out queries from a topic that the preload lacks")
 	flags.Float64Var(&c.SingleRowFraction, "single-row-fraction", c.SingleRowFraction, "fraction of rows sent in single-row requests")
 	flags.DurationVar(&c.ExactCheckInterval, "exact-check-interval", c.ExactCheckInterval, "interval between the searches that are compared with every key after the load")
@@ -132,6 +137,7 @@ func (c *Config) registerLoadFlags(flags *pflag.FlagSet) {
 		"fraction of rows that one constant range filter excludes from searches, but not from probes (0: no such filter)")
 	flags.BoolVar(&c.HasIndex, "index", c.HasIndex, "create an index before the preload, and wait until it is ready")
 	flags.BoolVar(&c.HasAttributes, "attributes", c.HasAttributes, "give every row four attributes, as --filtered-search-fraction does")
+	flags.BoolVar(&c.HasShoots, "photo-shoots", c.HasShoots, "write runs of up to 2,048 near-duplicates, and make half of the held-out queries further ones")
 	flags.Float64Var(&c.OverwriteFraction, "overwrite-fraction", c.OverwriteFraction, "fraction of rows that overwrite a Zipf-distributed key")
 	flags.Float64Var(&c.DeleteFraction, "delete-fraction", c.DeleteFraction, "fraction of rows that delete a uniformly chosen key")
 	flags.Float64Var(&c.ZipfExponent, "zipf-exponent", c.ZipfExponent, "skew of the overwritten keys")

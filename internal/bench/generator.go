@@ -220,9 +220,16 @@ func (g *generator) applyOptions(query checker.Query, random *rand.Rand) checker
 	config := &g.config
 	query.TargetRecall = config.TargetRecall
 	if random.Float64() < config.FilteredSearchFraction {
-		query.Filter = checker.NewFilter(random, config.FilterSelectivities[random.IntN(len(config.FilterSelectivities))], config.HasCorrelatedFilters)
+		query.Filter = config.newFilter(random, config.FilterSelectivities[random.IntN(len(config.FilterSelectivities))])
 	}
 	return query
+}
+
+func (c *Config) newFilter(random *rand.Rand, selectivity float64) checker.Filter {
+	if c.HasCategoryFilters {
+		return checker.NewSubjectFilter(random, selectivity)
+	}
+	return checker.NewFilter(random, selectivity, c.HasCorrelatedFilters)
 }
 
 // getExactCheckInterval lengthens the configured interval in a long run, to limit the cost of the exact answers and

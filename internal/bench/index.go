@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/client"
-	"github.com/gunnarsen-visual/veclog/internal/bench/checker"
 )
 
 const (
@@ -34,11 +34,19 @@ func (t *target) waitUntilIndexReady(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("count: %w", err)
 	}
+	if rowCount < trainedRowCount {
+		return t.pollIndex(ctx, client.IndexReady, client.IndexUntrained)
+	}
+	return t.pollIndex(ctx, client.IndexReady)
+}
+
+// pollIndex returns once the index has one of states.
+func (t *target) pollIndex(ctx context.Context, states ...client.IndexState) error {
 	ctx, cancel := context.WithTimeout(ctx, indexReadyTimeout)
 	defer cancel()
 	for {
 		index, err := t.client.DescribeIndex(ctx, t.collection)
-		if err == nil && (index.State == client.IndexReady || index.State == client.IndexUntrained && rowCount < trainedRowCount) {
+		if err == nil && slices.Contains(states, index.State) {
 			return nil
 		}
 		fmt.Fprintf(t.progress, "waiting for the index: %s, %.0f%% %s\n", index.State, 100*index.Progress, index.Error)
@@ -78,7 +86,7 @@ func (t *target) sendFilteredSearches(ctx context.Context, config Config, select
 	for index := range searchCount {
 		query := client.Query{
 			Vector: t.session.NewHeldOutQuery(random, 1).Vector,
-			Filter: checker.NewFilter(random, selectivities[index%len(selectivities)], config.HasCorrelatedFilters).FormatExpression(),
+			Filter: config.newFilter(random, selectivities[index%len(selectivities)]).FormatExpression(),
 		}
 		searches.Go(func() error {
 			_, err := t.client.Search(ctx, t.collection, query)

@@ -28,6 +28,7 @@ func (c *Config) registerVerifyFlags(flags *pflag.FlagSet) {
 func (c *Config) registerPreloadFlags(flags *pflag.FlagSet) {
 	c.registerVerifyFlags(flags)
 	c.registerPartFlags(flags, "number of generators; with more than one, run the verify workload afterwards")
+	flags.BoolVar(&c.HasCategoryFilters, "category-filters", false, "also give every row the category that such filters need")
 	flags.BoolVar(&c.HasIndex, "index", c.HasIndex, "create an index before the first row")
 	flags.BoolVar(&c.HasAttributes, "attributes", c.HasAttributes, "give every row the attributes that filtered searches need")
 }

@@ -14,6 +14,7 @@ import (
 func (c *Config) registerProductionFlags(flags *pflag.FlagSet) {
 	c.registerLoadFlags(flags)
 	c.registerPhaseFlags(flags)
+	flags.BoolVar(&c.WritesNewKeys, "new-keys", false, "insert new keys, so that the collection grows, instead of overwriting the preloaded ones in turn")
 	flags.StringArrayVar(&c.Phases, "phase", nil,
 		"flags of one measurement, such as '--rows-per-s 0 --find-capacity'; repeat it for several measurements after one preload")
 }
@@ -44,7 +45,9 @@ func (c Config) parsePhase(phase string) (Config, error) {
 
 // runProduction preloads one collection, measures each phase on it, and finally checks every key.
 func runProduction(ctx context.Context, config Config, progress io.Writer) (*Report, error) {
-	config.KeyCount = cmp.Or(config.KeyCount, config.PreloadRowCount)
+	if !config.WritesNewKeys {
+		config.KeyCount = cmp.Or(config.KeyCount, config.PreloadRowCount)
+	}
 	if len(config.Phases) == 0 {
 		config.Phases = []string{""}
 	}
@@ -59,6 +62,7 @@ func runProduction(ctx context.Context, config Config, progress io.Writer) (*Rep
 		phases = append(phases, phase)
 		targetConfig.ProbeRate, targetConfig.Duration = max(targetConfig.ProbeRate, phase.ProbeRate), max(targetConfig.Duration, phase.Duration)
 		targetConfig.FilteredSearchFraction = max(targetConfig.FilteredSearchFraction, phase.FilteredSearchFraction)
+		targetConfig.HasCategoryFilters = targetConfig.HasCategoryFilters || phase.HasCategoryFilters
 	}
 	return useTarget(ctx, targetConfig, progress, func(t *target) (report *Report, err error) {
 		for index, phase := range phases {

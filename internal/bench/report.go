@@ -33,6 +33,8 @@ type Report struct {
 	Update         *Latency `json:"update,omitempty"`
 	RowCount       uint64   `json:"row_count"`
 	PreloadSeconds float64  `json:"preload_s,omitempty"`
+	// RecallCells is the whole result of the recall workload.
+	RecallCells []RecallCell `json:"recall_cells,omitempty"`
 	// Recovery is nil in other workloads than that.
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// Index is the state of the index at the end of the load.
@@ -162,6 +164,13 @@ func (r *Report) setViolations(model *checker.Checker) {
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "workload\t%s, %d dimensions, %.1f s\n", r.Workload, r.Dimension, r.DurationSeconds)
+	if len(r.RecallCells) > 0 {
+		fmt.Fprintln(table, recallCellHeader)
+		for _, cell := range r.RecallCells {
+			fmt.Fprintln(table, cell)
+		}
+		return table.Flush()
+	}
 	if r.Phase != "" {
 		fmt.Fprintf(table, "phase\t%s\n", r.Phase)
 	}

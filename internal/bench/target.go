@@ -92,7 +92,8 @@ func (c *Config) getModelConfig() checker.Config {
 		source = c.vectors
 	}
 	return checker.Config{
-		Source: source, HasAttributes: c.HasAttributes || c.FilteredSearchFraction > 0,
+		Source: source, HasAttributes: c.HasAttributes || c.FilteredSearchFraction > 0 || c.HasCategoryFilters,
+		HasSubjects: c.HasCategoryFilters, HasShoots: c.HasShoots,
 		Seed: c.Seed, Dimension: c.Dimension, ShardCount: c.ShardCount, Metric: c.Metric, VectorType: c.VectorType.String(), KeyPrefix: "image-",
 		MinRank: int(c.FilteredOutFraction * checker.RankCount),
 	}

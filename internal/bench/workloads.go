@@ -76,12 +76,18 @@ func ListWorkloads() []Workload {
 	preload.BatchSize, preload.MaxPendingRequests, preload.RequestTimeout = 4000, 16, 4*time.Minute
 	preload.SampledKeyCount, preload.PlantedSearchCount = 100_000, 20
 
+	recall := peak
+	recall.Dimension, recall.ShardCount, recall.PreloadRowCount, recall.RequestTimeout = 384, 16, trainedRowCount, setupTimeout
+	recall.CellQueryCount, recall.CellDuration, recall.MeasurementTimeout = 500, time.Second, setupTimeout
+	recall.Cluster.QueryNodeCount = 4
+
 	return []Workload{
 		{"peak", "40,000 rows/s at 64 dimensions, with searches and findability probes", peak, (*Config).registerLoadFlags, runFixedRate},
 		{"peak-768", "40,000 rows/s at 768 dimensions", peak768, (*Config).registerLoadFlags, runFixedRate},
 		{"updates", "peak beside 20,000 attribute updates/s", updates, (*Config).registerLoadFlags, runFixedRate},
 		{"recovery", "Snapshots and a backup during peak-768, then each kind of restore", recovery, (*Config).registerLoadFlags, runRecovery},
 		{"production", "40,000 rows/s and 3,000 searches/s over 10 million indexed rows of 768 dimensions", production, (*Config).registerProductionFlags, runProduction},
+		{"recall", "Recall and cost of each kind of search, on clustered, near-duplicate and real vectors", recall, (*Config).registerRecallSuiteFlags, runRecallSuite},
 		{"ceiling", "Find the highest sustained rate of 100-row requests", ceiling, (*Config).registerCapacityFlags, writeCapacity.findRate},
 		{"search", "3,000 searches/s over 4 million rows during 40,000 overwrites/s", search, (*Config).registerLoadFlags, runFixedRate},
 		{"search-only", "Find the highest sustained search rate over 1 million rows", searchOnly, (*Config).registerCapacityFlags, searchCapacity.findRate},

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // RankCount is the number of values of the two rank attributes, which are uniformly distributed.
@@ -15,6 +17,9 @@ const (
 	rankAttribute = "rank"
 	// projectionRankAttribute orders the rows along their first principal component.
 	projectionRankAttribute = "projection_rank"
+	// subjectAttribute is a category: the name of the row's class among subjectCount.
+	subjectAttribute              = "subject"
+	subjectCount, ranksPerSubject = 100, RankCount / subjectCount
 )
 
 var categories = []string{"editorial", "fashion", "food", "nature", "people", "product", "sports", "travel"}
@@ -24,14 +29,26 @@ type Filter struct {
 	FirstRank, EndRank int
 	// IsCorrelated selects the rank that depends on the vector.
 	IsCorrelated bool
+	// isBySubject makes a row's subject that rank.
+	isBySubject bool
 }
 
 // NewFilter returns a filter with random bounds that passes the fraction selectivity of the rows.
 func NewFilter(random *rand.Rand, selectivity float64, isCorrelated bool) Filter {
 	width := max(1, int(math.Round(selectivity*RankCount)))
 	first := random.IntN(RankCount - width + 1)
-	return Filter{first, first + width, isCorrelated}
+	return Filter{FirstRank: first, EndRank: first + width, IsCorrelated: isCorrelated}
 }
+
+// NewSubjectFilter returns a filter for a random list of subjects, which hold the fraction selectivity of the rows,
+// and at least 1%. It needs Config.HasSubjects.
+func NewSubjectFilter(random *rand.Rand, selectivity float64) Filter {
+	width := max(1, int(math.Round(selectivity*subjectCount)))
+	first := random.IntN(subjectCount - width + 1)
+	return Filter{first * ranksPerSubject, (first + width) * ranksPerSubject, true, true}
+}
+
+func formatSubject(subject int) string { return "subject-" + strconv.Itoa(subject) }
 
 // GetSelectivity returns the expected fraction of rows that pass f.
 func (f Filter) GetSelectivity() float64 {
@@ -43,6 +60,13 @@ func (f Filter) GetSelectivity() float64 {
 
 // FormatExpression returns f in the API's filter language.
 func (f Filter) FormatExpression() string {
+	if f.isBySubject {
+		var subjects []string
+		for rank := f.FirstRank; rank < f.EndRank; rank += ranksPerSubject {
+			subjects = append(subjects, formatSubject(rank/ranksPerSubject))
+		}
+		return fmt.Sprintf(`attributes.%s in ["%s"]`, subjectAttribute, strings.Join(subjects, `", "`))
+	}
 	attribute := rankAttribute
 	if f.IsCorrelated {
 		attribute = projectionRankAttribute
@@ -63,10 +87,22 @@ func (f Filter) containsRank(rank int) bool {
 
 func (d *Dataset) computeAttributes(id versionID, vector []float32) map[string]any {
 	hash := d.hashVersion(id.key, id.sequence)
-	return map[string]any{
+	attributes := map[string]any{
 		rankAttribute: d.computeRank(id), projectionRankAttribute: d.getProjection().computeRank(vector),
 		GroupAttribute: d.computeCategory(id), "is_public": hash&1 == 1,
 	}
+	if d.subjects != nil {
+		attributes[subjectAttribute] = formatSubject(d.subjects.ClassifyVector(vector))
+	}
+	return attributes
+}
+
+// computeCorrelatedRank returns the rank of vector that filter tests.
+func (d *Dataset) computeCorrelatedRank(filter Filter, vector []float32) int {
+	if filter.isBySubject {
+		return d.subjects.ClassifyVector(vector) * ranksPerSubject
+	}
+	return d.getProjection().computeRank(vector)
 }
 
 func (d *Dataset) computeCategory(id versionID) string {

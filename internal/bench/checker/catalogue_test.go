@@ -28,7 +28,7 @@ func TestScanCountAndUpdateChecksDetectWrongAnswers(t *testing.T) {
 		"correct answers": {"", func(h history) {
 			h.CheckScan(Filter{}, []Row{h.current})
 			h.CheckScan(h.excluding, nil)
-			h.CheckFilteredCount(Filter{0, RankCount, false}, 1)
+			h.CheckFilteredCount(Filter{EndRank: RankCount}, 1)
 			h.CheckFilteredCount(h.excluding, 0)
 			h.CheckUpdate([]uint64{1, 0, 1}, []string{"k1", "k1"})
 		}},
@@ -39,7 +39,7 @@ func TestScanCountAndUpdateChecksDetectWrongAnswers(t *testing.T) {
 		"ignored filter":        {WrongVersion, func(h history) { h.CheckScan(h.excluding, []Row{h.current}) }},
 		"unknown key":           {UnexpectedKey, func(h history) { h.CheckScan(Filter{}, []Row{h.current, {Key: "k9"}}) }},
 		"high count":            {WrongCount, func(h history) { h.CheckFilteredCount(h.excluding, 1) }},
-		"low count":             {WrongCount, func(h history) { h.CheckFilteredCount(Filter{0, RankCount, false}, 0) }},
+		"low count":             {WrongCount, func(h history) { h.CheckFilteredCount(Filter{EndRank: RankCount}, 0) }},
 		"skipped live key":      {WrongOutcome, func(h history) { h.CheckUpdate([]uint64{0}, []string{"k0"}) }},
 		"updated deleted key":   {WrongOutcome, func(h history) { h.CheckUpdate([]uint64{1}, nil) }},
 		"skipped unrelated key": {UnexpectedKey, func(h history) { h.CheckUpdate([]uint64{0}, []string{"k1"}) }},
@@ -50,7 +50,7 @@ func TestScanCountAndUpdateChecksDetectWrongAnswers(t *testing.T) {
 		f.BeginWrite([]uint64{1}, true).End(acknowledgeAt(4))
 		rank := (f.computeRank(versionID{0, 3}) + 1) % RankCount
 		test.check(history{
-			f.BeginRead(ReadOptions{Latest: true}), Row{"k0", f.NewVector(0, 1)}, Row{"k0", f.NewVector(0, 3)}, Row{"k1", f.NewVector(1, 2)}, Filter{rank, rank + 1, false},
+			f.BeginRead(ReadOptions{Latest: true}), Row{"k0", f.NewVector(0, 1)}, Row{"k0", f.NewVector(0, 3)}, Row{"k1", f.NewVector(1, 2)}, Filter{FirstRank: rank, EndRank: rank + 1},
 		})
 		if test.expected == "" {
 			require.Empty(t, listKinds(f.Checker), name)

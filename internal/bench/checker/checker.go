@@ -39,6 +39,10 @@ type Config struct {
 	SharedCollection bool
 	// HasAttributes gives every row four attributes, and permits every Filter.
 	HasAttributes bool
+	// HasSubjects adds a fifth attribute to those, for NewSubjectFilter.
+	HasSubjects bool
+	// HasShoots makes the rows near-duplicates of fewer vectors of Source. See Shoot.
+	HasShoots bool
 	// MinRank, if positive, gives every row at least the rank attribute, and the queries of NewQuery a filter on it.
 	MinRank int
 	// Clock returns monotonic time. The default is the system clock.

@@ -27,6 +27,9 @@ type Dataset struct {
 	firstRowIndex uint64
 	drifts        atomic.Pointer[drift]
 	getProjection func() *projection
+	hasShoots     bool
+	// subjects is nil without Config.HasSubjects.
+	subjects *Classifier
 }
 
 // drift replaces the source of a fraction of the versions from firstSequence on.
@@ -48,6 +51,9 @@ func newDataset(config Config) *Dataset {
 	d.getProjection = sync.OnceValue(func() *projection { return newProjection(d.source, d.dimension) })
 	if config.HasAttributes {
 		d.getProjection() // It would otherwise delay the first writes.
+	}
+	if d.hasShoots = config.HasShoots; config.HasSubjects {
+		d.subjects = NewClassifier(d.source, d.dimension, subjectCount)
 	}
 	return d
 }
@@ -76,12 +82,24 @@ func (d *Dataset) NewVector(key, sequence uint64) []float32 {
 // FillVector writes the vector of one version of key to output, whose length is the dimension.
 func (d *Dataset) FillVector(output []float32, key, sequence uint64) {
 	hash := d.hashVersion(key, sequence)
-	if sequence == 0 {
+	switch {
+	case d.hasShoots:
+		d.fillPhoto(output, versionID{key, sequence}, hash)
+	case sequence == 0:
 		d.source.FillRow(output, hash)
-	} else {
+	default:
 		d.selectSource(sequence, hash).FillRow(output, d.firstRowIndex+sequence-1)
 	}
 	d.precision.roundValues(output)
+}
+
+// fillPhoto writes a photo of the shoot of a version. Consecutive versions, or planted keys, share a shoot.
+func (d *Dataset) fillPhoto(output []float32, id versionID, photoSeed uint64) {
+	shoot := FindShoot(d.firstRowIndex + id.sequence - 1)
+	if id.sequence == 0 {
+		shoot = FindShoot(id.key)
+	}
+	shoot.FillPhoto(output, d.selectSource(id.sequence, mixBits(mixBits(shoot.FirstIndex))), photoSeed)
 }
 
 // selectSource returns the source of a row or query at sequence. The top bits of hash make the random choice.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,7 +207,7 @@ func TestFiltersPassTheirSelectivityAndOnlyOneIsCorrelated(t *testing.T) {
 			hits := f.rankRows(f.vectors["0"], NewFilter(f.random, selectivity, isCorrelated))
 			require.InEpsilon(t, selectivity*rowCount, len(hits), 0.35)
 		}
-		lowestTenth := Filter{0, RankCount / 10, isCorrelated}
+		lowestTenth := Filter{EndRank: RankCount / 10, IsCorrelated: isCorrelated}
 		passing := f.rankRows(f.vectors["0"], lowestTenth)
 		passingNeighborCount := 0
 		for _, row := range passing[len(passing)/2:][:20] {
@@ -215,7 +216,7 @@ func TestFiltersPassTheirSelectivityAndOnlyOneIsCorrelated(t *testing.T) {
 		}
 		require.Equal(t, isCorrelated, passingNeighborCount > 20*10/3, "%d of 200 neighbors pass", passingNeighborCount)
 	}
-	require.Equal(t, "attributes.projection_rank >= 5 && attributes.projection_rank < 9", Filter{5, 9, true}.FormatExpression())
+	require.Equal(t, "attributes.projection_rank >= 5 && attributes.projection_rank < 9", Filter{FirstRank: 5, EndRank: 9, IsCorrelated: true}.FormatExpression())
 }
 
 func TestDriftChangesOnlyLaterRows(t *testing.T) {
@@ -249,4 +250,37 @@ func BenchmarkMultiplyTile(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*tileRowCount*panelWidth), "ns/pair")
 		})
 	}
+}
+
+func TestSubjectsHaveEqualSharesAndFollowTheVector(t *testing.T) {
+	const dimension, rowCount = 32, 40_000
+	c := New(Config{Seed: 1, Dimension: dimension, ShardCount: 1, Source: synthetic.New(1, dimension), HasAttributes: true, HasSubjects: true})
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, selectivity := range []float64{0.5, 0.1, 0.01} {
+		filter, passCount := NewSubjectFilter(random, selectivity), 0
+		expression := filter.FormatExpression()
+		for sequence := range uint64(rowCount) {
+			vector := c.NewVector(0, rowCount+sequence)
+			isPassing := filter.containsRank(c.computeCorrelatedRank(filter, vector))
+			require.Equal(t, isPassing, strings.Contains(expression, fmt.Sprintf("%q", c.computeAttributes(versionID{}, vector)[subjectAttribute])))
+			if isPassing {
+				passCount++
+			}
+		}
+		require.InEpsilon(t, selectivity, float64(passCount)/rowCount, 0.3)
+	}
+}
+
+func TestPhotosOfOneShootAreNearDuplicates(t *testing.T) {
+	const dimension = 64
+	c := New(Config{Seed: 1, Dimension: dimension, ShardCount: 1, Source: synthetic.New(1, dimension), HasShoots: true})
+	pairCount := 0
+	for index := uint64(0); index < 100*shootBlockSize; index += 101 {
+		if shoot := FindShoot(index); shoot == FindShoot(index+1) {
+			distance := c.ComputeDistance(c.NewVector(0, index+1), c.NewVector(1, index+2))
+			require.InEpsilon(t, 2*shoot.spread*shoot.spread, distance, 0.8)
+			pairCount++
+		}
+	}
+	require.Greater(t, pairCount, 1000)
 }

@@ -95,8 +95,8 @@ func (s *sampleScan) scanPartition(ctx context.Context, firstKey uint64) error {
 func (s *sampleScan) scanBlock(block []stableVersion, vectors []float32) {
 	c := s.checker
 	firstSample, endSample := s.endSample, s.firstSample
-	// projectionRanks caches each row's rank plus one.
-	var projectionRanks [scanBlockSize]int
+	// These cache each row's rank plus one.
+	var projectionRanks, subjectRanks [scanBlockSize]int
 	getVector := func(row int) []float32 { return vectors[row*c.dimension:][:c.dimension] }
 	for row, v := range block {
 		c.FillVector(getVector(row), v.key, v.sequence)
@@ -108,11 +108,15 @@ func (s *sampleScan) scanBlock(block []stableVersion, vectors []float32) {
 			return
 		}
 		rank := c.computeRank(v.versionID)
-		if target.query.Filter.IsCorrelated {
-			if projectionRanks[row] == 0 {
-				projectionRanks[row] = 1 + c.getProjection().computeRank(getVector(row))
+		if filter := target.query.Filter; filter.IsCorrelated {
+			cached := &projectionRanks[row]
+			if filter.isBySubject {
+				cached = &subjectRanks[row]
 			}
-			rank = projectionRanks[row] - 1
+			if *cached == 0 {
+				*cached = 1 + c.computeCorrelatedRank(filter, getVector(row))
+			}
+			rank = *cached - 1
 		}
 		if !target.query.Filter.containsRank(rank) {
 			return
@@ -149,4 +153,33 @@ func multiplyTilePortable(output *tile, rows []float32, components [][panelWidth
 			}
 		}
 	}
+}
+
+// QueryBatchSize is the most queries of one call of ComputeDotProducts.
+const QueryBatchSize = panelWidth
+
+// ComputeDotProducts returns, for each query, its float32 dot product with each of the concatenated rows.
+func ComputeDotProducts(rows []float32, queries [][]float32) [][]float32 {
+	dimension := len(queries[0])
+	rowCount, components, output := len(rows)/dimension, make([][panelWidth]float32, dimension), make([][]float32, len(queries))
+	for lane, query := range queries {
+		output[lane] = make([]float32, rowCount)
+		for component, value := range query {
+			components[component][lane] = value
+		}
+	}
+	var products tile
+	for firstRow := 0; firstRow < rowCount; firstRow += tileRowCount {
+		block := rows[firstRow*dimension:]
+		if len(block) < tileRowCount*dimension {
+			block = slices.Concat(block, make([]float32, tileRowCount*dimension))
+		}
+		multiplyTile(&products, block, components)
+		for row := range min(tileRowCount, rowCount-firstRow) {
+			for lane := range output {
+				output[lane][firstRow+row] = products[row][lane]
+			}
+		}
+	}
+	return output
 }

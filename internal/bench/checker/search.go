@@ -50,9 +50,14 @@ func (c *Checker) NewQuery(random *rand.Rand, topK int) Query {
 }
 
 // NewHeldOutQuery returns a query that has the distribution of the rows being written, and equals no row.
+// With Config.HasShoots, half of the queries are further photos of a written shoot.
 func (c *Checker) NewHeldOutQuery(random *rand.Rand, topK int) Query {
 	query := Query{Vector: make([]float32, c.dimension), TopK: topK, Filter: c.getDefaultFilter()}
-	c.selectSource(math.MaxUint64, random.Uint64()).FillQuery(query.Vector, random.Uint64())
+	if c.hasShoots && random.IntN(2) == 0 {
+		c.fillPhoto(query.Vector, c.chooseTarget(random), random.Uint64())
+	} else {
+		c.selectSource(math.MaxUint64, random.Uint64()).FillQuery(query.Vector, random.Uint64())
+	}
 	c.precision.roundValues(query.Vector)
 	return query
 }
@@ -236,7 +241,7 @@ func (s *searchCheck) computeDistance(v *version) (distance float64, isEligible 
 		return 0, false
 	}
 	c.FillVector(s.vector, v.key, v.sequence)
-	if filter.IsCorrelated && !filter.containsRank(c.getProjection().computeRank(s.vector)) {
+	if filter.IsCorrelated && !filter.containsRank(c.computeCorrelatedRank(filter, s.vector)) {
 		return 0, false
 	}
 	return c.ComputeDistance(s.query.Vector, s.vector), true
