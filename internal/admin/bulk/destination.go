@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -63,8 +62,14 @@ func (localStore) Create(_ context.Context, key string, write func(io.Writer) er
 	return file.CloseAtomicallyReplace()
 }
 
-func (localStore) List(_ context.Context, prefix string) ([]string, error) {
-	return fs.Glob(os.DirFS(prefix), "*")
+func (localStore) List(_ context.Context, prefix string) (keys []string, err error) {
+	entries, err := os.ReadDir(prefix)
+	for _, entry := range entries {
+		if keys = append(keys, prefix+entry.Name()); entry.IsDir() {
+			keys[len(keys)-1] += "/"
+		}
+	}
+	return keys, err
 }
 
 func (localStore) Delete(_ context.Context, key string) error { return os.Remove(key) }

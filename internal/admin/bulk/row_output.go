@@ -19,9 +19,6 @@ const (
 	outputBufferSize = 1 << 20
 	// maxOpenPartCount parts are completed and uploaded at once.
 	maxOpenPartCount = 4
-	// Spark and Hadoop use these names too. Import refuses a directory with unfinishedMarker.
-	unfinishedMarker = "_temporary"
-	successMarker    = "_SUCCESS"
 )
 
 // rowsProducer calls handleRows serially with all rows of an export.
@@ -45,24 +42,15 @@ func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) erro
 		}
 		return err
 	}
-	createMarker := func(name string) error {
-		return o.store.Create(ctx, o.path+name, func(io.Writer) error { return nil })
-	}
-	if keys, err := o.store.List(ctx, o.path); err != nil {
-		return err
-	} else if len(keys) > 0 {
-		return fmt.Errorf("the destination already holds %q, expected an empty or new directory", keys[0])
-	}
-	if err := createMarker(unfinishedMarker); err != nil {
+	directory, err := claimDirectory(ctx, o.destination)
+	if err != nil {
 		return err
 	}
+	o.store = directory
 	if err := o.writeParts(ctx, produceRows, func(index int) string { return fmt.Sprintf("%spart-%05d.%s", o.path, index, o.format) }); err != nil {
 		return err
 	}
-	if err := createMarker(successMarker); err != nil {
-		return err
-	}
-	return o.store.Delete(ctx, o.path+unfinishedMarker)
+	return directory.markComplete(ctx)
 }
 
 // writeParts starts a new part whenever one has maxPartSize bytes of keys and vectors. It writes at least one.

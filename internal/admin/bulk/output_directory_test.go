@@ -1,0 +1,64 @@
+package bulk
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore/s3test"
+)
+
+func exportRows(t *testing.T, source *batchExporter, location string, reportProgress func(Progress)) error {
+	_, err := Export(t.Context(), source, testCollection, location, ExportOptions{MaxPartSize: 20, ReportProgress: reportProgress, ReportRetry: func(error) {}})
+	return err
+}
+
+func requireImportedRowCount(t *testing.T, location string, expected int) {
+	t.Helper()
+	inserter, err := importInputs(t, ImportOptions{}, location)
+	require.NoError(t, err)
+	require.Len(t, inserter.components, expected)
+	require.Equal(t, expected, inserter.writeCount)
+}
+
+func TestRepeatedExportReplacesOnlyAnUnfinishedOne(t *testing.T) {
+	forEachRoot(t, func(t *testing.T, root inputRoot) {
+		location := root.getLocation("output/")
+		require.ErrorIs(t, exportRows(t, &batchExporter{batchCount: 30, err: os.ErrClosed}, location, func(Progress) {}), os.ErrClosed)
+		root.writeFile("output/.part-00009.parquet123456", "the temporary file of a killed export")
+		require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, location, func(Progress) {}))
+		requireImportedRowCount(t, location, 8)
+
+		for directory, paths := range map[string][]string{"spark/": {"_temporary/0", "part-00000.parquet"}, "mixed/": {"_temporary", "notes.txt"}} {
+			for _, path := range paths {
+				root.writeFile(directory+path, "content")
+			}
+			require.ErrorContains(t, exportRows(t, &batchExporter{}, root.getLocation(directory), func(Progress) {}), "already holds")
+		}
+	})
+}
+
+func TestRunningExportFailsWhenAnotherTakesItsDirectory(t *testing.T) {
+	forEachRoot(t, func(t *testing.T, root inputRoot) {
+		location := root.getLocation("output/")
+		require.ErrorContains(t, exportRows(t, &batchExporter{batchCount: 30}, location, func(progress Progress) {
+			if progress.RowCount == 2 {
+				require.NoError(t, exportRows(t, &batchExporter{batchCount: 4}, location, func(Progress) {}))
+			}
+		}), "another export has taken the destination")
+		requireImportedRowCount(t, location, 8)
+	})
+}
+
+func TestExportAndImportSurviveStoreFaults(t *testing.T) {
+	server := s3test.StartFaultyServer(t)
+	server.SetRandomFaults(0.3)
+	for _, path := range []string{"parts/", "one.jsonl", "one.parquet"} {
+		require.NoError(t, exportRows(t, &batchExporter{batchCount: 10}, server.GetURL(path), func(Progress) {}))
+		requireImportedRowCount(t, server.GetURL(path), 20)
+	}
+	for _, fault := range []s3test.Fault{s3test.SlowDown, s3test.LostResponse, s3test.BrokenBody} {
+		require.Positive(t, server.CountRequests(fault))
+	}
+}
