@@ -8,22 +8,46 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// copyReadCount reads of a copy overlap, because the latency of one request is about as long as its transfer.
+const copyReadCount = 4
+
+// copyBatches writes the bytes before the index, in order.
+func (r *StreamReader) copyBatches(output io.Writer) error {
+	type pendingRead struct {
+		buffer *[]byte
+		result chan error
+	}
+	var pending []pendingRead
+	defer func() {
+		for _, abandoned := range pending {
+			<-abandoned.result
+		}
+	}()
+	for offset := int64(0); offset < r.indexOffset || len(pending) > 0; {
+		for ; offset < r.indexOffset && len(pending) < copyReadCount; offset += TargetBatchSize {
+			read, size := pendingRead{bodyPool.Get().(*[]byte), make(chan error, 1)}, int(min(TargetBatchSize, r.indexOffset-offset))
+			*read.buffer, pending = slices.Grow((*read.buffer)[:0], size)[:size], append(pending, read)
+			go func(offset int64) { read.result <- r.readRange(*read.buffer, offset) }(offset)
+		}
+		oldest := pending[0]
+		pending = pending[1:]
+		err := <-oldest.result
+		if err == nil {
+			_, err = output.Write(*oldest.buffer)
+		}
+		if bodyPool.Put(oldest.buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CopyTo writes the segment as one of the collection collectionID, and returns the copy's file checksum. Only the trailer
-// changes. It verifies the file checksum of the source before it writes the trailer.
+// changes. It verifies the file checksum of the source before it writes the trailer. It calls the ReadFunc concurrently.
 func (r *StreamReader) CopyTo(output io.Writer, collectionID uint64) (checksum uint64, err error) {
-	buffer := bodyPool.Get().(*[]byte)
-	defer bodyPool.Put(buffer)
 	digest := xxhash.New()
-	for offset := int64(0); offset < r.indexOffset; offset += TargetBatchSize {
-		size := int(min(TargetBatchSize, r.indexOffset-offset))
-		*buffer = slices.Grow((*buffer)[:0], size)[:size]
-		if err := r.readRange(*buffer, offset); err != nil {
-			return 0, err
-		}
-		_, _ = digest.Write(*buffer)
-		if _, err := output.Write(*buffer); err != nil {
-			return 0, err
-		}
+	if err := r.copyBatches(io.MultiWriter(digest, output)); err != nil {
+		return 0, err
 	}
 	tail, err := r.readTail(r.indexOffset, r.Size-r.indexOffset)
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +49,40 @@ func TestCopyRefusesEveryChangedByte(t *testing.T) {
 		}
 		require.ErrorIs(t, err, ErrCorrupt, "offset %d", offset)
 	}
+}
+
+func TestCopyOverlapsItsReadsAndReturnsTheirFailure(t *testing.T) {
+	rows := make([]testRow, 5000)
+	for index := range rows {
+		rows[index] = testRow{position: uint64(index + 1), key: fmt.Sprint(index), vector: fmt.Sprintf("%04096d", index)}
+	}
+	source, _ := encodeRows(t, Header{Shard: shard.ID{Collection: 1}, Dimension: 1024, End: 5000}, featureVersions[1], 1<<20, rows)
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int64
+		failingOffset := int64(-1)
+		reader, err := NewStreamReader(func(buffer []byte, offset int64) error {
+			startedCount.Add(1)
+			if time.Sleep(time.Second); offset == failingOffset {
+				return io.ErrClosedPipe
+			}
+			copy(buffer, source[offset:])
+			return nil
+		}, int64(len(source)))
+		require.NoError(t, err)
+		startedCount.Store(0)
+		var actual bytes.Buffer
+		result := make(chan error)
+		go func() {
+			_, err := reader.CopyTo(&actual, 1)
+			result <- err
+		}()
+		synctest.Wait()
+		require.EqualValues(t, copyReadCount, startedCount.Load())
+		require.NoError(t, <-result)
+		require.True(t, bytes.Equal(source, actual.Bytes()))
+
+		failingOffset = TargetBatchSize
+		_, err = reader.CopyTo(io.Discard, 1)
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+	})
 }
