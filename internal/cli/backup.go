@@ -14,7 +14,7 @@ import (
 func newBackupCommand() *cobra.Command {
 	var config backup.Config
 	command := &cobra.Command{
-		Use: "backup", Short: "Copy a running cluster's collections to a directory or S3, and verify the copy", Args: requireArguments,
+		Use: "backup", Short: "Copy a running cluster's collections and aliases to a directory or S3, and verify the copy", Args: requireArguments,
 		Example: "  veclog backup --address 127.0.0.1:7401 --to file:///backup/veclog",
 	}
 	targetURL := command.Flags().String("to", "", "file:// or s3:// `URL` that is empty or holds this cluster's earlier backups (required)")
@@ -33,6 +33,7 @@ func newBackupCommand() *cobra.Command {
 		if _ = progress.Finish(); err != nil {
 			return err
 		}
+		printWarnings(report.Warnings)
 		table := [][]any{{"COLLECTION", "BYTES", "COPIED BYTES", "COMPLETE AS OF"}}
 		for _, result := range report.Collections {
 			table = append(table, []any{result.Name, result.SizeBytes, result.CopiedBytes, formatCompletionTime(&result.CompleteAsOf)})

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -84,9 +86,10 @@ func printRestoreReport(output *printer, report restore.Report) error {
 	for _, result := range report.Collections {
 		table = append(table, []any{result.Name, result.RowCount, result.ID, formatCompletionTime(result.CompleteAsOf)})
 	}
-	for _, warning := range report.Warnings {
-		fmt.Fprintln(os.Stderr, "veclog:", formatCell(warning))
+	for _, alias := range slices.Sorted(maps.Keys(report.Aliases)) {
+		table = append(table, nil, []any{fmt.Sprintf("Alias %s names %s.", alias, report.Aliases[alias])})
 	}
+	printWarnings(report.Warnings)
 	if report.CompleteAsOf != nil {
 		table = append(table, nil, []any{fmt.Sprintf("The data is complete as of %s: it includes every write acknowledged before then.", formatCompletionTime(report.CompleteAsOf))})
 	}
@@ -98,4 +101,10 @@ func formatCompletionTime(completionTime *time.Time) string {
 		return "not proven"
 	}
 	return completionTime.Format("2006-01-02T15:04:05.000Z07:00")
+}
+
+func printWarnings(warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintln(os.Stderr, "veclog:", formatCell(warning))
+	}
 }

@@ -76,6 +76,20 @@ func (k *recordKeeper) detectLateWrites(basis *metastore.Snapshot) {
 	}
 }
 
+// followAliases records each change of the aliases, until ctx ends.
+func (k *recordKeeper) followAliases(ctx context.Context) {
+	catalog := k.node.runtime.Catalog
+	for {
+		snapshot, err := catalog.WaitUntil(ctx, k.writer.NeedsAliases)
+		if err != nil || k.node.staggerSharedWrite(ctx, snapshot) != nil {
+			return
+		}
+		if k.node.retryOperation(ctx, "record_aliases", "", func(ctx context.Context) error { return k.writer.WriteAliases(ctx, catalog.Snapshot()) }) != nil {
+			return
+		}
+	}
+}
+
 // followCheckpoints records a collection's checkpoints once, and again whenever they rise, until ctx ends. It runs on the
 // owner of shard 0, and makes no request while the collection is idle.
 func (k *recordKeeper) followCheckpoints(ctx context.Context, collection *ownedCollection) {

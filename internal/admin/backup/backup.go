@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,11 @@ const (
 	snapshotRetention = 15 * time.Minute
 	renewalInterval   = snapshotRetention / 5
 	cleanupTimeout    = 5 * time.Second
+	// maxPassCount limits the repeats for aliases that switch.
+	maxPassCount = 3
 )
+
+var errAliasSwitched = errors.New("an alias was switched and its collection dropped during the backup")
 
 // Config holds the parameters of Run.
 type Config struct {
@@ -44,6 +49,10 @@ type Report struct {
 	// Name selects the backup in `veclog restore --snapshot`.
 	Name        string   `json:"name"`
 	Collections []Result `json:"collections"`
+	// Aliases holds the collection name of each alias.
+	Aliases map[string]string `json:"aliases"`
+	// Warnings names the collections whose index objects could not be copied.
+	Warnings []string `json:"warnings"`
 }
 
 // Result describes one collection of a backup.
@@ -57,14 +66,28 @@ type Result struct {
 }
 
 // Run writes the object that marks the backup as complete only after it has read every segment back from the target.
-func Run(ctx context.Context, config Config) (Report, error) {
+func Run(ctx context.Context, config Config) (report Report, err error) {
+	for range maxPassCount {
+		if report, err = runPass(ctx, config); !errors.Is(err, errAliasSwitched) {
+			break
+		}
+	}
+	return report, err
+}
+
+// runPass reads the aliases before it takes the snapshots, so that each names a collection that was already serving.
+func runPass(ctx context.Context, config Config) (Report, error) {
 	status, err := config.Source.GetStatus(ctx)
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Name: "backup-" + bucket.FormatSnapshotTime(time.Now()), Collections: []Result{}}
+	report := Report{Name: "backup-" + bucket.FormatSnapshotTime(time.Now()), Collections: []Result{}, Aliases: map[string]string{}, Warnings: []string{}}
 	if err := prepareTarget(ctx, config.Target, status.ClusterId, report.Name); err != nil {
 		return Report{}, fmt.Errorf("--to: %w", err)
+	}
+	aliases, err := config.Source.ListAliases(ctx)
+	if err != nil {
+		return Report{}, err
 	}
 	collections, err := config.Source.ListCollections(ctx)
 	if err != nil {
@@ -79,13 +102,23 @@ func Run(ctx context.Context, config Config) (Report, error) {
 			}
 			return Report{}, fmt.Errorf("the backup is incomplete, and a repeat reuses its objects: collection %q: %w", collection.Name, err)
 		}
+		if copier.indexErr != nil {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q lacks index objects, which a restore must rebuild: %v", collection.Name, copier.indexErr))
+		}
 		keys = append(keys, copier.key)
 		report.Collections = append(report.Collections, Result{
 			Name: collection.Name, CompleteAsOf: time.UnixMilli(copier.key.CreateUnixMillis).UTC(), SizeBytes: copier.size.Load(), CopiedBytes: copier.copiedSize.Load(),
 		})
 	}
+	for _, alias := range aliases {
+		if slices.ContainsFunc(report.Collections, func(result Result) bool { return result.Name == alias.Collection }) {
+			report.Aliases[alias.Alias] = alias.Collection
+		} else if alias.CollectionID != "" {
+			return Report{}, fmt.Errorf("the backup is incomplete: %w: %q of %q", errAliasSwitched, alias.Alias, alias.Collection)
+		}
+	}
 	return report, shardcopy.Retry(ctx, func() error {
-		if err := bucket.WriteBackup(ctx, config.Target, report.Name, keys); err != nil {
+		if err := bucket.WriteBackup(ctx, config.Target, report.Name, keys, report.Aliases); err != nil {
 			return err
 		}
 		_, err := bucket.ReadBackup(ctx, config.Target, report.Name)
@@ -93,7 +126,6 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	})
 }
 
-// prepareTarget makes one attempt, so that a wrong URL or credential is reported at once.
 func prepareTarget(ctx context.Context, target objectstore.Store, clusterID, name string) error {
 	if err := bucket.ClaimForBackups(ctx, target, clusterID); err != nil {
 		return err
@@ -110,6 +142,7 @@ type collectionCopier struct {
 	Config
 	key              bucket.SnapshotKey
 	size, copiedSize atomic.Int64
+	indexErr         error
 }
 
 // copyCollection holds a snapshot for the duration of the copy.
@@ -168,6 +201,7 @@ func (c *collectionCopier) copySnapshot(ctx context.Context, source objectstore.
 	if err := copies.Wait(); err != nil {
 		return err
 	}
+	c.indexErr = copier.GetIndexError()
 	return shardcopy.Retry(ctx, func() error {
 		if err := bucket.WriteSnapshot(ctx, c.Target, c.key, snapshot); err != nil {
 			return err

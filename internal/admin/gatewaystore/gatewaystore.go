@@ -47,12 +47,18 @@ func (s Store) Create(ctx context.Context, key string, write func(io.Writer) err
 
 // GetSize implements objectstore.Store.
 func (s Store) GetSize(ctx context.Context, key string) (int64, error) {
+	if s.SnapshotID == 0 {
+		return 0, errors.ErrUnsupported
+	}
 	response, err := s.Transfer.ReadSnapshotObject(ctx, &veclogv1.ReadSnapshotObjectRequest{SnapshotId: s.SnapshotID, Key: key})
 	return response.GetObjectSize(), convertError(key, err)
 }
 
 // ReadAt implements objectstore.Store.
 func (s Store) ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error {
+	if s.SnapshotID == 0 {
+		return errors.ErrUnsupported
+	}
 	for len(buffer) > 0 {
 		size := min(len(buffer), limits.MaxObjectReadSize)
 		response, err := s.Transfer.ReadSnapshotObject(ctx, &veclogv1.ReadSnapshotObjectRequest{SnapshotId: s.SnapshotID, Key: key, Offset: offset, Size: uint32(size)})

@@ -24,6 +24,7 @@ func (t *targetCollection) copyShards(ctx context.Context, config Config) error 
 	if config.TargetStore != nil {
 		copier.Target = config.TargetStore
 	}
+	defer func() { t.indexErr = copier.GetIndexError() }()
 	if err := copier.CopyCodebook(ctx); err != nil {
 		return err
 	}

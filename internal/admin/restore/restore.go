@@ -29,6 +29,7 @@ type Config struct {
 	// Collection, if not empty, selects one collection, which may be a dropped one. TargetName, if not empty, renames it.
 	Collection, TargetName string
 	// Resume skips the collections that an earlier run completed from the same data. Its unfinished ones are always continued.
+	// It does not verify again what that run has verified.
 	Resume bool
 	// AcceptDataLoss loads the intact segments of an incomplete source.
 	AcceptDataLoss bool
@@ -43,6 +44,8 @@ type Config struct {
 // Report is the outcome of a restore.
 type Report struct {
 	Collections []Result `json:"collections"`
+	// Aliases holds the collection name of each restored alias.
+	Aliases map[string]string `json:"aliases"`
 	// CompleteAsOf is the earliest time of Collections, or nil if one has none.
 	CompleteAsOf *time.Time `json:"complete_as_of"`
 	// Warnings names what is skipped or cannot be proven, and with Config.AcceptDataLoss every gap.
@@ -74,17 +77,26 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Collections: []Result{}, Warnings: append([]string{}, plan.warnings...)}
+	report := Report{Collections: []Result{}, Aliases: map[string]string{}, Warnings: append([]string{}, plan.warnings...)}
 	for _, gap := range plan.gaps {
 		report.Warnings = append(report.Warnings, "Accepted loss: "+gap)
 	}
+	if plan.aliases == nil && config.TargetName == "" {
+		report.Warnings = append(report.Warnings, "The source records no aliases, as before feature version 3; create them with `veclog alias set`.")
+	}
 	for _, target := range targets {
 		result, err := loadCollection(ctx, config, target)
+		if err == nil {
+			err = target.restoreAliases(ctx, config, plan.aliases, &report)
+		}
 		if err != nil {
 			return Report{}, fmt.Errorf("collection %q is incomplete; after resolving this error, repeat the command with --resume: %w", target.name, err)
 		}
 		if target.isComplete {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q was restored by an earlier run and is left unchanged.", result.Name))
+		}
+		if target.indexErr != nil {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("Collection %q lacks index objects, which it rebuilds: %v", result.Name, target.indexErr))
 		}
 		if millis := target.source.record.CompleteUnixMillis; millis != 0 && len(plan.gaps) == 0 {
 			result.CompleteAsOf = new(time.UnixMilli(millis).UTC())
@@ -150,5 +162,5 @@ func restoreOwnSnapshot(ctx context.Context, config Config) (Report, error) {
 		result.CompleteAsOf = &snapshots[index].CreateTime
 	}
 	result.RowCount, err = waitUntilUsable(ctx, config.Target, collection.Name)
-	return Report{Collections: []Result{result}, CompleteAsOf: result.CompleteAsOf, Warnings: []string{}}, err
+	return Report{Collections: []Result{result}, CompleteAsOf: result.CompleteAsOf, Aliases: map[string]string{}, Warnings: []string{}}, err
 }

@@ -28,6 +28,7 @@ func (s *sourceInspector) selectBackup(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; --snapshot selects another of these backups: [%s]", err, strings.Join(names, ", "))
 	}
+	s.aliases = backup.Aliases
 	return s.selectSnapshots(ctx, backup.Snapshots, "backup "+name)
 }
 

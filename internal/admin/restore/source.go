@@ -19,6 +19,7 @@ import (
 type sourcePlan struct {
 	// collections is in name order.
 	collections []*sourceCollection
+	aliases     bucket.Aliases
 	// gaps names the objects and rows that are missing or corrupt. warnings names what cannot be proven.
 	gaps, warnings []string
 }
@@ -28,7 +29,7 @@ type sourceCollection struct {
 	schema bucket.Schema
 	// record is the maximum of the collection's checkpoint records. Its Checkpoints are nil if there is none.
 	record bucket.CheckpointRecord
-	// segments holds the verified segments of each shard.
+	// segments holds the intact segments of each shard.
 	segments [][]manifest.Segment
 	settings *metapb.CollectionSettings
 	// snapshot is nil if the segments are the newest that a cluster's store has.
@@ -51,11 +52,11 @@ func inspectSource(ctx context.Context, config Config) (*sourcePlan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the source is not a readable veclog object store: %w", err)
 	}
-	steps := []func(context.Context) error{s.readIdentity, s.readCatalog, s.selectCollections, s.readRecords, s.verifyCollections, s.readSettings}
+	steps := []func(context.Context) error{s.readIdentity, s.readCatalog, s.selectCollections, s.readRecords, s.verifyCollections, s.readSettings, s.readAliases}
 	if isBackupStore {
 		steps = []func(context.Context) error{s.selectBackup, s.verifyCollections}
 	} else if config.Snapshot != "" {
-		steps = []func(context.Context) error{s.readIdentity, s.selectNamedSnapshots, s.verifyCollections}
+		steps = []func(context.Context) error{s.readIdentity, s.selectNamedSnapshots, s.verifyCollections, s.readAliases}
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {

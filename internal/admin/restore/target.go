@@ -16,6 +16,8 @@ import (
 
 const alternatives = "drop it, select another collection with --collection, or choose another name with --as"
 
+const selectionSuffix = "/selected"
+
 // targetCollection is the collection that receives one sourceCollection.
 type targetCollection struct {
 	source *sourceCollection
@@ -24,6 +26,9 @@ type targetCollection struct {
 	existing client.Collection
 	// isBegun and isComplete describe earlier restores of the same data.
 	isBegun, isComplete bool
+	// restoreSource identifies the data to the target. It ends with selectionSuffix if its run had Config.Collection.
+	restoreSource string
+	indexErr      error
 	// restore is nil if isComplete is set.
 	restore *veclogv1.BeginRestoreResponse
 }
@@ -69,14 +74,28 @@ func checkTargetCluster(ctx context.Context, config Config) error {
 	return nil
 }
 
+// findEarlierRestore returns the source of a restore of the same data in state, or "".
+func (c *sourceCollection) findEarlierRestore(state *veclogv1.RestoreState) (restoreSource string, isComplete bool) {
+	fingerprint := c.getFingerprint()
+	for index, restoreSource := range []string{state.CompletedSource, state.UnfinishedSource} {
+		if strings.TrimSuffix(restoreSource, selectionSuffix) == fingerprint {
+			return restoreSource, index == 0
+		}
+	}
+	return "", false
+}
+
 // inspectCollection fails if loading the source could undo a write that another client made.
 func (t *targetCollection) inspectCollection(ctx context.Context, config Config) error {
 	state, err := config.Target.GetObjectTransfer().GetRestoreState(ctx, t.name)
 	if err != nil {
 		return err
 	}
-	fingerprint := t.source.getFingerprint()
-	t.isComplete, t.isBegun = state.CompletedSource == fingerprint, state.CompletedSource == fingerprint || state.UnfinishedSource == fingerprint
+	if t.restoreSource, t.isComplete = t.source.findEarlierRestore(state); t.restoreSource != "" {
+		t.isBegun = true
+	} else if t.restoreSource = t.source.getFingerprint(); config.Collection != "" {
+		t.restoreSource += selectionSuffix
+	}
 	if t.existing, err = config.Target.DescribeCollection(ctx, t.name); errors.Is(err, client.ErrNotFound) {
 		return nil
 	} else if err != nil || t.isComplete && config.Resume {
@@ -106,10 +125,12 @@ func (t *targetCollection) checkExistingIsEmpty(ctx context.Context, config Conf
 	return cmp.Or(err, fmt.Errorf("the target already has %d rows, %s%s", rowCount, reason, alternatives))
 }
 
-// checkBegun fails for a collection that an earlier run did not cover or that was dropped since: a run begins all
-// its collections before it completes one.
+// checkBegun fails for a collection that was dropped since an earlier run of the whole source, which begins all its
+// collections before it completes one.
 func (t *targetCollection) checkBegun(targets []*targetCollection) error {
-	if !t.isBegun && slices.ContainsFunc(targets, func(other *targetCollection) bool { return other.isComplete }) {
+	if !t.isBegun && slices.ContainsFunc(targets, func(other *targetCollection) bool {
+		return other.isComplete && !strings.HasSuffix(other.restoreSource, selectionSuffix)
+	}) {
 		return fmt.Errorf("--resume only continues a restore that has begun; restore it with --collection %s, or select another collection", t.source.schema.Name)
 	}
 	return nil
@@ -123,7 +144,7 @@ func (t *targetCollection) beginRestore(ctx context.Context, config Config) erro
 	settings.Schema.Name = t.name
 	encoded, err := settings.MarshalVT()
 	if err == nil {
-		t.restore, err = config.Target.GetObjectTransfer().BeginRestore(ctx, &veclogv1.BeginRestoreRequest{Settings: encoded, Source: t.source.getFingerprint()})
+		t.restore, err = config.Target.GetObjectTransfer().BeginRestore(ctx, &veclogv1.BeginRestoreRequest{Settings: encoded, Source: t.restoreSource})
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -39,13 +40,7 @@ func (c *sourceCollection) getFingerprint() string {
 
 func (s *sourceInspector) verifyCollections(ctx context.Context) error {
 	for _, collection := range s.collections {
-		shardCount := int(collection.schema.ShardCount)
-		collection.segments = make([][]manifest.Segment, shardCount)
-		shardGaps := make([][]string, shardCount)
-		err := runConcurrently(ctx, shardCount, s.config.Concurrency, func(ctx context.Context, index int) (err error) {
-			shardGaps[index], err = collection.verifyShard(ctx, s.config.Source, index)
-			return err
-		})
+		shardGaps, err := s.verifyCollection(ctx, collection)
 		if err == nil && !s.requiresRecords && len(slices.Concat(shardGaps...)) == 0 {
 			err = s.checkEmptyShards(ctx, collection)
 		}
@@ -65,24 +60,59 @@ func (s *sourceInspector) verifyCollections(ctx context.Context) error {
 	return nil
 }
 
-// verifyShard reads a shard's segments in full, stores the intact ones in c.segments, and compares their end with the record.
-func (c *sourceCollection) verifyShard(ctx context.Context, store objectstore.Store, index int) (gaps []string, err error) {
-	objects := c.getShard(store, index)
-	var segments []manifest.Segment
-	if c.snapshot != nil {
-		segments = c.snapshot.Manifests[index].Segments
-	} else {
-		segments, err = objects.RecoverSegments(ctx)
+// verifyCollection stores the intact segments in c.segments, and returns the gaps of each shard.
+func (s *sourceInspector) verifyCollection(ctx context.Context, c *sourceCollection) (shardGaps [][]string, err error) {
+	shardCount := int(c.schema.ShardCount)
+	c.segments, shardGaps = make([][]manifest.Segment, shardCount), make([][]string, shardCount)
+	runStep := func(step func(context.Context, objectstore.Store, int) ([]string, error)) error {
+		return runConcurrently(ctx, shardCount, s.config.Concurrency, func(ctx context.Context, index int) error {
+			gaps, err := step(ctx, s.config.Source, index)
+			shardGaps[index] = append(shardGaps[index], gaps...)
+			return err
+		})
 	}
-	if bucket.IsMissingOrCorrupt(err) {
+	if err := runStep(c.listSegments); err != nil {
+		return nil, err
+	}
+	if s.config.Resume && !s.config.AcceptDataLoss {
+		// A restore begins only after its verification, and the copy verifies each segment again.
+		state, err := s.config.Target.GetObjectTransfer().GetRestoreState(ctx, cmp.Or(s.config.TargetName, c.schema.Name))
+		if err != nil {
+			return nil, err
+		}
+		if restoreSource, _ := c.findEarlierRestore(state); restoreSource != "" {
+			return shardGaps, nil
+		}
+	}
+	return shardGaps, runStep(c.verifySegments)
+}
+
+// listSegments stores a shard's segments in c.segments, and compares their end with the record.
+func (c *sourceCollection) listSegments(ctx context.Context, store objectstore.Store, index int) (gaps []string, err error) {
+	objects := c.getShard(store, index)
+	if c.snapshot != nil {
+		c.segments[index] = c.snapshot.Manifests[index].Segments
+	} else if c.segments[index], err = objects.RecoverSegments(ctx); bucket.IsMissingOrCorrupt(err) {
 		gaps = append(gaps, err.Error())
 	} else if err != nil {
 		return nil, err
 	}
 	var end uint64
-	for _, entry := range segments {
-		end = entry.End
-		switch err := shardcopy.VerifySegment(ctx, objects, entry); {
+	if segments := c.segments[index]; len(segments) > 0 {
+		end = segments[len(segments)-1].End
+	}
+	if c.record.Checkpoints != nil && end < c.record.Checkpoints[index] {
+		gaps = append(gaps, fmt.Sprintf("positions %d to %d are missing from %s", end+1, c.record.Checkpoints[index], manifest.GetShardPrefix(objects.ID)))
+	}
+	return gaps, nil
+}
+
+// verifySegments reads a shard's segments in full, and leaves the intact ones in c.segments.
+func (c *sourceCollection) verifySegments(ctx context.Context, store objectstore.Store, index int) (gaps []string, err error) {
+	objects, listed := c.getShard(store, index), c.segments[index]
+	c.segments[index] = nil
+	for _, entry := range listed {
+		switch err := shardcopy.Retry(ctx, func() error { return shardcopy.VerifySegment(ctx, objects, entry) }); {
 		case err == nil:
 			c.segments[index] = append(c.segments[index], entry)
 		case bucket.IsMissingOrCorrupt(err):
@@ -90,9 +120,6 @@ func (c *sourceCollection) verifyShard(ctx context.Context, store objectstore.St
 		default:
 			return nil, err
 		}
-	}
-	if c.record.Checkpoints != nil && end < c.record.Checkpoints[index] {
-		gaps = append(gaps, fmt.Sprintf("positions %d to %d are missing from %s", end+1, c.record.Checkpoints[index], manifest.GetShardPrefix(objects.ID)))
 	}
 	return gaps, nil
 }

@@ -1,15 +1,17 @@
-// Package completeness maintains the objects from which a restore learns what a complete bucket holds: the catalog and the
+// Package completeness maintains the objects from which a restore learns what a complete bucket holds: the catalog, the aliases and the
 // checkpoint records. docs/formats/bucket.md specifies them. Any number of nodes may write them at once.
 package completeness
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -35,24 +37,61 @@ type Writer struct {
 	catalogPermit *semaphore.Weighted
 	// catalogRevision is that of a catalog known to be stored, or -1.
 	catalogRevision atomic.Int64
+	// aliasPermit is held while the aliases are written. aliasBasis is nil, or a catalog whose aliases are known to be stored.
+	aliasPermit *semaphore.Weighted
+	aliasBasis  atomic.Pointer[metastore.Snapshot]
 }
 
 // NewWriter performs no I/O. The Writer calls onNewCatalog whenever it has confirmed a newer catalog.
 func NewWriter(store objectstore.Store, manifests ManifestReader, onNewCatalog func()) *Writer {
-	w := &Writer{store: store, manifests: manifests, onNewCatalog: onNewCatalog, catalogPermit: semaphore.NewWeighted(1)}
+	w := &Writer{store: store, manifests: manifests, onNewCatalog: onNewCatalog, catalogPermit: semaphore.NewWeighted(1), aliasPermit: semaphore.NewWeighted(1)}
 	w.catalogRevision.Store(-1)
 	return w
 }
 
-// WriteRecord stores a catalog that is as recent as snapshot, and then a record of committed checkpoints.
+// WriteRecord stores a catalog and aliases that are as recent as snapshot, and then a record of committed checkpoints.
 func (w *Writer) WriteRecord(ctx context.Context, snapshot *metastore.Snapshot, collectionID uint64, checkpoints []uint64, completeUnixMillis int64) error {
 	if err := w.WriteCatalog(ctx, snapshot); err != nil {
+		return err
+	}
+	if err := w.WriteAliases(ctx, snapshot); err != nil {
 		return err
 	}
 	return bucket.WriteCheckpointRecord(ctx, w.store, bucket.CheckpointRecord{
 		CollectionID: collectionID, Checkpoints: checkpoints,
 		RecordBounds: bucket.RecordBounds{CompleteUnixMillis: completeUnixMillis, CatalogRevision: snapshot.CollectionsRevision},
 	})
+}
+
+// NeedsAliases reports whether WriteAliases would make a request.
+func (w *Writer) NeedsAliases(snapshot *metastore.Snapshot) bool {
+	basis := w.aliasBasis.Load()
+	return snapshot.FeatureVersion >= feature.Version3 && (basis == nil || basis.Revision < snapshot.Revision &&
+		!maps.EqualFunc(basis.Aliases, snapshot.Aliases, func(left, right *metapb.Alias) bool { return left.Collection == right.Collection }))
+}
+
+// WriteAliases returns once the bucket holds aliases that are as recent as snapshot. It does nothing before feature version 3,
+// when the nodes that remain after a failure might not update them.
+func (w *Writer) WriteAliases(ctx context.Context, snapshot *metastore.Snapshot) error {
+	if !w.NeedsAliases(snapshot) {
+		return nil
+	}
+	if err := w.aliasPermit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.aliasPermit.Release(1)
+	if !w.NeedsAliases(snapshot) {
+		return nil
+	}
+	aliases := bucket.Aliases{}
+	for name, alias := range snapshot.Aliases {
+		aliases[name] = alias.Collection
+	}
+	if err := bucket.WriteAliases(ctx, w.store, aliases, snapshot.Revision); err != nil {
+		return err
+	}
+	w.aliasBasis.Store(snapshot)
+	return nil
 }
 
 // WriteCatalog returns once the bucket holds a catalog that is as recent as snapshot, and the mark that requires it.

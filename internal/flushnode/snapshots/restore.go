@@ -61,21 +61,27 @@ func (m *Manager) copyShards(ctx context.Context, target *metapb.Collection, sou
 	if err := copier.CopyCodebook(ctx); err != nil {
 		return err
 	}
-	copies, ctx := errgroup.WithContext(ctx)
+	copies, copyContext := errgroup.WithContext(ctx)
 	copies.SetLimit(copyConcurrency)
 	for index := uint32(part); index < target.ShardCount; index += uint32(partCount) {
 		if _, isCommitted := committed[index]; isCommitted {
 			continue
 		}
 		copies.Go(func() error {
-			first, err := copier.CopyShard(ctx, index, snapshot.Manifests[index], func(manifest.Segment) {})
+			first, err := copier.CopyShard(copyContext, index, snapshot.Manifests[index], func(manifest.Segment) {})
 			if err != nil {
 				return err
 			}
-			return m.commitShard(ctx, bucket.NewShard(m.Store, target, index), first)
+			return m.commitShard(copyContext, bucket.NewShard(m.Store, target, index), first)
 		})
 	}
-	return copies.Wait()
+	if err := copies.Wait(); err != nil {
+		return err
+	}
+	if err := copier.GetIndexError(); err != nil {
+		m.ReportFailure(ctx, "copy_index", target.Name, err)
+	}
+	return nil
 }
 
 // commitShard stores a copy of the manifest first, because the bucket alone does not link compaction outputs.
@@ -102,9 +108,7 @@ func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) e
 	for index := range schema.ShardCount {
 		schema.InitialPositions = append(schema.InitialPositions, manifests[index].Checkpoint)
 	}
-	if settings.Index, err = m.buildRestoredIndex(ctx, schema.Id, settings.Index); err != nil {
-		return err
-	}
+	settings.Index = m.buildRestoredIndex(ctx, schema.Id, settings.Index)
 	catalog := m.Metadata.Snapshot()
 	if catalog.Collections[schema.Id] != nil {
 		return nil
@@ -119,19 +123,17 @@ func (m *Manager) publishRestore(ctx context.Context, restore *metapb.Restore) e
 	return m.Metadata.PublishRestore(ctx, settings)
 }
 
-// buildRestoredIndex keeps the source's codebook if that was copied. Otherwise the index trains again.
-func (m *Manager) buildRestoredIndex(ctx context.Context, collectionID uint64, source *metapb.Index) (*metapb.Index, error) {
+// buildRestoredIndex keeps the source's codebook unless its copy is known to be lost, in which case the index trains again.
+func (m *Manager) buildRestoredIndex(ctx context.Context, collectionID uint64, source *metapb.Index) *metapb.Index {
 	if source == nil {
-		return nil, nil
+		return nil
 	}
 	index := source.CloneVT()
 	index.Id, index.NextCodebook, index.BackfillProgress, index.TrainingRequest = metastore.NewCollectionID(), nil, 0, nil
 	if index.Codebook != nil {
 		if _, err := indexfile.LoadCodebook(ctx, m.Store, collectionID, index.Codebook); indexfile.IsLost(err) {
 			index.Codebook, index.Calibration = nil, nil
-		} else if err != nil {
-			return nil, err
 		}
 	}
-	return index, nil
+	return index
 }

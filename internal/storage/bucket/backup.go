@@ -20,6 +20,7 @@ type Backup struct {
 	documentHeader
 	Name      string        `json:"name"`
 	Snapshots []SnapshotKey `json:"snapshots"`
+	Aliases   Aliases       `json:"aliases"`
 }
 
 // ClaimForBackups reserves a store for the backups of one cluster. It returns ErrUnusable if a cluster uses the store, or if it has
@@ -48,8 +49,8 @@ func IsBackupStore(ctx context.Context, store objectstore.Store) (bool, error) {
 func getBackupKey(name string) string { return backupsPrefix + name + ".json" }
 
 // WriteBackup marks a backup as complete. Names must ascend with time.
-func WriteBackup(ctx context.Context, store objectstore.Store, name string, snapshots []SnapshotKey) error {
-	return createDocument(ctx, store, getBackupKey(name), Backup{documentHeader{FormatVersion: recordsFormatVersion}, name, snapshots})
+func WriteBackup(ctx context.Context, store objectstore.Store, name string, snapshots []SnapshotKey, aliases Aliases) error {
+	return createDocument(ctx, store, getBackupKey(name), Backup{documentHeader{FormatVersion: recordsFormatVersion}, name, snapshots, aliases})
 }
 
 // ListBackups returns the names of the complete backups, oldest first.

@@ -21,6 +21,11 @@ func (s Shard) CopySegment(ctx context.Context, source Shard, entry manifest.Seg
 	if !entry.IsSeal() && s.ID != source.ID {
 		copied.Epoch = FirstEpoch
 	}
+	if s.ID != source.ID {
+		if stored, err := s.findCopy(ctx, copied); err == nil {
+			return stored, nil
+		}
+	}
 	reader, err := source.OpenSegment(ctx, entry)
 	if err == nil {
 		var isCopied bool
@@ -39,4 +44,14 @@ func (s Shard) CopySegment(ctx context.Context, source Shard, entry manifest.Seg
 		return manifest.Segment{}, fmt.Errorf("copy %s: %w", entry.GetObjectKey(source.ID), err)
 	}
 	return copied, nil
+}
+
+// findCopy reads only the trailer of a stored copy, because CopySegment verifies the source before it stores one.
+func (s Shard) findCopy(ctx context.Context, copied manifest.Segment) (manifest.Segment, error) {
+	reader, err := s.openObject(ctx, copied.GetObjectKey(s.ID), copied.Size)
+	if err != nil {
+		return copied, err
+	}
+	copied.Checksum = reader.Checksum
+	return copied, reader.Verify(s.ID, s.Dimension, s.VectorType, copied)
 }

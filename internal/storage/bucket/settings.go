@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"reflect"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -15,15 +16,18 @@ import (
 const (
 	indexSettingDirectory    = "index-settings/"
 	scheduleSettingDirectory = "schedule-settings/"
+	// aliasesPrefix is at the root, because aliases belong to the cluster.
+	aliasesPrefix = "aliases/"
 )
 
 // settingValue has only the fields of its directory set. The zero value means that the index or the schedule was removed.
 type settingValue struct {
 	TargetRecall float64 `json:"target_recall,omitempty"`
 	// Index is the whole metapb.Index in base64. Releases before feature version 3 wrote none.
-	Index           string `json:"index,omitempty"`
-	IntervalMillis  int64  `json:"interval_ms,omitempty"`
-	RetentionMillis int64  `json:"retention_ms,omitempty"`
+	Index           string  `json:"index,omitempty"`
+	IntervalMillis  int64   `json:"interval_ms,omitempty"`
+	RetentionMillis int64   `json:"retention_ms,omitempty"`
+	Aliases         Aliases `json:"aliases,omitzero"`
 }
 
 // settingDocument records a setting as of one metadata revision.
@@ -45,7 +49,7 @@ func readSetting(ctx context.Context, store objectstore.Store, prefix string) (k
 // writeSetting writes nothing if the bucket already has value or a later revision, and replaces an unreadable document.
 func writeSetting(ctx context.Context, store objectstore.Store, prefix string, value settingValue, revision int64) error {
 	keys, stored, err := readSetting(ctx, store, prefix)
-	if len(keys) == 0 && err != nil || err == nil && stored == value {
+	if len(keys) == 0 && err != nil || err == nil && reflect.DeepEqual(stored, value) {
 		return err
 	}
 	key := fmt.Sprintf("%s%019d.json", prefix, revision)
@@ -100,4 +104,18 @@ func ReadScheduleSetting(ctx context.Context, store objectstore.Store, collectio
 func WriteScheduleSetting(ctx context.Context, store objectstore.Store, collectionID uint64, schedule *metapb.SnapshotSchedule, revision int64) error {
 	value := settingValue{IntervalMillis: schedule.GetIntervalMs(), RetentionMillis: schedule.GetRetentionMs()}
 	return writeSetting(ctx, store, manifest.GetCollectionPrefix(collectionID)+scheduleSettingDirectory, value, revision)
+}
+
+// Aliases holds the collection name of each alias. It is nil if a store does not record them.
+type Aliases map[string]string
+
+// ReadAliases returns the aliases of a cluster's store.
+func ReadAliases(ctx context.Context, store objectstore.Store) (Aliases, error) {
+	_, value, err := readSetting(ctx, store, aliasesPrefix)
+	return value.Aliases, err
+}
+
+// WriteAliases records the aliases, which are not nil, that the cluster had at revision.
+func WriteAliases(ctx context.Context, store objectstore.Store, aliases Aliases, revision int64) error {
+	return writeSetting(ctx, store, aliasesPrefix, settingValue{Aliases: aliases}, revision)
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -69,6 +70,8 @@ func convertS3Error(err error) error {
 	case response.StatusCode == http.StatusPreconditionFailed:
 		// Status 409 is not this: it reports a concurrent upload, which may yet fail.
 		return ErrExists
+	case response.StatusCode == http.StatusForbidden && response.Code != "ExpiredToken":
+		return fmt.Errorf("%w: %w", fs.ErrPermission, err)
 	}
 	return err
 }

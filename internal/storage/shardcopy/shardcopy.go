@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
+	"sync/atomic"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -31,7 +33,7 @@ func Retry(ctx context.Context, operation func() error) error {
 		if bucket.IsMissingOrCorrupt(err) || indexfile.IsLost(err) {
 			corruptionCount++
 		}
-		return errors.Is(err, ErrRefused) || errors.Is(err, bucket.ErrUnusable) || corruptionCount == maxCorruptionCount
+		return errors.Is(err, ErrRefused) || errors.Is(err, fs.ErrPermission) || errors.Is(err, bucket.ErrUnusable) || corruptionCount == maxCorruptionCount
 	}).Run(ctx, func(context.Context) error { return operation() })
 }
 
@@ -43,6 +45,8 @@ type Copier struct {
 	TargetID uint64
 	// layout is nil unless the target has the codebook.
 	layout *indexfile.Layout
+	// indexErr is the lasting failure after which no index object is copied.
+	indexErr atomic.Pointer[error]
 }
 
 // GetShards returns one shard in the source and in the target.
@@ -53,14 +57,31 @@ func (c *Copier) GetShards(index uint32) (source, target bucket.Shard) {
 	return source, target
 }
 
-// CopyCodebook enables the copy of index files, unless the source has no intact codebook. Index objects are derived data,
-// so a missing or corrupt one is never an error.
+// GetIndexError returns the reason why the copy lacks its codebook or its remaining index files, or nil.
+func (c *Copier) GetIndexError() error {
+	if err := c.indexErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// copyIndexObject fails only if ctx ends. Index objects are derived data, on which no copy may depend.
+func (c *Copier) copyIndexObject(ctx context.Context, operation func() error) error {
+	if c.GetIndexError() == nil {
+		if err := Retry(ctx, operation); err != nil && ctx.Err() == nil {
+			c.indexErr.CompareAndSwap(nil, &err)
+		}
+	}
+	return ctx.Err()
+}
+
+// CopyCodebook enables the copy of index files, unless it cannot copy the codebook.
 func (c *Copier) CopyCodebook(ctx context.Context) error {
 	reference := c.Settings.GetIndex().GetCodebook()
 	if reference == nil {
 		return nil
 	}
-	return ignoreLoss(Retry(ctx, func() error {
+	return c.copyIndexObject(ctx, func() error {
 		data, err := indexfile.LoadCodebook(ctx, c.Source, c.Settings.Schema.Id, reference)
 		if err != nil {
 			return err
@@ -69,12 +90,21 @@ func (c *Copier) CopyCodebook(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(indexfile.ErrCorrupt, err)
 		}
-		err = ignoreExisting(objectstore.CreateFromBytes(ctx, c.Target, indexfile.GetCodebookKey(c.TargetID, reference.Id), data))
-		if err == nil {
-			c.layout = &indexfile.Layout{CodebookID: reference.Id, ListCount: reference.ListCount, EntrySize: codebook.EntrySize()}
+		key := indexfile.GetCodebookKey(c.TargetID, reference.Id)
+		if err := ignoreExisting(objectstore.CreateFromBytes(ctx, c.Target, key, data)); err != nil {
+			return err
 		}
-		return err
-	}))
+		// A backup reads its objects back, and the next attempt replaces a corrupt one.
+		if c.TargetID == c.Settings.Schema.Id {
+			if _, err := indexfile.LoadCodebook(ctx, c.Target, c.TargetID, reference); errors.Is(err, indexfile.ErrCorrupt) {
+				return errors.Join(err, c.Target.Delete(ctx, key))
+			} else if err != nil {
+				return err
+			}
+		}
+		c.layout = &indexfile.Layout{CodebookID: reference.Id, ListCount: reference.ListCount, EntrySize: codebook.EntrySize()}
+		return nil
+	})
 }
 
 func ignoreLoss(err error) error {
@@ -139,14 +169,17 @@ func (c *Copier) copyIndexFile(ctx context.Context, index uint32, entry, copied 
 		return nil
 	}
 	source, target := c.GetShards(index)
-	return Retry(ctx, func() error {
+	return c.copyIndexObject(ctx, func() error {
+		if _, err := c.Target.GetSize(ctx, c.getIndexFiles(target).GetKey(copied.SegmentID)); err == nil {
+			return nil
+		}
 		return ignoreLoss(ignoreExisting(c.getIndexFiles(target).CopyFile(ctx, c.getIndexFiles(source), entry, copied)))
 	})
 }
 
 // CopyMissingIndexFile copies the index file of a segment that has kept its collection ID, unless the target has an intact one.
 func (c *Copier) CopyMissingIndexFile(ctx context.Context, index uint32, entry manifest.Segment) error {
-	if c.layout == nil {
+	if c.layout == nil || c.GetIndexError() != nil {
 		return nil
 	}
 	// VisitBlocks deletes a corrupt file.

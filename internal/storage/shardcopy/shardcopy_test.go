@@ -1,0 +1,53 @@
+package shardcopy
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/segment"
+	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
+	"github.com/gunnarsen-visual/veclog/internal/storage/objectstore"
+)
+
+// newCopier returns a copier within one store, whose collection has one shard with one segment.
+func newCopier(t *testing.T) (*Copier, manifest.Manifest, *faults.Injector) {
+	injector := &faults.Injector{}
+	store, err := objectstore.Open("file://"+t.TempDir(), injector)
+	require.NoError(t, err)
+	settings := &metapb.CollectionSettings{Schema: &metapb.Collection{Id: 1, Dimension: 1, ShardCount: 1}}
+	entry, err := bucket.NewShard(store, settings.Schema, 0).CreateSegment(t.Context(), manifest.SegmentID{End: 1}, func(writer *segment.Writer) error {
+		return writer.Append(1, record.Row{Key: []byte("a"), Vector: []byte("1234")})
+	})
+	require.NoError(t, err)
+	return &Copier{Source: store, Target: store, Settings: settings, TargetID: 2}, manifest.Manifest{}.AppendSeal(entry), injector
+}
+
+func TestRepeatedCopyTransfersNoStoredSegment(t *testing.T) {
+	copier, source, injector := newCopier(t)
+	expected, err := copier.CopyShard(t.Context(), 0, source, func(manifest.Segment) {})
+	require.NoError(t, err)
+	injector.SetRules(faults.Rule{Point: objectstore.FaultPut, Action: faults.Fail})
+	require.NoError(t, copier.Source.DeleteAll(t.Context(), manifest.GetCollectionPrefix(1)))
+	actual, err := copier.CopyShard(t.Context(), 0, source, func(manifest.Segment) {})
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestCopyDoesNotDependOnAnUnreadableIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		copier, source, injector := newCopier(t)
+		copier.Settings.Index = &metapb.Index{Codebook: &metapb.Codebook{Id: 5}}
+		injector.SetRules(faults.Rule{Point: objectstore.FaultGet, Subject: "/index/", Action: faults.Fail})
+		require.NoError(t, copier.CopyCodebook(t.Context()))
+		copied, err := copier.CopyShard(t.Context(), 0, source, func(manifest.Segment) {})
+		require.NoError(t, err)
+		require.Equal(t, source.Checkpoint, copied.Checkpoint)
+		require.ErrorContains(t, copier.GetIndexError(), ".codebook")
+	})
+}
