@@ -264,3 +264,20 @@ func isNodeReady(t *testing.T, cluster *harness.Cluster, name string) bool {
 	defer response.Body.Close()
 	return response.StatusCode == http.StatusOK
 }
+
+// The partitioned nodes form a quorum and would acknowledge writes that the copy lacks.
+func TestRecoverRequiresEveryGatewayWhileLogNodesAreAbsent(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 1})
+	// To the recovery, stopped nodes look like partitioned ones.
+	cluster.StopNodes("gateway-1", "log-1", "log-2")
+	_, catalog := cluster.OpenMetadata()
+	harness.WaitUntil(t, "the gateway has no lease", func() bool { return !catalog.Snapshot().LiveNodes["gateway-1"] })
+	_, err := runRecover(t, cluster, "--accept-data-loss")
+	require.ErrorContains(t, err, "veclog drain gateway-1")
+	_, err = cluster.Client.DrainNode(t.Context(), "gateway-1")
+	require.NoError(t, err)
+	_, err = runRecover(t, cluster, "--accept-data-loss")
+	require.NoError(t, err)
+}

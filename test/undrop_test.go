@@ -163,3 +163,28 @@ func TestCancelingAnUndropKeepsTheDropAndItsSnapshots(t *testing.T) {
 	requireCommand(t, cluster, "collection", "undrop", "test")
 	requireRows(t, cluster, "test", map[string]client.Row{row.Key: row})
 }
+
+// Neither the gateway nor the log nodes ever learn of the drop from the metadata.
+func TestGatewayWithoutMetaNodesAcknowledgesNoWriteThatTheDropLacks(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
+	cluster.CreateCollection(client.Collection{Dimension: 1, ShardCount: 4, LogGroupCount: 2, SealInterval: manualSealInterval})
+	connected := cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[:1]})
+	partitioned := cluster.NewClient(client.Config{Addresses: cluster.GetGRPCAddresses()[1:]})
+	row := client.Row{Key: "before", Vector: []float32{1}}
+	insertRows(t, partitioned, "test", row)
+	_, catalog := cluster.OpenMetadata()
+	cluster.PartitionNodes("gateway-1", "meta")
+	harness.WaitUntil(t, "the gateway has lost its lease", func() bool { return !catalog.Snapshot().LiveNodes["gateway-1"] })
+	cluster.PartitionNodes("log", "meta")
+
+	require.NoError(t, connected.DropCollection(t.Context(), "test"))
+	harness.WaitUntil(t, "the drop's rows are sealed", func() bool { return len(catalog.Snapshot().Dropped) == 1 })
+	for index := range 16 {
+		_, err := partitioned.Insert(t.Context(), "test", []client.Row{{Key: fmt.Sprint(index), Vector: []float32{1}}})
+		require.ErrorIs(t, err, client.ErrNotFound)
+	}
+	cluster.ClearFaults("gateway", "log", "meta")
+	requireCommand(t, cluster, "collection", "undrop", "test")
+	requireRows(t, cluster, "test", map[string]client.Row{row.Key: row})
+}

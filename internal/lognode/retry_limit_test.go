@@ -81,3 +81,26 @@ func TestClosedProducerKeepsOneEntryAndRejectsLateAttempts(t *testing.T) {
 	}
 	requireClosed()
 }
+
+func TestClosedLogAnswersRetriesButRefusesNewWritesAfterRestarts(t *testing.T) {
+	c := startTestCluster(t, 3, disableRetention)
+	collection := c.createCollection(2, 1)
+	committed := newWrite(1, "a")
+	c.appendWrite(collection, committed)
+	closeLogAndRetry := func() {
+		c.appendWrite(collection, logclient.BuildProducerClose(collection, record.AllProducers)[0])
+		require.EqualValues(t, 1, c.appendWrite(collection, committed))
+	}
+	closeLogAndRetry()
+	c.advanceCheckpoint(collection, 1, 1)
+	for _, n := range c.nodes {
+		c.waitForTruncation(n, collection, 0)
+	}
+	for _, n := range c.nodes {
+		c.stopNode(n)
+		c.startNode(n)
+		c.waitUntilReady(n)
+		require.Equal(t, logpb.Code_CODE_DROPPED, c.tryAppend(collection, newWrite(1, "b")).Err.Code)
+	}
+	closeLogAndRetry()
+}

@@ -10,9 +10,10 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 )
 
-// FenceWrites implements Operations.
-func (c Cluster) FenceWrites(ctx context.Context, collectionID, replacementID uint64) error {
-	if err := c.Meta.FreezeCollection(ctx, collectionID, replacementID); err != nil {
+// FenceWrites implements Operations. A gateway without a lease may still reach the absent log nodes, so it must confirm
+// the freeze too, unless the operator has drained it.
+func (c Cluster) FenceWrites(ctx context.Context, accepted *Plan, replacementID uint64) error {
+	if err := c.Meta.FreezeCollection(ctx, accepted.Collection, replacementID); err != nil {
 		return err
 	}
 	snapshot, err := c.Catalog.Sync(ctx)
@@ -22,8 +23,8 @@ func (c Cluster) FenceWrites(ctx context.Context, collectionID, replacementID ui
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for name := range snapshot.LiveNodes {
-		if snapshot.Nodes[name].GetRole() == metapb.RoleGateway {
+	for name, node := range snapshot.Nodes {
+		if node.Role == metapb.RoleGateway && (snapshot.LiveNodes[name] || len(accepted.AbsentNodes) > 0 && !snapshot.Draining[name]) {
 			calls.Go(func() error { return c.syncGateway(ctx, name) })
 		}
 	}
@@ -36,7 +37,7 @@ func (c Cluster) syncGateway(ctx context.Context, name string) error {
 		_, err = gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
 	}
 	if err != nil {
-		return fmt.Errorf("gateway %s did not confirm the freeze: %w", name, err)
+		return fmt.Errorf("gateway %s did not confirm the freeze; restart it, or stop it and run `veclog drain %s`, and then run the recovery again: %w", name, name, err)
 	}
 	return nil
 }

@@ -23,9 +23,9 @@ type Operations interface {
 	DescribeQuarantines(ctx context.Context, node string, request *peerpb.DescribeQuarantinesRequest) (*peerpb.DescribeReplicasResponse, error)
 	// ListManifests returns the committed manifests by shard.
 	ListManifests(ctx context.Context, collectionID uint64) (map[uint32]manifest.Manifest, error)
-	// FenceWrites returns once no live gateway can acknowledge a write to the collection. Absent log nodes that
-	// return later may form a quorum, and the replacement would lack what they commit.
-	FenceWrites(ctx context.Context, collectionID, replacementID uint64) error
+	// FenceWrites returns once no gateway can acknowledge a write to the collection. Absent log nodes may be running
+	// or may return, and the replacement would lack what they commit.
+	FenceWrites(ctx context.Context, accepted *Plan, replacementID uint64) error
 	// CopyShards writes the data that plan keeps under the collection ID targetID, and returns its manifests.
 	CopyShards(ctx context.Context, plan *Plan, targetID uint64) (map[uint32]manifest.Manifest, error)
 	// PublishCopy gives the name of source to replacement. If that has definitely failed, it deletes the copy.
@@ -125,7 +125,7 @@ func Execute(ctx context.Context, operations Operations, accepted *Plan, replace
 	source := accepted.Collection
 	replacement := source.CloneVT()
 	replacement.Id = replacementID
-	if err := operations.FenceWrites(ctx, source.Id, replacement.Id); err != nil {
+	if err := operations.FenceWrites(ctx, accepted, replacement.Id); err != nil {
 		return nil, err
 	}
 	plan, err := buildPlan(ctx, operations, source, accepted.PresentNodes, true)

@@ -154,3 +154,18 @@ func TestPurgeOfManyDropsSparesTheLiveCollectionOnRequest(t *testing.T) {
 	require.Empty(t, recovery.Snapshot().CollectionSnapshots)
 	require.Empty(t, recovery.Snapshot().Collections)
 }
+
+// A frozen log cannot be sealed.
+func TestRetainedDropAndFreezeExcludeEachOther(t *testing.T) {
+	t.Parallel()
+	server := metatest.Start(t)
+	ctx, recovery := t.Context(), metastore.Recovery{Catalog: server.Catalog}
+	frozen, closed := createCollection(t, server, "frozen"), createCollection(t, server, "closed")
+	closeCollection(t, recovery, closed.Name)
+	require.ErrorIs(t, server.Store.FreezeCollection(ctx, closed, 1), metastore.ErrConflict)
+	require.NoError(t, server.Store.FreezeCollection(ctx, frozen, 2))
+	_, err := recovery.CloseCollection(ctx, metastore.DropRequest{Name: frozen.Name}, time.Hour)
+	require.ErrorIs(t, err, metastore.ErrInUse)
+	require.NoError(t, recovery.PurgeCollection(ctx, metastore.DropRequest{Name: frozen.Name}))
+	require.Equal(t, map[uint64]bool{frozen.Id: true, 2: true}, recovery.Snapshot().Dropped)
+}

@@ -20,14 +20,15 @@ func NewCollectionID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 // FreezeCollection adds a collection to Snapshot.Frozen until it is dropped or replaced, and records the ID under
 // which it is being copied. It returns ErrConflict if the collection is already dropped.
-func (s *Store) FreezeCollection(ctx context.Context, collectionID, replacementID uint64) error {
+func (s *Store) FreezeCollection(ctx context.Context, collection *metapb.Collection, replacementID uint64) error {
+	collectionID := collection.Id
 	key, value := formatCollectionKey(freezePrefix, collectionID), shard.FormatCollectionID(replacementID)
 	abandonment, revision, err := s.buildAbandonment(ctx, collectionID)
 	if err != nil {
 		return err
 	}
 	response, err := s.etcd.commitTransaction(ctx, transaction{
-		conditions: []clientv3.Cmp{requireNoWriteAfter(key, revision), requireNotDropped(collectionID)},
+		conditions: []clientv3.Cmp{requireNoWriteAfter(key, revision), requireNotDropped(collectionID), requireNotClosed(collection)},
 		onSuccess:  append(abandonment, clientv3.OpPut(key, value)),
 		onFailure:  []clientv3.Op{clientv3.OpGet(key)},
 	})

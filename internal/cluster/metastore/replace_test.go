@@ -14,14 +14,14 @@ func TestUnpublishedReplacementIsDroppedByTheNextFreezeOrDrop(t *testing.T) {
 	server := metatest.Start(t)
 	ctx, store, corrupted := t.Context(), server.Store, createCollection(t, server, "photos")
 	const firstID, secondID = 1, 2
-	require.NoError(t, store.FreezeCollection(ctx, corrupted.Id, firstID))
-	require.NoError(t, store.FreezeCollection(ctx, corrupted.Id, secondID))
+	require.NoError(t, store.FreezeCollection(ctx, corrupted, firstID))
+	require.NoError(t, store.FreezeCollection(ctx, corrupted, secondID))
 	abandoned := corrupted.CloneVT()
 	abandoned.Id = firstID
 	require.ErrorIs(t, store.ReplaceCollection(ctx, corrupted, abandoned, nil), metastore.ErrConflict)
 
 	require.NoError(t, store.DropCollection(ctx, "photos", corrupted.Id))
-	require.ErrorIs(t, store.FreezeCollection(ctx, corrupted.Id, 3), metastore.ErrConflict)
+	require.ErrorIs(t, store.FreezeCollection(ctx, corrupted, 3), metastore.ErrConflict)
 	snapshot, err := server.Catalog.Sync(ctx)
 	require.NoError(t, err)
 	require.Equal(t, map[uint64]bool{corrupted.Id: true, firstID: true, secondID: true}, snapshot.Dropped)

@@ -40,7 +40,7 @@ type DropRequest struct {
 
 // CloseCollection drops a collection, keeps it for retention, and returns it. A flush node then seals its last rows and completes
 // the drop's snapshot. Without a live collection, it abandons the unfinished restore of the name and returns nil. The error is
-// ErrNotFound if there is neither, ErrConflict for an alias, and ErrInUse for the target of one.
+// ErrNotFound if there is neither, ErrConflict for an alias, and ErrInUse for the target of one or a frozen collection.
 func (c *Catalog) CloseCollection(ctx context.Context, request DropRequest, retention time.Duration) (live *metapb.Collection, err error) {
 	var restore *metapb.Restore
 	err = c.applyChange(ctx, func(next *change) (err error) {
@@ -55,6 +55,9 @@ func (c *Catalog) CloseCollection(ctx context.Context, request DropRequest, rete
 			if live, err = next.basis.findDropTarget(request.Name, request.ExpectedID); err != nil {
 				return err
 			}
+		}
+		if live != nil && next.basis.Frozen[live.Id] {
+			return fmt.Errorf("%w: collection %q is frozen, so a drop would lose its unflushed rows; complete `veclog recover`, or purge it", ErrInUse, live.Name)
 		}
 		if live != nil {
 			now := c.store.readWallClock()

@@ -21,7 +21,7 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrRequestReused is the ErrConflict of a request ID that belongs to another request.
 	ErrRequestReused = fmt.Errorf("%w: request_id", ErrConflict)
-	// ErrInUse means that an alias or a restore prevents a drop or a purge.
+	// ErrInUse means that an alias, a restore or a recovery prevents a drop or a purge.
 	ErrInUse = errors.New("in use")
 	// ErrFenced means that the caller does not own the shard, or that its collection was dropped.
 	ErrFenced = errors.New("fenced")

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
@@ -56,25 +54,19 @@ func (m *Manager) createScheduledSnapshot(ctx context.Context, schema *metapb.Co
 	return err
 }
 
-// retainDropped completes the snapshot of a closed collection, which ends its logs. A gateway that has seen it closed
-// acknowledges no write, so the heads that are read after that cover all acknowledged ones.
+// retainDropped completes the snapshot of a closed collection, which ends its logs. The heads that are read
+// after the fence cover all acknowledged writes.
 func (m *Manager) retainDropped(ctx context.Context, record *metapb.CollectionSnapshot) error {
 	schema := record.GetSchema()
 	return m.retryOperation(ctx, "retain_dropped", schema.Name, func(ctx context.Context) error {
-		catalog := m.Metadata.Snapshot()
-		var calls errgroup.Group
-		for name := range catalog.LiveNodes {
-			if catalog.Nodes[name].GetRole() == metapb.RoleGateway {
-				calls.Go(func() error { return m.SyncGateway(ctx, name) })
+		// An older gateway can close a frozen collection, whose logs accept no write and serve no read.
+		if !m.Metadata.Snapshot().Frozen[schema.Id] {
+			if err := m.FenceWrites(ctx, schema); err != nil {
+				return err
 			}
-		}
-		err := calls.Wait()
-		// The logs of a frozen collection have lost their quorum, so only its flushed rows can be kept.
-		if err == nil && !catalog.Frozen[schema.Id] {
-			err = m.SealCollection(ctx, schema)
-		}
-		if err != nil {
-			return err
+			if err := m.SealCollection(ctx, schema); err != nil {
+				return err
+			}
 		}
 		return m.CompleteSnapshot(ctx, record.CloneVT())
 	})

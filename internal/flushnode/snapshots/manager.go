@@ -30,8 +30,8 @@ type Config struct {
 	Metadata metastore.Recovery
 	// SealCollection makes one attempt to seal the writes that were acknowledged before the call.
 	SealCollection func(context.Context, *metapb.Collection) error
-	// SyncGateway returns once a gateway has seen every earlier change of the catalog.
-	SyncGateway func(ctx context.Context, nodeName string) error
+	// FenceWrites returns once no further write to a closed collection can be acknowledged.
+	FenceWrites func(context.Context, *metapb.Collection) error
 	// RequestCleanup asks for the deletion of the objects of a collection that are no longer needed.
 	RequestCleanup func(collectionID uint64)
 	ReportFailure  func(ctx context.Context, operation, subject string, err error)

@@ -24,6 +24,9 @@ func NewProducerClose(id ProducerID) WriteHeader {
 	return WriteHeader{Producer: id, LowestPendingSequence: producerCloseKind}
 }
 
+// AllProducers is a reserved ID. After its close, which needs feature version 3, a log group refuses every new write.
+var AllProducers = ProducerID([]byte("\xffall producers\xff\xff"))
+
 // IsInsertClaim reports whether h is the claim of an insert.
 func (h *WriteHeader) IsInsertClaim() bool {
 	return h.Sequence == 0 && h.LowestPendingSequence == insertClaimKind
@@ -33,3 +36,6 @@ func (h *WriteHeader) IsInsertClaim() bool {
 func (h *WriteHeader) IsProducerClose() bool {
 	return h.Sequence == 0 && h.LowestPendingSequence == producerCloseKind
 }
+
+// IsLogClose reports whether h is the close of AllProducers.
+func (h *WriteHeader) IsLogClose() bool { return h.IsProducerClose() && h.Producer == AllProducers }

@@ -14,6 +14,9 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 	if size, expected := len(request.ProducerId), len(record.ProducerID{}); size != expected {
 		return nil, apierror.NewInvalid("producer_id: value has %d bytes, expected %d", size, expected)
 	}
+	if record.ProducerID(request.ProducerId) == record.AllProducers {
+		return nil, apierror.NewInvalid("producer_id: value %q is reserved", request.ProducerId)
+	}
 	target, err := w.Collections.ResolveExpectedID(ctx, request.Collection, request.ExpectedId)
 	if err != nil {
 		return nil, err
@@ -22,11 +25,7 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 	if w.Catalog.Snapshot().FeatureVersion < feature.Version2 {
 		return &veclogv1.CloseProducerResponse{}, nil
 	}
-	// Shard i is the first shard of log group i.
-	writes := make([]logclient.Write, target.Schema.LogGroupCount)
-	for index := range writes {
-		writes[index].Shard, writes[index].WriteHeader = uint32(index), record.NewProducerClose(record.ProducerID(request.ProducerId))
-	}
+	writes := logclient.BuildProducerClose(target.Schema, record.ProducerID(request.ProducerId))
 	for index, result := range w.Log.Append(ctx, target.Schema, writes) {
 		if result.Err != nil {
 			return nil, apierror.New(convertLogCode(result.Err.Code), "close producer in log group %d: %s", index, result.Err.Message)

@@ -138,7 +138,7 @@ func (a *admissionControl) admitWrite(s *shardLog, decision admissionDecision, h
 	if isDelete {
 		limits, reason = &a.deleteLimits, decision.deleteReason
 	}
-	if reason == admission.Admitted {
+	if reason == admission.Admitted || header.IsLogClose() {
 		if header.IsInsertClaim() {
 			// Otherwise the claims of refused inserts would use up the entries that are reserved for deletes.
 			limits = &a.insertLimits

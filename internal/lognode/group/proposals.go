@@ -121,12 +121,16 @@ func (l *leader) assignPositions(s *shardLog, task *AppendTask) []int {
 	logTime := g.state.getLogTime()
 	decision := g.host.admission.checkRecord(g, s, task.record)
 	tracker, keyHashes := l.trackRecord(s, task.record)
-	endRow := 0
+	endRow, isLogClosed := 0, g.state.isLogClosed()
 	for index := range task.record.WriteCount() {
 		header, rowCount := task.record.GetWrite(index)
 		endRow += rowCount
 		condition, sender := task.record.GetCondition(index), waiter{stream: task.stream, writeID: task.firstWriteID + uint64(index)}
 		if l.answerRetry(s, &header, rowCount, condition, sender) {
+			continue
+		}
+		if isLogClosed {
+			task.stream.failWrites(sender.writeID, 1, failureDropped)
 			continue
 		}
 		// A claim counts as a delete, because it may precede one.
@@ -167,7 +171,7 @@ func (l *leader) answerRetry(s *shardLog, header *record.WriteHeader, rowCount i
 	}
 	if outcome == retrytable.Absent && header.Sequence != 0 && g.state.isProducerClosed(header.Producer) {
 		outcome = retrytable.Expired
-	} else if outcome == retrytable.Absent && header.IsProducerClose() && !g.state.hasProducer(header.Producer) {
+	} else if outcome == retrytable.Absent && header.IsProducerClose() && !header.IsLogClose() && !g.state.hasProducer(header.Producer) {
 		// Nothing is to be freed, so the log need not record the close.
 		g.worker.output.acknowledgeWaiters([]waiter{sender})
 		return true

@@ -115,7 +115,10 @@ func (m *stateMachine) followCheckpoints() {
 		backlogBytes := estimateBacklog(m.sparseIndex, slot, s.checkpoint)
 		backlogChange += backlogBytes - s.backlogBytes
 		s.backlogBytes = backlogBytes
-		s.retries.Expire(m.getLogTime())
+		// The close of a log must not expire, and its tables no longer grow.
+		if !m.isLogClosed() {
+			s.retries.Expire(m.getLogTime())
+		}
 		retryEntryChange += s.takeRetryEntryChange()
 	}
 	m.addBacklogBytes(backlogChange)

@@ -152,6 +152,9 @@ func (m *stateMachine) isProducerClosed(id record.ProducerID) bool {
 	return m.shards[0].retries.HasClaim(id)
 }
 
+// isLogClosed is true on a leader from the proposal of the close on, so no write follows it in the log.
+func (m *stateMachine) isLogClosed() bool { return m.isProducerClosed(record.AllProducers) }
+
 func (m *stateMachine) hasProducer(id record.ProducerID) bool {
 	return slices.ContainsFunc(m.shards, func(s *shardLog) bool { return s.retries.HasProducer(id) })
 }

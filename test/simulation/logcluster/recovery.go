@@ -120,7 +120,7 @@ func (o *operator) ListManifests(context.Context, uint64) (map[uint32]manifest.M
 	return manifests, nil
 }
 
-func (o *operator) FenceWrites(context.Context, uint64, uint64) error {
+func (o *operator) FenceWrites(context.Context, *quorumrecovery.Plan, uint64) error {
 	o.metadata.isFrozen = true
 	o.publishCatalog()
 	return nil
