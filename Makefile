@@ -42,6 +42,7 @@ test-python: build
 	cd clients/python && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy && PYTHONPATH=src $(PYTHON) -m pytest
 	cd tools/embeddings && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
 	cd tools/index_peers && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
+	cd tools/network-faults && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
 	cd tools/vectordbbench && $(PYTHON) -m ruff format --check && $(PYTHON) -m ruff check && $(PYTHON) -m mypy
 
 generate-python:
