@@ -14,9 +14,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/lognode/group"
 )
 
-// congestedSendDuration is the duration of a send that has blocked on the socket's buffer or the client's window.
-const congestedSendDuration = 10 * time.Millisecond
-
 var recordsField = codec.FindFieldNumber(&logpb.SubscribeResponse{}, "records")
 
 // logServer serves gateways, query nodes and flush nodes.
@@ -58,7 +55,6 @@ func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
 		}
 		return starts.flush(call.Context())
 	}
-	isCongested := false
 	return serveStream(s.node, call.Recv, handle, wakeup, func() error {
 		if err := stream.AdvanceLagging(); err != nil {
 			return status.Errorf(codes.Internal, "read log: %v", err)
@@ -69,10 +65,7 @@ func (s *logServer) Subscribe(call logpb.Log_SubscribeServer) error {
 		}
 		records := response.Records
 		response.Records = nil
-		response.IsCongested, response.IsCatchingUp = isCongested, s.node.host.IsCatchingUp()
-		sendTime := time.Now()
 		err := call.SendMsg(&codec.PayloadMessage{Header: response, Field: recordsField, Payloads: records})
-		isCongested = time.Since(sendTime) >= congestedSendDuration && !stream.IsReplaying()
 		time.Sleep(stream.GetDeliveryDelay())
 		return err
 	})

@@ -1,8 +1,6 @@
 package lognode
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -27,7 +25,7 @@ func registerGauges(n *logNode) {
 		func() float64 { return n.store.GetUsage().WriteDuration.Seconds() })
 	registerGauge("veclog_log_disk_generation", "Ordinal of this node's disk. It rises when an empty, old or corrupt disk is replaced.",
 		func() int64 { return int64(n.disk.Generation) })
-	registerGauge("veclog_log_led_groups", "Raft groups that this node leads.", n.host.Balancer.LedGroupCount.Load)
+	registerGauge("veclog_log_led_groups", "Raft groups that this node leads.", n.host.LedGroupCount.Load)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "veclog_log_max_commit_latency_seconds", Help: "Longest time from admission to acknowledgement in the last 500 ms."},
-		func() float64 { return time.Duration(n.host.DescribeLeaderLoad().MaxLatencyNs).Seconds() })
+		func() float64 { return n.host.GetCommitLatency().Seconds() })
 }

@@ -52,9 +52,8 @@ type dependencies struct {
 type Client struct {
 	dependencies
 	// links has the *link of each registered log node as a key.
-	links               sync.Map
-	relayedLinkCount    atomic.Int64
-	sourceOverrideCount atomic.Int64
+	links            sync.Map
+	relayedLinkCount atomic.Int64
 
 	leaders       leaderTable
 	retries       retryQueue
@@ -92,9 +91,6 @@ func New(runtime *node.Runtime) *Client {
 	runtime.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "veclog_relayed_log_links", Help: "Log nodes that this node reaches only through another log node.",
 	}, func() float64 { return float64(c.relayedLinkCount.Load()) })
-	runtime.Metrics.NewCounterFunc(prometheus.CounterOpts{
-		Name: "veclog_subscription_diversions_total", Help: "Times that this node moved a log group's subscriptions off a congested stream.",
-	}, func() float64 { return float64(c.sourceOverrideCount.Load()) })
 	runtime.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "veclog_cross_zone_subscriptions", Help: "Shard subscriptions of this node that a log node in another zone serves.",
 	}, func() float64 { return float64(c.countCrossZoneSubscriptions()) })
@@ -106,7 +102,7 @@ func newClient(dependencies dependencies) *Client {
 	c := &Client{
 		dependencies:  dependencies,
 		leaders:       leaderTable{leaders: map[shard.GroupID]leader{}, changed: make(chan struct{})},
-		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, overrides: map[shard.GroupID]sourceOverride{}},
+		subscriptions: subscriptionTable{open: map[*Subscription]struct{}{}, attached: map[uint64]*Subscription{}, exclusionEnds: map[shard.GroupID]time.Time{}},
 		retryNeeded:   wait.NewSignal(),
 		cancel:        cancel,
 	}

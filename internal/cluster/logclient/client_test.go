@@ -132,6 +132,26 @@ func TestSubscriptionDeliversEachPositionOnce(t *testing.T) {
 	require.ErrorContains(t, receiveValue(t, consumer.failures), "record starts at position 13, expected 12")
 }
 
+func TestRecordsOfThePreviousSourceAreDeliveredUntilAPause(t *testing.T) {
+	client, first, second := startClient(t)
+	consumer := scriptedConsumer{make(chan uint64, 1), make(chan bool), make(chan error, 1)}
+	defer close(consumer.decisions)
+	subscription := client.Subscribe(testCollection, 0, 10, consumer)
+	first.announceLeadership(0, 1)
+	firstStart := first.receiveStart(t)
+	second.announceLeadership(0, 2)
+	second.receiveStart(t)
+	first.sendRecords(firstStart, 11, 12, 13)
+	for index, isAccepted := range []bool{true, false} {
+		require.EqualValues(t, 11+index, receiveValue(t, consumer.positions))
+		consumer.decisions <- isAccepted
+	}
+	subscription.Resume()
+	second.sendRecords(second.receiveStart(t), 12)
+	require.EqualValues(t, 12, receiveValue(t, consumer.positions))
+	require.Empty(t, consumer.failures)
+}
+
 func TestReadHeadsAnswersShardsIndependently(t *testing.T) {
 	client, first, second := startClient(t)
 	first.announceLeadership(0, 1)

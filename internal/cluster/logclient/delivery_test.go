@@ -31,12 +31,12 @@ func TestSlowConsumersOfOneResponseRunConcurrentlyAndInOrder(t *testing.T) {
 		shards, response := make([]Subscription, shardCount), &logpb.SubscribeResponse{}
 		for index := range shards {
 			shards[index].client, shards[index].consumer = &Client{}, &slowConsumer{t: t}
-			shards[index].id.Store(uint64(4 * (index + 1)))
+			shards[index].id = uint64(4 * (index + 1))
 		}
 		var subscriptions []*Subscription
 		for index := range shardCount * recordCount {
 			target := &shards[index%shardCount]
-			subscriptions, response.SubscriptionIds = append(subscriptions, target), append(response.SubscriptionIds, target.id.Load())
+			subscriptions, response.SubscriptionIds = append(subscriptions, target), append(response.SubscriptionIds, target.id)
 			response.FirstPositions, response.Records = append(response.FirstPositions, uint64(1+index/shardCount)), append(response.Records, data)
 		}
 		start := time.Now()

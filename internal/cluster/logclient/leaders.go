@@ -15,9 +15,9 @@ func getGroupID(collection *metapb.Collection, shardIndex uint32) shard.GroupID 
 }
 
 type leader struct {
-	peer            *peer
-	term            uint64
-	inSyncFollowers []string
+	peer                           *peer
+	term                           uint64
+	inSyncFollowers, lateFollowers []string
 }
 
 // leaderTable holds each group's announcement with the highest term.
@@ -60,10 +60,12 @@ func (t *leaderTable) recordLeaderships(p *peer, leaderships []*logpb.Leadership
 	}
 	for _, leadership := range leaderships {
 		if group := (shard.GroupID{Collection: leadership.CollectionId, Index: leadership.Group}); leadership.Term >= t.leaders[group].term {
-			t.leaders[group] = leader{p, leadership.Term, leadership.InSyncFollowers}
+			if leadership.Term > t.leaders[group].term || p != t.leaders[group].peer {
+				t.version++
+			}
+			t.leaders[group] = leader{p, leadership.Term, leadership.InSyncFollowers, leadership.LateFollowers}
 		}
 	}
-	t.version++
 	close(t.changed)
 	t.changed = make(chan struct{})
 }

@@ -35,21 +35,28 @@ type Subscription struct {
 	// resumeCount reveals a Resume that is concurrent with the Consume call that pauses.
 	resumeCount atomic.Uint64
 
-	// The remaining fields are written under subscriptionTable.mutex. id is 0 while peer is nil.
-	id     atomic.Uint64
-	peer   *peer
-	paused bool
+	// minValidID is the lowest subscription ID whose records may reach the consumer.
+	minValidID atomic.Uint64
+
+	// subscriptionTable.mutex guards the remaining fields. id is 0 while peer is nil.
+	id uint64
+	// previousID is that of the previous source, or 0. The records that it had already sent are still delivered, so
+	// a change of source neither delays them nor wastes their transfer.
+	previousID uint64
+	peer       *peer
+	paused     bool
 }
 
 type subscriptionTable struct {
 	mutex    sync.Mutex
 	open     map[*Subscription]struct{}
 	attached map[uint64]*Subscription
-	// sources holds the log nodes that answer directly, by name.
-	sources   map[string]source
-	overrides map[shard.GroupID]sourceOverride
-	lastID    uint64
-	config    SubscriptionConfig
+	// localSources holds the log nodes of the client's zone that answer directly, by name.
+	localSources map[string]*peer
+	// exclusionEnds holds the groups that must be read from their leaders, and until when.
+	exclusionEnds map[shard.GroupID]time.Time
+	lastID        uint64
+	config        SubscriptionConfig
 }
 
 // SubscriptionConfig applies to all subscriptions of a client. The zero value gives the lowest latency.
@@ -107,30 +114,34 @@ func (s *Subscription) reconcileLocked() {
 	if _, open := table.open[s]; open && !s.paused {
 		target = s.client.getSourceLocked(s.group)
 	}
+	if target == nil {
+		s.detachLocked()
+	}
 	if target == s.peer {
 		return
 	}
-	s.detachLocked()
-	if target == nil {
-		return
-	}
+	s.leaveSourceLocked()
 	table.lastID++
-	s.id.Store(table.lastID)
-	s.peer, table.attached[table.lastID] = target, s
+	s.id, s.peer, table.attached[table.lastID] = table.lastID, target, s
 	target.subscriptions.queueStartLocked(&logpb.SubscriptionStart{
 		SubscriptionId: table.lastID, CollectionId: s.group.Collection, Shard: s.shardIndex, AfterPosition: s.position.Load(),
 	})
 }
 
-// detachLocked discards whatever the current log node still sends. The next reconciliation attaches again.
-func (s *Subscription) detachLocked() {
-	if s.peer == nil {
-		return
+// leaveSourceLocked makes the current source, if there is one, the previous source.
+func (s *Subscription) leaveSourceLocked() {
+	delete(s.client.subscriptions.attached, s.previousID)
+	if s.peer != nil {
+		s.peer.subscriptions.queueCancellationLocked(s.id)
 	}
-	id := s.id.Swap(0)
-	delete(s.client.subscriptions.attached, id)
-	s.peer.subscriptions.queueCancellationLocked(id)
-	s.peer = nil
+	s.id, s.previousID, s.peer = 0, s.id, nil
+}
+
+// detachLocked discards whatever any log node still sends. The next reconciliation attaches again.
+func (s *Subscription) detachLocked() {
+	s.minValidID.Store(s.client.subscriptions.lastID + 1)
+	s.leaveSourceLocked()
+	delete(s.client.subscriptions.attached, s.previousID)
 }
 
 func (c *Client) reconcileSubscriptions(dropped map[uint64]bool) {

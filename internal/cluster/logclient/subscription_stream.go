@@ -22,9 +22,8 @@ type subscriptionStream struct {
 	peer      *peer
 	startOnce sync.Once
 	queued    wait.Signal
-	// request holds the unsent changes. subscriptionTable.mutex guards it and congestion.
-	request    *logpb.SubscribeRequest
-	congestion streamCongestion
+	// request holds the unsent changes. subscriptionTable.mutex guards it.
+	request *logpb.SubscribeRequest
 }
 
 func (s *subscriptionStream) queueStartLocked(start *logpb.SubscriptionStart) {
@@ -97,12 +96,8 @@ func (s *subscriptionStream) receiveRecords(stream logpb.Log_SubscribeClient) er
 			return err
 		}
 		table.mutex.Lock()
-		s.congestion.recordResponse(time.Now(), response.IsCongested)
 		maxWorkerCount := table.config.MaxDeliveryConcurrency
 		table.mutex.Unlock()
-		if response.IsCongested {
-			s.peer.client.retryNeeded.Notify()
-		}
 		subscriptions = table.findAttached(subscriptions[:0], response.SubscriptionIds...)
 		deliverRecords(response, subscriptions, maxWorkerCount)
 		clear(subscriptions)
@@ -141,8 +136,11 @@ func (t *subscriptionTable) findAttached(subscriptions []*Subscription, ids ...u
 // holds less.
 func (s *subscriptionStream) handleEnd(end *logpb.SubscriptionEnd) {
 	client := s.peer.client
-	subscription := client.subscriptions.findAttached(nil, end.SubscriptionId)[0]
-	if subscription == nil {
+	client.subscriptions.mutex.Lock()
+	subscription := client.subscriptions.attached[end.SubscriptionId]
+	isCurrent := subscription != nil && subscription.id == end.SubscriptionId
+	client.subscriptions.mutex.Unlock()
+	if !isCurrent {
 		return
 	}
 	switch leader := client.leaders.getPeer(subscription.group); {
@@ -154,7 +152,7 @@ func (s *subscriptionStream) handleEnd(end *logpb.SubscriptionEnd) {
 		client.subscriptions.mutex.Lock()
 		defer client.subscriptions.mutex.Unlock()
 		if leader != s.peer {
-			client.subscriptions.overrides[subscription.group] = sourceOverride{expiry: time.Now().Add(exclusionDuration)}
+			client.subscriptions.exclusionEnds[subscription.group] = time.Now().Add(exclusionDuration)
 		}
 		subscription.detachLocked()
 		client.retryNeeded.Notify()
@@ -167,7 +165,7 @@ var unpackBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) error {
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
-	if s.id.Load() != id {
+	if id < s.minValidID.Load() {
 		return nil
 	}
 	decoded, err := record.Decode(data)
@@ -176,7 +174,7 @@ func (s *Subscription) deliverRecord(id, firstPosition uint64, data []byte) erro
 	}
 	position, lastPosition := s.position.Load(), firstPosition+uint64(decoded.RowCount())-1
 	if lastPosition <= position {
-		// The previous leader's stream delivered this record while the subscription moved.
+		// The other source has delivered this record.
 		return nil
 	}
 	if firstPosition != position+1 {

@@ -10,6 +10,8 @@ const (
 	replayControlInterval = 50 * time.Millisecond
 	// Replay may add minTargetDelay, or half the base latency if that is more, to the mean commit latency.
 	minTargetDelay = 40 * time.Millisecond
+	// Followers get a fraction of that, because no client waits for them.
+	followerDelayDivisor = 4
 	// In one interval the rate rises by at most replayGain, and falls by at most maxDecreaseSteps times that.
 	replayGain       = 0.1
 	maxDecreaseSteps = 3
@@ -63,10 +65,10 @@ type ReplayPacer struct {
 
 // replayInterval holds the observations since the last change of the rate.
 type replayInterval struct {
-	start                   time.Time
-	latencySum              time.Duration
-	commitCount             int
-	hasReplay, wasThrottled bool
+	start                                time.Time
+	latencySum                           time.Duration
+	commitCount                          int
+	hasReplay, hasFollower, wasThrottled bool
 }
 
 // RecordCommit reports the time from a write's admission to its acknowledgement.
@@ -87,7 +89,11 @@ func (p *ReplayPacer) adjustRate(now time.Time, latency time.Duration) {
 		p.baseLatency = latency
 	}
 	targetDelay := max(minTargetDelay, p.baseLatency/2)
-	headroom := 1 - float64(latency-p.baseLatency)/float64(targetDelay)
+	usedDelay := float64(latency-p.baseLatency) / float64(targetDelay)
+	if p.interval.hasFollower {
+		usedDelay *= followerDelayDivisor
+	}
+	headroom := 1 - usedDelay
 	if latency <= p.baseLatency+suspensionDelayFactor*targetDelay {
 		p.suspensionStart = time.Time{}
 	} else if !p.isSuspended() {
@@ -121,6 +127,7 @@ func (p *ReplayPacer) AdmitRead(now time.Time, reader Reader, appendedBytes int6
 	if reader == Subscriber && now.Before(p.followerWaitEnd) {
 		return false
 	}
+	p.interval.hasFollower = p.interval.hasFollower || reader == Follower
 	if now.Sub(p.lastCommitTime) >= idleTimeout {
 		p.tokens, p.suspensionStart = replayBurstBytes, time.Time{}
 	}

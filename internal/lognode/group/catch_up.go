@@ -26,8 +26,6 @@ const (
 	minPacedLag = 500 * time.Millisecond
 	// catchUpTimeout ends the catch-up of a follower that does not answer. Its next response starts another.
 	catchUpTimeout = time.Second
-	// catchUpReportDuration is the time after its last catch-up append for which a node reports that it is behind.
-	catchUpReportDuration = time.Second
 )
 
 // catchUp is one lagging follower of one group.
@@ -204,12 +202,5 @@ func (m *messenger) chargeCatchUp(message *raftpb.Message) {
 	g := m.group
 	if len(message.Entries) > 0 && message.GetIndex() < g.state.appliedIndex && g.state.isFarBehind(message.GetIndex()) {
 		g.host.ReplayPacer.RecordRead(GetPayloadSize(message))
-	}
-}
-
-// observeCatchUp notes an incoming append that ends before the leader's commit index.
-func (m *messenger) observeCatchUp(message *raftpb.Message) {
-	if message.GetIndex()+uint64(len(message.Entries)) < message.GetCommit() {
-		m.group.host.catchingUpUntil.Store(int64(m.group.host.GetUptime() + catchUpReportDuration))
 	}
 }

@@ -244,6 +244,8 @@ func (g *Group) tick(slow bool) {
 	if g.isServing() {
 		if err := g.leader.tick(); err != nil {
 			g.abort(err)
+		}
+		if g.isClosed() {
 			return
 		}
 	}

@@ -18,7 +18,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/admission"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
@@ -60,11 +59,13 @@ type Host struct {
 	Usage          NodeUsage
 	ReplayPacer    admission.ReplayPacer
 	LeaderWatchers leadership.Watchers
-	Balancer       leadership.Balancer
+	// LedGroupCount is the number of groups whose serving leader is on the node.
+	LedGroupCount atomic.Int64
 
 	config      Config
 	environment Environment
 	startTime   time.Time
+	slowness    leadership.SlownessDetector
 
 	// Start sets the next four fields.
 	store     *logstore.Store
@@ -75,8 +76,6 @@ type Host struct {
 	isStopping atomic.Bool
 	// slowDiskUntil is the uptime until which the disk counts as slow.
 	slowDiskUntil atomic.Int64
-	// catchingUpUntil is the uptime until which the node counts as receiving a backlog.
-	catchingUpUntil atomic.Int64
 	// allGroupsActiveUntil is the uptime until which no group counts as idle.
 	allGroupsActiveUntil atomic.Int64
 }
@@ -86,7 +85,7 @@ func NewHost(config Config, environment Environment) *Host {
 	h := &Host{config: config, environment: environment, startTime: environment.Now()}
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	h.Catalog.init(h, random)
-	h.Peers.host = h
+	h.Peers.host, h.slowness.Name = h, config.Name
 	for index := range config.WorkerCount {
 		h.Workers = append(h.Workers, newWorker(h, index, random.Uint64()))
 	}
@@ -107,16 +106,13 @@ func (h *Host) Start(store *logstore.Store, disk *metapb.LogDisk, limits admissi
 // timeouts do not expire at once.
 func (h *Host) Tick() {
 	h.Usage.sampleStore(h.store)
+	h.detectSlowness()
 	for _, w := range h.Workers {
 		if !w.isTickDue.Swap(true) {
 			h.environment.QueueTask(w, requestRound)
 		}
 	}
 	h.environment.StartRounds()
-	if count := h.Balancer.CloseSample(h.GetUptime(), TickInterval, h.ReplayPacer.IsReplaying(h.Now()), h.Peers.listLoads()); count > 0 {
-		h.config.Logger.Warn("commits are far slower than a peer's; transferring leadership",
-			"commit_latency", time.Duration(h.DescribeLeaderLoad().MaxLatencyNs), "group_count", count, "led_group_count", h.Balancer.LedGroupCount.Load())
-	}
 }
 
 // Now returns the time of the Environment.
@@ -150,9 +146,6 @@ func (h *Host) BeginShutdown() { h.isStopping.Store(true) }
 // IsStopping reports whether BeginShutdown was called.
 func (h *Host) IsStopping() bool { return h.isStopping.Load() }
 
-// IsCatchingUp reports whether one of the node's replicas has recently received a backlog.
-func (h *Host) IsCatchingUp() bool { return h.GetUptime() < time.Duration(h.catchingUpUntil.Load()) }
-
 // isLeaderIneligible reports whether the node should transfer its leaderships.
 func (h *Host) isLeaderIneligible() bool {
 	return h.isStopping.Load() || h.admission.isDiskLow() || h.GetUptime() < time.Duration(h.slowDiskUntil.Load())
@@ -161,10 +154,4 @@ func (h *Host) isLeaderIneligible() bool {
 // acceptsLeadership reports whether other leaders may transfer their groups to this node.
 func (h *Host) acceptsLeadership() bool {
 	return !h.isLeaderIneligible() && h.store.GetUsage().WriteDuration < TickInterval
-}
-
-// DescribeLeaderLoad returns what the node reports to its peers' outlier detectors.
-func (h *Host) DescribeLeaderLoad() *peerpb.LeaderLoad {
-	load, isReturnDelayed := h.Balancer.GetLoad(h.GetUptime())
-	return &peerpb.LeaderLoad{MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes, DelaysReturn: isReturnDelayed}
 }

@@ -47,18 +47,23 @@ func (s *inSyncSet) update(commitIndex uint64, followers []followerMatch) (isCha
 	return isChanged
 }
 
-// listFollowerMatches describes the other voters whose nodes can serve subscribers, in the order of their replica IDs.
+// listFollowerMatches describes the other voters on available nodes, in the order of their replica IDs.
 func (l *leader) listFollowerMatches() (followers []followerMatch) {
 	g := l.group
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := g.messenger.routes[id]; id != g.replicaID && !progress.IsLearner && p.canServeSubscribers() {
+		if p := g.messenger.routes[id]; id != g.replicaID && !progress.IsLearner && p.IsAvailable() {
 			followers = append(followers, followerMatch{node: p.name, index: progress.Match})
 		}
 	})
 	return followers
 }
 
-// canServeSubscribers is false for a node that has transferred leaderships for being slow, and for nil.
-func (p *Peer) canServeSubscribers() bool {
-	return p.IsAvailable() && !p.isStopping.Load() && !p.leaderLoad.Load().GetDelaysReturn()
+// listSources returns the in-sync followers whose nodes are neither stopping nor resigned.
+func (l *leader) listSources() (nodes []string) {
+	for _, follower := range l.delays.followers {
+		if p := follower.peer; !p.isStopping.Load() && !p.leaderLoad.Load().GetDelaysReturn() {
+			nodes = append(nodes, p.name)
+		}
+	}
+	return nodes
 }

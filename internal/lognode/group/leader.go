@@ -10,6 +10,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
 )
 
@@ -21,6 +22,7 @@ type leader struct {
 	// queuedBytes is the size of the records that have positions and are not applied.
 	queuedBytes int64
 	inSync      inSyncSet
+	delays      followerDelays
 	// trackers end with the leadership, because the next leader must reject every read that precedes its own tracking.
 	trackers map[*shardLog]*conflict.Tracker
 }
@@ -52,24 +54,31 @@ func (g *Group) beginLeadership() {
 	g.leader.inSync.update(g.commitIndex, g.leader.listFollowerMatches())
 	g.leader.publishLeadership()
 	g.host.metrics.Elections.Inc()
-	g.host.Balancer.LedGroupCount.Add(1)
+	g.host.LedGroupCount.Add(1)
 }
 
 func (g *Group) endLeadership() {
 	if g.servingTerm.Swap(nil) != nil {
 		g.leader.abandonBatches()
 		g.leader = nil
-		g.host.Balancer.LedGroupCount.Add(-1)
+		g.host.LedGroupCount.Add(-1)
 	}
 }
 
 func (l *leader) publishLeadership() {
 	g := l.group
 	current := &servingTerm{term: g.term.Load()}
-	current.announcement = &logpb.Leadership{CollectionId: g.id.Collection, Group: g.id.Index, Term: current.term, InSyncFollowers: l.inSync.nodes}
+	current.announcement = &logpb.Leadership{CollectionId: g.id.Collection, Group: g.id.Index, Term: current.term}
 	for _, member := range g.state.membership.Members {
 		if !member.Learner && member.ReplicaId != g.replicaID {
 			current.otherVoters = append(current.otherVoters, remoteReplica{peer: g.messenger.routes[member.ReplicaId], replicaID: member.ReplicaId})
+		}
+	}
+	l.updateTimedFollowers(current.otherVoters)
+	current.announcement.InSyncFollowers = l.listSources()
+	for _, follower := range l.delays.followers {
+		if !follower.lateUntil.IsZero() {
+			current.announcement.LateFollowers = append(current.announcement.LateFollowers, follower.peer.name)
 		}
 	}
 	g.servingTerm.Store(current)
@@ -80,10 +89,14 @@ func (l *leader) publishLeadership() {
 func (l *leader) tick() error {
 	g := l.group
 	l.detectSlowDisk()
-	l.reportLoad()
-	if l.inSync.update(g.commitIndex, l.listFollowerMatches()) {
+	if batches := l.proposals.batches; len(batches) > 0 {
+		// A write that is still waiting counts with its age.
+		g.host.slowness.AddLoad(leadership.Load{MaxLatency: g.worker.now.Sub(batches[0].openedAt)})
+	}
+	if l.inSync.update(g.commitIndex, l.listFollowerMatches()) || !slices.Equal(l.listSources(), g.servingTerm.Load().announcement.InSyncFollowers) {
 		l.publishLeadership()
 	}
+	l.sampleFollowers()
 	l.transfer.backoffTicks = max(l.transfer.backoffTicks-1, 0)
 	if l.transfer.remainingTicks > 0 {
 		if l.transfer.remainingTicks--; l.transfer.remainingTicks == 0 {
@@ -96,7 +109,13 @@ func (l *leader) tick() error {
 	if !membership.IsPlacementReached(members, g.GetPlacement().Nodes) {
 		g.activate()
 	}
-	if l.startTransfer(members) || l.startLeadershipTransfer() {
+	if l.hasSuccessor(members) {
+		if g.host.slowness.ReportSuccessor(); g.host.IsResigned() {
+			g.resign()
+			return nil
+		}
+	}
+	if l.startTransfer(members) {
 		return nil
 	}
 	return l.reconcileMembership(members)

@@ -24,6 +24,14 @@ type Message struct {
 	Raft    *raftpb.Message
 }
 
+// IsOrderedWithAppends is false for responses and votes, which a Link sends on another connection. Behind the appends
+// of the groups that this node leads, they would add its send queue to the commit latency of the peer's groups.
+// A heartbeat stays in order, because its response makes Raft repeat an append that is still queued.
+func (m Message) IsOrderedWithAppends() bool {
+	messageType := m.Raft.GetType()
+	return messageType == raftpb.MsgApp || messageType == raftpb.MsgSnap || messageType == raftpb.MsgHeartbeat
+}
+
 // GetPayloadSize returns the size of the entries and the snapshot of message.
 func GetPayloadSize(message *raftpb.Message) int {
 	size := len(message.GetSnapshot().GetData())
@@ -84,13 +92,18 @@ func (m *messenger) receiveMessage(sender *Peer, message *raftpb.Message) {
 			return
 		}
 		m.firstLeaderCommit = cmp.Or(m.firstLeaderCommit, message.GetCommit())
-		m.observeCatchUp(message)
 	case raftpb.MsgAppResp:
 		m.observeSubscribers(message)
+		if g.isServing() {
+			g.leader.timeAppendResponse(message)
+		}
 		if m.holdCatchUpResponse(sender, message) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
+		if g.election.handleResignation(message) {
+			return
+		}
 		// Raft would repeat an append on every heartbeat for as long as the follower's disk stalls, or its response is held.
 		if message.GetReject() && m.isProbing(message.GetFrom()) || m.findCatchUp(message.GetFrom()).holdsResponses() {
 			return

@@ -18,7 +18,7 @@ type Metrics struct {
 	MembershipChanges prometheus.Counter
 	SentMessages      prometheus.Counter
 	ReplayedBytes     prometheus.Counter
-	TransferredGroups prometheus.Counter
+	ResignedGroups    prometheus.Counter
 	PressureSeals     prometheus.Counter
 	refusedRows       *prometheus.CounterVec
 	Replicas          prometheus.Gauge
@@ -46,7 +46,7 @@ func NewMetrics(factory promauto.Factory) *Metrics {
 		LaggingFollowers:  factory.NewGauge(prometheus.GaugeOpts{Name: "veclog_log_lagging_followers", Help: "Followers of this node's groups that receive a backlog or wait for one."}),
 		SentMessages:      registerCounter("veclog_log_sent_messages_total", "Raft messages queued for peers."),
 		ReplayedBytes:     registerCounter("veclog_log_replayed_bytes_total", "Record bytes sent to subscriptions that replay a backlog."),
-		TransferredGroups: registerCounter("veclog_log_released_groups_total", "Leadership transfers started because this node committed far more slowly than a peer."),
+		ResignedGroups:    registerCounter("veclog_log_released_groups_total", "Leaderships that this node gave up because it was far slower than its peers."),
 		PressureSeals:     registerCounter("veclog_log_pressure_seals_total", "Shard seals that this node requested in order to truncate its log."),
 		ApplyLatency: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "veclog_log_apply_latency_seconds",

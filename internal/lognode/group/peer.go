@@ -11,7 +11,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
 )
 
 var errOneWayPartition = errors.New("the peer's probes of this node fail")
@@ -49,8 +48,9 @@ type Peer struct {
 	// leaderLoad is from the peer's last probe response.
 	leaderLoad atomic.Pointer[peerpb.LeaderLoad]
 	// isStopping is true if the peer was shutting down as of its last probe response.
-	isStopping atomic.Bool
-	catchUps   catchUpQueue
+	isStopping      atomic.Bool
+	catchUps        catchUpQueue
+	followerSamples followerSamples
 }
 
 // PeerSet holds the peers that the node has communicated with. It is safe for concurrent use.
@@ -87,18 +87,6 @@ func (s *PeerSet) Find(name string) *Peer {
 	return s.byName[name]
 }
 
-// listLoads describes the peers that accept leadership.
-func (s *PeerSet) listLoads() (loads []outlier.Load) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, p := range s.peers {
-		if p.getEligibleDuration() > 0 {
-			loads = append(loads, p.getLoad())
-		}
-	}
-	return loads
-}
-
 // GetName returns the peer's node name.
 func (p *Peer) GetName() string { return p.name }
 
@@ -118,15 +106,6 @@ func (p *Peer) getEligibleDuration() time.Duration {
 		return p.host.GetUptime() - time.Duration(since)
 	}
 	return 0
-}
-
-// getLoad returns the zero value for a peer that accepts no leadership.
-func (p *Peer) getLoad() outlier.Load {
-	if p.getEligibleDuration() == 0 {
-		return outlier.Load{}
-	}
-	load := p.leaderLoad.Load()
-	return outlier.Load{MaxLatency: time.Duration(load.GetMaxLatencyNs()), CommittedBytes: load.GetCommittedBytes(), HasReleasedGroups: load.GetDelaysReturn()}
 }
 
 // HandleProbeResponse records the answer to a probe.
@@ -176,13 +155,14 @@ func (h *Host) AnswerProbe(request *peerpb.ProbeRequest, includesDisk bool) (*pe
 	if len(request.CollectionIds) != count || len(request.ReplicaIds) != count {
 		return nil, fmt.Errorf("probe has %d groups, %d collection_ids and %d replica_ids", count, len(request.CollectionIds), len(request.ReplicaIds))
 	}
+	sender := h.Peers.Get(request.Sender)
 	response := &peerpb.ProbeResponse{
 		Terms:             make([]uint64, count),
-		ReachesSender:     h.Peers.Get(request.Sender).reachable.Load(),
+		ReachesSender:     sender.reachable.Load(),
 		DiskHeadroomBytes: h.admission.getDiskHeadroom(),
 		AcceptsLeadership: h.acceptsLeadership(),
 		Stopping:          h.isStopping.Load(),
-		LeaderLoad:        h.DescribeLeaderLoad(),
+		LeaderLoad:        h.describeLoad(sender),
 	}
 	if includesDisk {
 		response.Disk = h.disk

@@ -7,8 +7,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 )
 
@@ -265,7 +265,8 @@ func (l *leader) acknowledgeBatch() {
 	g.worker.output.acknowledgeWaiters(applied.waiters)
 	g.worker.output.acknowledgeWaiters(applied.retries)
 	l.addQueuedBytes(-int64(applied.size))
-	l.transfer.load.Add(outlier.Load{MaxLatency: g.worker.now.Sub(applied.openedAt), CommittedBytes: int64(applied.size)})
+	g.host.slowness.AddLoad(leadership.Load{MaxLatency: g.worker.now.Sub(applied.openedAt), CommittedBytes: int64(applied.size)})
+	l.timeAppliedEntry(applied.openedAt)
 	g.host.metrics.CommittedWrites.Add(float64(len(applied.waiters)))
 	g.host.ReplayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.openedAt))
 	*applied = batch{records: resetSlice(applied.records), waiters: resetSlice(applied.waiters)}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/outlier"
 )
 
 const (
@@ -19,11 +18,8 @@ const (
 	// initialBackoffTicks keeps a new leader from returning the group before a probe has shown why the preferred
 	// leader transferred it.
 	initialBackoffTicks = 10
-	// slowNodeTransferTicks replaces transferTimeoutTicks on a slow node, whose messages are as slow as its commits.
-	slowNodeTransferTicks = 10
 	// minSuccessorEligibleDuration is how long the successor of a leader with a slow or full disk must have been eligible.
-	// If all
-	// disks are slow, each node seems healthy only for a moment after each write.
+	// If all disks are slow, each node seems healthy only for a moment after each write.
 	minSuccessorEligibleDuration = time.Second
 
 	// A leader's disk is slow relative to its followers' if they commit entries a tick before it has stored
@@ -40,8 +36,6 @@ type transferState struct {
 	slowDiskScore  int
 	// previousCommit is the commit index at the previous tick.
 	previousCommit uint64
-	// load covers the batches that were acknowledged since the previous tick.
-	load outlier.Load
 }
 
 func (l *leader) detectSlowDisk() {
@@ -59,16 +53,6 @@ func (l *leader) detectSlowDisk() {
 			g.host.config.Logger.Warn("the disk is slower than the followers' disks; transferring leadership")
 		}
 	}
-}
-
-// reportLoad runs on each tick of a serving leader. A write that is still waiting counts with its age.
-func (l *leader) reportLoad() {
-	load := l.transfer.load
-	l.transfer.load = outlier.Load{}
-	if batches := l.proposals.batches; len(batches) > 0 {
-		load.MaxLatency = max(load.MaxLatency, l.group.worker.now.Sub(batches[0].openedAt))
-	}
-	l.group.host.Balancer.AddLoad(load)
 }
 
 // startTransfer reports whether it found a reason and a successor.
@@ -98,31 +82,6 @@ func (l *leader) startTransfer(members []membership.Status) bool {
 		return false
 	}
 	l.transfer.remainingTicks = transferTimeoutTicks
-	l.transferLeadership(successor)
-	return true
-}
-
-// startLeadershipTransfer transfers the group to a far faster voter if the node is an outlier, and reports whether it did.
-func (l *leader) startLeadershipTransfer() bool {
-	g := l.group
-	if l.proposals.membershipIndex > g.election.expectedMatch {
-		return false
-	}
-	successor := g.host.Balancer.TakeTransfer(g.host.GetUptime(), func(isSuitable func(outlier.Load) bool) uint64 {
-		// Behind a slow link, no follower is within a tick of the leader. One that has every committed entry
-		// lacks at most maxProposedBatches.
-		return leadership.ChooseSuccessor(l.listMembers(g.commitIndex), g.GetPlacement().Nodes, true, func(node string) time.Duration {
-			if p := g.host.Peers.Get(node); isSuitable(p.getLoad()) {
-				return p.getEligibleDuration()
-			}
-			return 0
-		})
-	})
-	if successor == raft.None {
-		return false
-	}
-	g.host.metrics.TransferredGroups.Inc()
-	l.transfer.remainingTicks = slowNodeTransferTicks
 	l.transferLeadership(successor)
 	return true
 }

@@ -36,7 +36,7 @@ type Link struct {
 	config Config
 	peer   *group.Peer
 
-	// appends carries the messages for which isOrderedWithAppends is true, and control all others.
+	// appends carries the messages for which IsOrderedWithAppends is true, and control all others.
 	appends, control *sender
 	probeDue         wait.Signal
 

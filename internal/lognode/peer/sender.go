@@ -44,14 +44,6 @@ func newSender(config Config) *sender {
 	return &sender{config: config, messagesQueued: wait.NewSignal(), cancelReplication: func() {}}
 }
 
-// isOrderedWithAppends is false for responses and votes. Behind the appends of the groups that this node leads,
-// they would add this node's send queue to the commit latency of the peer's groups.
-// A heartbeat stays in order, because its response makes Raft repeat an append that is still queued.
-func isOrderedWithAppends(message *raftpb.Message) bool {
-	messageType := message.GetType()
-	return messageType == raftpb.MsgApp || messageType == raftpb.MsgSnap || messageType == raftpb.MsgHeartbeat
-}
-
 // SendMessages implements group.Link.
 func (l *Link) SendMessages(messages []group.Message) {
 	l.control.queueMessages(messages, false)
@@ -64,12 +56,12 @@ func (l *Link) ResetReplication() {
 	l.appends.cancelCall()
 }
 
-// queueMessages queues the messages for which isOrderedWithAppends returns isOrdered.
+// queueMessages queues the messages for which IsOrderedWithAppends returns isOrdered.
 func (s *sender) queueMessages(messages []group.Message, isOrdered bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, message := range messages {
-		if isOrderedWithAppends(message.Raft) == isOrdered && s.queuedBytes < maxPeerQueueBytes {
+		if message.IsOrderedWithAppends() == isOrdered && s.queuedBytes < maxPeerQueueBytes {
 			s.messages = append(s.messages, message)
 			s.queuedBytes += group.GetPayloadSize(message.Raft) + messageOverheadBytes
 		}

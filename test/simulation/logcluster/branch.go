@@ -7,6 +7,7 @@ import (
 var (
 	branchTwoLeaders     = harness.RegisterBranch("group: two replicas are in the leader state")
 	branchTransfer       = harness.RegisterBranch("group: leadership is transferred")
+	branchResignation    = harness.RegisterBranch("group: slow leader resigns")
 	branchSnapshot       = harness.RegisterBranch("group: follower receives a snapshot")
 	branchDeletedReplica = harness.RegisterBranch("group: removed replica is deleted")
 

@@ -144,12 +144,12 @@ func (c *connection) sendResponse(handle func()) {
 	}
 }
 
-// link implements group.Link as package peer does, with one connection for messages and one for probes.
+// link implements group.Link as package peer does, with one connection each for appends, other messages and probes.
 type link struct {
 	node *logNode
 	peer *group.Peer
-	// replication and probes are nil until their next use.
-	replication, probes *connection
+	// Each connection is nil until its next use.
+	appends, control, probes *connection
 	// outstanding holds the queries of each unanswered probe, in order.
 	outstanding     [][]*group.TermQuery
 	silentTickCount int
@@ -161,11 +161,18 @@ const probeTimeoutTicks = 5
 var errProbeFailed = errors.New("the probe stream has broken or timed out")
 
 func (l *link) SendMessages(messages []group.Message) {
+	l.sendOnConnection(&l.control, slices.DeleteFunc(slices.Clone(messages), group.Message.IsOrderedWithAppends))
+	l.sendOnConnection(&l.appends, slices.DeleteFunc(slices.Clone(messages), func(m group.Message) bool { return !m.IsOrderedWithAppends() }))
+}
+
+func (l *link) sendOnConnection(c **connection, messages []group.Message) {
 	n := l.node
-	if l.replication == nil {
-		l.replication = n.connect(n.getMachine(l.peer.GetName()), l.ResetReplication)
+	if len(messages) == 0 {
+		return
 	}
-	messages = slices.Clone(messages)
+	if *c == nil {
+		*c = n.connect(n.getMachine(l.peer.GetName()), func() { *c = nil })
+	}
 	counter, v := diskcheck.GetOwnCounter(n.store), n.wal.volume
 	v.announcedCounter = max(v.announcedCounter, counter.Value)
 	for _, message := range messages {
@@ -173,14 +180,16 @@ func (l *link) SendMessages(messages []group.Message) {
 		message.Raft.Entries = slices.Clone(message.Raft.Entries)
 		v.hasLed = v.hasLed || len(message.Raft.Entries) > 0
 	}
-	l.replication.sendRequest(func(recipient *logNode) { recipient.receiveMessages(n.machine.name, counter, messages) })
+	(*c).sendRequest(func(recipient *logNode) { recipient.receiveMessages(n.machine.name, counter, messages) })
 }
 
 func (l *link) ResetReplication() {
-	if l.replication != nil {
-		l.replication.close()
-		l.replication = nil
+	for _, c := range []*connection{l.appends, l.control} {
+		if c != nil {
+			c.close()
+		}
 	}
+	l.appends, l.control = nil, nil
 }
 
 func (l *link) SendQuery(query *group.TermQuery) { l.sendProbe([]*group.TermQuery{query}) }

@@ -139,8 +139,10 @@ type Leadership struct {
 	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The nodes of the other voters that keep up with the commits, and so can serve subscriptions without a lag.
 	InSyncFollowers []string `protobuf:"bytes,4,rep,name=in_sync_followers,json=inSyncFollowers,proto3" json:"in_sync_followers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The followers that have recently stored an entry well after its commit. A subscriber that needs the lowest latency avoids them.
+	LateFollowers []string `protobuf:"bytes,5,rep,name=late_followers,json=lateFollowers,proto3" json:"late_followers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leadership) Reset() {
@@ -197,6 +199,13 @@ func (x *Leadership) GetTerm() uint64 {
 func (x *Leadership) GetInSyncFollowers() []string {
 	if x != nil {
 		return x.InSyncFollowers
+	}
+	return nil
+}
+
+func (x *Leadership) GetLateFollowers() []string {
+	if x != nil {
+		return x.LateFollowers
 	}
 	return nil
 }
@@ -693,11 +702,7 @@ type SubscribeResponse struct {
 	// Applied after records.
 	Ends []*SubscriptionEnd `protobuf:"bytes,4,rep,name=ends,proto3" json:"ends,omitempty"`
 	// In a sample of the responses, the log node's monotonic time at the commit of one of the records.
-	CommitTimeNs int64 `protobuf:"varint,10,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
-	// The previous response waited for the connection, although no subscription replays a backlog.
-	IsCongested bool `protobuf:"varint,11,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
-	// The log node is far behind the leader of one of its groups. Only clients of feature version 1 read it.
-	IsCatchingUp  bool `protobuf:"varint,12,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	CommitTimeNs  int64 `protobuf:"varint,10,opt,name=commit_time_ns,json=commitTimeNs,proto3" json:"commit_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,20 +770,6 @@ func (x *SubscribeResponse) GetCommitTimeNs() int64 {
 		return x.CommitTimeNs
 	}
 	return 0
-}
-
-func (x *SubscribeResponse) GetIsCongested() bool {
-	if x != nil {
-		return x.IsCongested
-	}
-	return false
-}
-
-func (x *SubscribeResponse) GetIsCatchingUp() bool {
-	if x != nil {
-		return x.IsCatchingUp
-	}
-	return false
 }
 
 type SubscriptionEnd struct {
@@ -1139,13 +1130,14 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\n" +
 	"$internal/cluster/rpc/logpb/log.proto\x12\n" +
 	"veclog.log\"\x15\n" +
-	"\x13WatchLeadersRequest\"\x87\x01\n" +
+	"\x13WatchLeadersRequest\"\xae\x01\n" +
 	"\n" +
 	"Leadership\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
-	"\x11in_sync_followers\x18\x04 \x03(\tR\x0finSyncFollowers\"P\n" +
+	"\x11in_sync_followers\x18\x04 \x03(\tR\x0finSyncFollowers\x12%\n" +
+	"\x0elate_followers\x18\x05 \x03(\tR\rlateFollowers\"P\n" +
 	"\x14WatchLeadersResponse\x128\n" +
 	"\vleaderships\x18\x01 \x03(\v2\x16.veclog.log.LeadershipR\vleaderships\"\x8c\x01\n" +
 	"\rAppendRequest\x12#\n" +
@@ -1181,16 +1173,14 @@ const file_internal_cluster_rpc_logpb_log_proto_rawDesc = "" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12#\n" +
 	"\rcollection_id\x18\x02 \x01(\x06R\fcollectionId\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12%\n" +
-	"\x0eafter_position\x18\x04 \x01(\x04R\rafterPosition\"\xa1\x02\n" +
+	"\x0eafter_position\x18\x04 \x01(\x04R\rafterPosition\"\xe4\x01\n" +
 	"\x11SubscribeResponse\x12)\n" +
 	"\x10subscription_ids\x18\x01 \x03(\x04R\x0fsubscriptionIds\x12'\n" +
 	"\x0ffirst_positions\x18\x02 \x03(\x04R\x0efirstPositions\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x12/\n" +
 	"\x04ends\x18\x04 \x03(\v2\x1b.veclog.log.SubscriptionEndR\x04ends\x12$\n" +
 	"\x0ecommit_time_ns\x18\n" +
-	" \x01(\x03R\fcommitTimeNs\x12!\n" +
-	"\fis_congested\x18\v \x01(\bR\visCongested\x12$\n" +
-	"\x0eis_catching_up\x18\f \x01(\bR\fisCatchingUp\"`\n" +
+	" \x01(\x03R\fcommitTimeNsJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"`\n" +
 	"\x0fSubscriptionEnd\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.veclog.log.CodeR\x04code\"\xca\x01\n" +

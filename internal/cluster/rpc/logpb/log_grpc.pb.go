@@ -33,7 +33,7 @@ const (
 // Log is served by log nodes. Hot messages use parallel arrays to avoid an allocation per element.
 type LogClient interface {
 	// Announces the groups that this node leads: all of them at first, then each new leadership as
-	// soon as it accepts appends, and again when its in_sync_followers change. Clients follow the highest announced term.
+	// soon as it accepts appends, and again when its followers change. Clients follow the highest announced term.
 	WatchLeaders(ctx context.Context, in *WatchLeadersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchLeadersResponse], error)
 	// Appends records. Every write gets exactly one result, in any order, unless the stream breaks.
 	Append(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendRequest, AppendResponse], error)
@@ -134,7 +134,7 @@ func (c *logClient) ConfirmHeads(ctx context.Context, in *ConfirmHeadsRequest, o
 // Log is served by log nodes. Hot messages use parallel arrays to avoid an allocation per element.
 type LogServer interface {
 	// Announces the groups that this node leads: all of them at first, then each new leadership as
-	// soon as it accepts appends, and again when its in_sync_followers change. Clients follow the highest announced term.
+	// soon as it accepts appends, and again when its followers change. Clients follow the highest announced term.
 	WatchLeaders(*WatchLeadersRequest, grpc.ServerStreamingServer[WatchLeadersResponse]) error
 	// Appends records. Every write gets exactly one result, in any order, unless the stream breaks.
 	Append(grpc.BidiStreamingServer[AppendRequest, AppendResponse]) error

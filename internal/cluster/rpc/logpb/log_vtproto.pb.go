@@ -50,6 +50,11 @@ func (m *Leadership) CloneVT() *Leadership {
 		copy(tmpContainer, rhs)
 		r.InSyncFollowers = tmpContainer
 	}
+	if rhs := m.LateFollowers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LateFollowers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -266,8 +271,6 @@ func (m *SubscribeResponse) CloneVT() *SubscribeResponse {
 	}
 	r := new(SubscribeResponse)
 	r.CommitTimeNs = m.CommitTimeNs
-	r.IsCongested = m.IsCongested
-	r.IsCatchingUp = m.IsCatchingUp
 	if rhs := m.SubscriptionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -491,6 +494,15 @@ func (this *Leadership) EqualVT(that *Leadership) bool {
 	}
 	for i, vx := range this.InSyncFollowers {
 		vy := that.InSyncFollowers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.LateFollowers) != len(that.LateFollowers) {
+		return false
+	}
+	for i, vx := range this.LateFollowers {
+		vy := that.LateFollowers[i]
 		if vx != vy {
 			return false
 		}
@@ -849,12 +861,6 @@ func (this *SubscribeResponse) EqualVT(that *SubscribeResponse) bool {
 	if this.CommitTimeNs != that.CommitTimeNs {
 		return false
 	}
-	if this.IsCongested != that.IsCongested {
-		return false
-	}
-	if this.IsCatchingUp != that.IsCatchingUp {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1133,6 +1139,15 @@ func (m *Leadership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LateFollowers) > 0 {
+		for iNdEx := len(m.LateFollowers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LateFollowers[iNdEx])
+			copy(dAtA[i:], m.LateFollowers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LateFollowers[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.InSyncFollowers) > 0 {
 		for iNdEx := len(m.InSyncFollowers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1698,26 +1713,6 @@ func (m *SubscribeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsCatchingUp {
-		i--
-		if m.IsCatchingUp {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.IsCongested {
-		i--
-		if m.IsCongested {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.CommitTimeNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeNs))
 		i--
@@ -2222,6 +2217,12 @@ func (m *Leadership) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.LateFollowers) > 0 {
+		for _, s := range m.LateFollowers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2452,12 +2453,6 @@ func (m *SubscribeResponse) SizeVT() (n int) {
 	}
 	if m.CommitTimeNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeNs))
-	}
-	if m.IsCongested {
-		n += 2
-	}
-	if m.IsCatchingUp {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2762,6 +2757,38 @@ func (m *Leadership) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.InSyncFollowers = append(m.InSyncFollowers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateFollowers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LateFollowers = append(m.LateFollowers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4339,46 +4366,6 @@ func (m *SubscribeResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCongested", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCongested = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCatchingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5616,6 +5603,42 @@ func (m *Leadership) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.InSyncFollowers = append(m.InSyncFollowers, stringValue)
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateFollowers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LateFollowers = append(m.LateFollowers, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7192,46 +7215,6 @@ func (m *SubscribeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCongested", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCongested = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCatchingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

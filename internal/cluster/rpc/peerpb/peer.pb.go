@@ -511,8 +511,12 @@ type LeaderLoad struct {
 	// The longest time from the admission of a write to its acknowledgement.
 	MaxLatencyNs   int64 `protobuf:"varint,1,opt,name=max_latency_ns,json=maxLatencyNs,proto3" json:"max_latency_ns,omitempty"`
 	CommittedBytes int64 `protobuf:"varint,2,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
-	// The node was recently too slow, so the groups that prefer it should not return to it yet.
-	DelaysReturn  bool `protobuf:"varint,3,opt,name=delays_return,json=delaysReturn,proto3" json:"delays_return,omitempty"`
+	// The node has resigned, so the groups that prefer it should not return to it yet.
+	DelaysReturn bool `protobuf:"varint,3,opt,name=delays_return,json=delaysReturn,proto3" json:"delays_return,omitempty"`
+	// The responder or one of its peers, if that node has the sole right to resign.
+	Claimant string `protobuf:"bytes,4,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	// Set by every node that acts on a resignation notice.
+	Follower      *FollowerSample `protobuf:"bytes,5,opt,name=follower,proto3" json:"follower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +572,75 @@ func (x *LeaderLoad) GetDelaysReturn() bool {
 	return false
 }
 
+func (x *LeaderLoad) GetClaimant() string {
+	if x != nil {
+		return x.Claimant
+	}
+	return ""
+}
+
+func (x *LeaderLoad) GetFollower() *FollowerSample {
+	if x != nil {
+		return x.Follower
+	}
+	return nil
+}
+
+// FollowerSample is what the responder's leaders observed of the probe's sender in the last 100 ms.
+type FollowerSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The longest time from the admission of a write until the sender had stored it, or 0 without writes.
+	MaxLatencyNs int64 `protobuf:"varint,1,opt,name=max_latency_ns,json=maxLatencyNs,proto3" json:"max_latency_ns,omitempty"`
+	// One of the sender's replicas is not in sync.
+	HasBacklog    bool `protobuf:"varint,2,opt,name=has_backlog,json=hasBacklog,proto3" json:"has_backlog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowerSample) Reset() {
+	*x = FollowerSample{}
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowerSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowerSample) ProtoMessage() {}
+
+func (x *FollowerSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowerSample.ProtoReflect.Descriptor instead.
+func (*FollowerSample) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FollowerSample) GetMaxLatencyNs() int64 {
+	if x != nil {
+		return x.MaxLatencyNs
+	}
+	return 0
+}
+
+func (x *FollowerSample) GetHasBacklog() bool {
+	if x != nil {
+		return x.HasBacklog
+	}
+	return false
+}
+
 type GetSyncCounterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -577,7 +650,7 @@ type GetSyncCounterRequest struct {
 
 func (x *GetSyncCounterRequest) Reset() {
 	*x = GetSyncCounterRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +662,7 @@ func (x *GetSyncCounterRequest) String() string {
 func (*GetSyncCounterRequest) ProtoMessage() {}
 
 func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +675,7 @@ func (x *GetSyncCounterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSyncCounterRequest.ProtoReflect.Descriptor instead.
 func (*GetSyncCounterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetSyncCounterRequest) GetNode() string {
@@ -621,7 +694,7 @@ type DescribeReplicasRequest struct {
 
 func (x *DescribeReplicasRequest) Reset() {
 	*x = DescribeReplicasRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +706,7 @@ func (x *DescribeReplicasRequest) String() string {
 func (*DescribeReplicasRequest) ProtoMessage() {}
 
 func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +719,7 @@ func (x *DescribeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeReplicasRequest) GetCollectionId() uint64 {
@@ -668,7 +741,7 @@ type DescribeQuarantinesRequest struct {
 
 func (x *DescribeQuarantinesRequest) Reset() {
 	*x = DescribeQuarantinesRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +753,7 @@ func (x *DescribeQuarantinesRequest) String() string {
 func (*DescribeQuarantinesRequest) ProtoMessage() {}
 
 func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +766,7 @@ func (x *DescribeQuarantinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeQuarantinesRequest.ProtoReflect.Descriptor instead.
 func (*DescribeQuarantinesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeQuarantinesRequest) GetCollectionId() uint64 {
@@ -726,7 +799,7 @@ type DescribeReplicasResponse struct {
 
 func (x *DescribeReplicasResponse) Reset() {
 	*x = DescribeReplicasResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +811,7 @@ func (x *DescribeReplicasResponse) String() string {
 func (*DescribeReplicasResponse) ProtoMessage() {}
 
 func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +824,7 @@ func (x *DescribeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*DescribeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DescribeReplicasResponse) GetReplicas() []*ReplicaDescription {
@@ -783,7 +856,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +868,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +881,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaDescription) GetGroup() uint32 {
@@ -890,7 +963,7 @@ type FreezeCollectionRequest struct {
 
 func (x *FreezeCollectionRequest) Reset() {
 	*x = FreezeCollectionRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +975,7 @@ func (x *FreezeCollectionRequest) String() string {
 func (*FreezeCollectionRequest) ProtoMessage() {}
 
 func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +988,7 @@ func (x *FreezeCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionRequest.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FreezeCollectionRequest) GetCollectionId() uint64 {
@@ -933,7 +1006,7 @@ type FreezeCollectionResponse struct {
 
 func (x *FreezeCollectionResponse) Reset() {
 	*x = FreezeCollectionResponse{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1018,7 @@ func (x *FreezeCollectionResponse) String() string {
 func (*FreezeCollectionResponse) ProtoMessage() {}
 
 func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1031,7 @@ func (x *FreezeCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeCollectionResponse.ProtoReflect.Descriptor instead.
 func (*FreezeCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 type ReadFrozenLogRequest struct {
@@ -975,7 +1048,7 @@ type ReadFrozenLogRequest struct {
 
 func (x *ReadFrozenLogRequest) Reset() {
 	*x = ReadFrozenLogRequest{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1060,7 @@ func (x *ReadFrozenLogRequest) String() string {
 func (*ReadFrozenLogRequest) ProtoMessage() {}
 
 func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1073,7 @@ func (x *ReadFrozenLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFrozenLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadFrozenLogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadFrozenLogRequest) GetCollectionId() uint64 {
@@ -1041,7 +1114,7 @@ type FrozenRecord struct {
 
 func (x *FrozenRecord) Reset() {
 	*x = FrozenRecord{}
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1126,7 @@ func (x *FrozenRecord) String() string {
 func (*FrozenRecord) ProtoMessage() {}
 
 func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_cluster_rpc_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1139,7 @@ func (x *FrozenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrozenRecord.ProtoReflect.Descriptor instead.
 func (*FrozenRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FrozenRecord) GetFirstPosition() uint64 {
@@ -1131,12 +1204,18 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x13disk_headroom_bytes\x18\n" +
 	" \x01(\x12R\x11diskHeadroomBytes\x12;\n" +
 	"\vleader_load\x18\f \x01(\v2\x1a.veclog.logpeer.LeaderLoadR\n" +
-	"leaderLoad\"\x80\x01\n" +
+	"leaderLoad\"\xd8\x01\n" +
 	"\n" +
 	"LeaderLoad\x12$\n" +
 	"\x0emax_latency_ns\x18\x01 \x01(\x03R\fmaxLatencyNs\x12'\n" +
 	"\x0fcommitted_bytes\x18\x02 \x01(\x03R\x0ecommittedBytes\x12#\n" +
-	"\rdelays_return\x18\x03 \x01(\bR\fdelaysReturn\"+\n" +
+	"\rdelays_return\x18\x03 \x01(\bR\fdelaysReturn\x12\x1a\n" +
+	"\bclaimant\x18\x04 \x01(\tR\bclaimant\x12:\n" +
+	"\bfollower\x18\x05 \x01(\v2\x1e.veclog.logpeer.FollowerSampleR\bfollower\"W\n" +
+	"\x0eFollowerSample\x12$\n" +
+	"\x0emax_latency_ns\x18\x01 \x01(\x03R\fmaxLatencyNs\x12\x1f\n" +
+	"\vhas_backlog\x18\x02 \x01(\bR\n" +
+	"hasBacklog\"+\n" +
 	"\x15GetSyncCounterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\">\n" +
 	"\x17DescribeReplicasRequest\x12#\n" +
@@ -1199,7 +1278,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_cluster_rpc_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*MessageBatch)(nil),               // 0: veclog.logpeer.MessageBatch
 	(*ReplicateResponse)(nil),          // 1: veclog.logpeer.ReplicateResponse
@@ -1208,47 +1287,49 @@ var file_internal_cluster_rpc_peerpb_peer_proto_goTypes = []any{
 	(*ProbeRequest)(nil),               // 4: veclog.logpeer.ProbeRequest
 	(*ProbeResponse)(nil),              // 5: veclog.logpeer.ProbeResponse
 	(*LeaderLoad)(nil),                 // 6: veclog.logpeer.LeaderLoad
-	(*GetSyncCounterRequest)(nil),      // 7: veclog.logpeer.GetSyncCounterRequest
-	(*DescribeReplicasRequest)(nil),    // 8: veclog.logpeer.DescribeReplicasRequest
-	(*DescribeQuarantinesRequest)(nil), // 9: veclog.logpeer.DescribeQuarantinesRequest
-	(*DescribeReplicasResponse)(nil),   // 10: veclog.logpeer.DescribeReplicasResponse
-	(*ReplicaDescription)(nil),         // 11: veclog.logpeer.ReplicaDescription
-	(*FreezeCollectionRequest)(nil),    // 12: veclog.logpeer.FreezeCollectionRequest
-	(*FreezeCollectionResponse)(nil),   // 13: veclog.logpeer.FreezeCollectionResponse
-	(*ReadFrozenLogRequest)(nil),       // 14: veclog.logpeer.ReadFrozenLogRequest
-	(*FrozenRecord)(nil),               // 15: veclog.logpeer.FrozenRecord
-	(*SyncCounter)(nil),                // 16: veclog.logpeer.SyncCounter
-	(*metapb.LogDisk)(nil),             // 17: veclog.meta.LogDisk
-	(*Membership)(nil),                 // 18: veclog.logpeer.Membership
+	(*FollowerSample)(nil),             // 7: veclog.logpeer.FollowerSample
+	(*GetSyncCounterRequest)(nil),      // 8: veclog.logpeer.GetSyncCounterRequest
+	(*DescribeReplicasRequest)(nil),    // 9: veclog.logpeer.DescribeReplicasRequest
+	(*DescribeQuarantinesRequest)(nil), // 10: veclog.logpeer.DescribeQuarantinesRequest
+	(*DescribeReplicasResponse)(nil),   // 11: veclog.logpeer.DescribeReplicasResponse
+	(*ReplicaDescription)(nil),         // 12: veclog.logpeer.ReplicaDescription
+	(*FreezeCollectionRequest)(nil),    // 13: veclog.logpeer.FreezeCollectionRequest
+	(*FreezeCollectionResponse)(nil),   // 14: veclog.logpeer.FreezeCollectionResponse
+	(*ReadFrozenLogRequest)(nil),       // 15: veclog.logpeer.ReadFrozenLogRequest
+	(*FrozenRecord)(nil),               // 16: veclog.logpeer.FrozenRecord
+	(*SyncCounter)(nil),                // 17: veclog.logpeer.SyncCounter
+	(*metapb.LogDisk)(nil),             // 18: veclog.meta.LogDisk
+	(*Membership)(nil),                 // 19: veclog.logpeer.Membership
 }
 var file_internal_cluster_rpc_peerpb_peer_proto_depIdxs = []int32{
 	2,  // 0: veclog.logpeer.MessageBatch.messages:type_name -> veclog.logpeer.Message
-	16, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
+	17, // 1: veclog.logpeer.MessageBatch.sync_counter:type_name -> veclog.logpeer.SyncCounter
 	3,  // 2: veclog.logpeer.Message.entries:type_name -> veclog.logpeer.Entry
-	17, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
+	18, // 3: veclog.logpeer.ProbeResponse.disk:type_name -> veclog.meta.LogDisk
 	6,  // 4: veclog.logpeer.ProbeResponse.leader_load:type_name -> veclog.logpeer.LeaderLoad
-	11, // 5: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
-	18, // 6: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
-	18, // 7: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
-	0,  // 8: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
-	4,  // 9: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
-	7,  // 10: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
-	8,  // 11: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
-	9,  // 12: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
-	12, // 13: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
-	14, // 14: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
-	1,  // 15: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
-	5,  // 16: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
-	16, // 17: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
-	10, // 18: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
-	10, // 19: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
-	13, // 20: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
-	15, // 21: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 5: veclog.logpeer.LeaderLoad.follower:type_name -> veclog.logpeer.FollowerSample
+	12, // 6: veclog.logpeer.DescribeReplicasResponse.replicas:type_name -> veclog.logpeer.ReplicaDescription
+	19, // 7: veclog.logpeer.ReplicaDescription.membership:type_name -> veclog.logpeer.Membership
+	19, // 8: veclog.logpeer.ReplicaDescription.unapplied_memberships:type_name -> veclog.logpeer.Membership
+	0,  // 9: veclog.logpeer.Peer.Replicate:input_type -> veclog.logpeer.MessageBatch
+	4,  // 10: veclog.logpeer.Peer.Probe:input_type -> veclog.logpeer.ProbeRequest
+	8,  // 11: veclog.logpeer.Peer.GetSyncCounter:input_type -> veclog.logpeer.GetSyncCounterRequest
+	9,  // 12: veclog.logpeer.Peer.DescribeReplicas:input_type -> veclog.logpeer.DescribeReplicasRequest
+	10, // 13: veclog.logpeer.Peer.DescribeQuarantines:input_type -> veclog.logpeer.DescribeQuarantinesRequest
+	13, // 14: veclog.logpeer.Peer.FreezeCollection:input_type -> veclog.logpeer.FreezeCollectionRequest
+	15, // 15: veclog.logpeer.Peer.ReadFrozenLog:input_type -> veclog.logpeer.ReadFrozenLogRequest
+	1,  // 16: veclog.logpeer.Peer.Replicate:output_type -> veclog.logpeer.ReplicateResponse
+	5,  // 17: veclog.logpeer.Peer.Probe:output_type -> veclog.logpeer.ProbeResponse
+	17, // 18: veclog.logpeer.Peer.GetSyncCounter:output_type -> veclog.logpeer.SyncCounter
+	11, // 19: veclog.logpeer.Peer.DescribeReplicas:output_type -> veclog.logpeer.DescribeReplicasResponse
+	11, // 20: veclog.logpeer.Peer.DescribeQuarantines:output_type -> veclog.logpeer.DescribeReplicasResponse
+	14, // 21: veclog.logpeer.Peer.FreezeCollection:output_type -> veclog.logpeer.FreezeCollectionResponse
+	16, // 22: veclog.logpeer.Peer.ReadFrozenLog:output_type -> veclog.logpeer.FrozenRecord
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_peerpb_peer_proto_init() }
@@ -1263,7 +1344,7 @@ func file_internal_cluster_rpc_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc), len(file_internal_cluster_rpc_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

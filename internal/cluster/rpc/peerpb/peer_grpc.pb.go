@@ -32,8 +32,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Peer is served by log nodes to each other and to `veclog recover`. A node keeps one Replicate and one
-// Probe stream per peer.
+// Peer is served by log nodes to each other and to `veclog recover`. A node keeps two Replicate streams,
+// for appends and for other messages, and one Probe stream per peer.
 type PeerClient interface {
 	// Carries the Raft messages of all groups, in order. Messages are lost when the stream breaks.
 	Replicate(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[MessageBatch, ReplicateResponse], error)
@@ -147,8 +147,8 @@ type Peer_ReadFrozenLogClient = grpc.ServerStreamingClient[FrozenRecord]
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
 //
-// Peer is served by log nodes to each other and to `veclog recover`. A node keeps one Replicate and one
-// Probe stream per peer.
+// Peer is served by log nodes to each other and to `veclog recover`. A node keeps two Replicate streams,
+// for appends and for other messages, and one Probe stream per peer.
 type PeerServer interface {
 	// Carries the Raft messages of all groups, in order. Messages are lost when the stream breaks.
 	Replicate(grpc.ClientStreamingServer[MessageBatch, ReplicateResponse]) error

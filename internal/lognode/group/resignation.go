@@ -1,0 +1,146 @@
+package group
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
+	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
+)
+
+// A transfer waits until the successor has every entry, which takes seconds behind a slow link. A slow leader instead
+// steps down to the next term and tells its followers to campaign. They elect one of themselves as after a failure,
+// refuse the appends that are still on their way, and wait for nothing that the slow node sends.
+
+// resignationContext marks the heartbeat response that announces a resignation. Raft reads only its term.
+var resignationContext = []byte("resignation")
+
+// detectSlowness runs once per tick.
+func (h *Host) detectSlowness() {
+	if !h.slowness.CloseSample(h.GetUptime(), TickInterval, h.Peers.closeSamples()) {
+		return
+	}
+	switch load, phase := h.slowness.GetState(); phase {
+	case leadership.Resigned:
+		h.config.Logger.Warn("this node is far slower than its peers; resigning", "commit_latency", load.MaxLatency, "led_group_count", h.LedGroupCount.Load())
+		h.postToGroups(func(g *Group) {
+			if g.isServing() && !g.collection.frozen.Load() && g.leader.hasSuccessor(g.leader.listMembers(0)) {
+				g.resign()
+			}
+		})
+	case leadership.RolledBack:
+		h.config.Logger.Warn("the resignation has overloaded a peer; leading again")
+	case leadership.Leading:
+		h.config.Logger.Info("this node is no longer slow")
+	}
+}
+
+// IsResigned reports whether the node refuses to lead because it is slow.
+func (h *Host) IsResigned() bool {
+	_, phase := h.slowness.GetState()
+	return phase == leadership.Resigned
+}
+
+// describeLoad returns the report for the peer that has sent a probe.
+func (h *Host) describeLoad(sender *Peer) *peerpb.LeaderLoad {
+	load, phase := h.slowness.GetState()
+	follower, claimant := sender.followerSamples.getLast(), h.config.Name
+	if phase == leadership.Leading {
+		claimant = h.Peers.findClaimant()
+	}
+	return &peerpb.LeaderLoad{
+		MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes, DelaysReturn: phase == leadership.Resigned, Claimant: claimant,
+		Follower: &peerpb.FollowerSample{MaxLatencyNs: int64(follower.MaxLatency), HasBacklog: follower.HasBacklog},
+	}
+}
+
+// closeSamples ends the interval of each peer's followerSamples, and returns the reports of the available peers.
+func (s *PeerSet) closeSamples() (reports []leadership.PeerReport) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range s.peers {
+		p.followerSamples.closeSample()
+		if load := p.leaderLoad.Load(); p.IsAvailable() {
+			reports = append(reports, leadership.PeerReport{
+				Load:     leadership.Load{MaxLatency: time.Duration(load.GetMaxLatencyNs()), CommittedBytes: load.GetCommittedBytes()},
+				Follower: leadership.FollowerSample{MaxLatency: time.Duration(load.GetFollower().GetMaxLatencyNs()), HasBacklog: load.GetFollower().GetHasBacklog()},
+				Claimant: load.GetClaimant(),
+			})
+		}
+	}
+	return reports
+}
+
+// findClaimant returns the first name of a peer that itself claims the right to resign, or "". Passing it on reaches
+// the nodes that share no group with the claimant, but share its successors.
+func (s *PeerSet) findClaimant() (name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range s.peers {
+		if p.IsAvailable() && p.leaderLoad.Load().GetClaimant() == p.name && (name == "" || p.name < name) {
+			name = p.name
+		}
+	}
+	return name
+}
+
+// hasSuccessor reports whether the other voters that would act on a resignation are a majority.
+func (l *leader) hasSuccessor(members []membership.Status) bool {
+	voterCount, successorCount := 0, 0
+	for _, member := range members {
+		if member.Learner {
+			continue
+		}
+		voterCount++
+		if p := l.group.messenger.routes[member.ReplicaId]; !member.IsLeader && member.IsAvailable && !member.IsLost && p.getEligibleDuration() > 0 && p.leaderLoad.Load().GetFollower() != nil {
+			successorCount++
+		}
+	}
+	// A replica does not campaign until it has applied the last membership change.
+	return 2*successorCount > voterCount && l.proposals.membershipIndex <= l.group.election.expectedMatch
+}
+
+// resign ends the leadership of a serving leader.
+func (g *Group) resign() {
+	status := g.raft.BasicStatus()
+	if status.RaftState != raft.StateLeader {
+		return
+	}
+	buildNotice := func(from, to uint64) *raftpb.Message {
+		return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &to, Term: new(status.GetTerm() + 1), Context: resignationContext}
+	}
+	voters := g.servingTerm.Load().otherVoters
+	g.stepMessage(buildNotice(voters[0].replicaID, g.replicaID))
+	if g.processReady(); g.isClosed() {
+		return
+	}
+	for _, voter := range voters {
+		g.messenger.transmitMessage(buildNotice(g.replicaID, voter.replicaID))
+	}
+	g.host.metrics.ResignedGroups.Inc()
+}
+
+// handleResignation reports whether message announces a resignation.
+func (e *election) handleResignation(message *raftpb.Message) bool {
+	if !bytes.Equal(message.Context, resignationContext) {
+		return false
+	}
+	if g := e.group; message.GetTerm() > g.raft.BasicStatus().GetTerm() {
+		g.stepMessage(message)
+		// Observing the new term postpones the next campaign, so it must come first.
+		if g.processReady(); !g.isClosed() {
+			e.campaign()
+		}
+	}
+	return true
+}
+
+// GetCommitLatency returns the longest time that a recent write has waited for its commit.
+func (h *Host) GetCommitLatency() time.Duration {
+	load, _ := h.slowness.GetState()
+	return load.MaxLatency
+}

@@ -1,0 +1,194 @@
+package leadership
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	normalLatency  = 10 * time.Millisecond
+	nodeBytes      = 1 << 20
+	onsetTime      = time.Minute
+)
+
+// modelCluster is three nodes that exchange reports once per sample.
+type modelCluster struct {
+	now       time.Duration
+	detectors [3]SlownessDetector
+	// resignationTimes holds the times at which each node resigned.
+	resignationTimes [3][]time.Duration
+	resignedDuration time.Duration
+}
+
+// nodeState is what a node would show in one sample.
+type nodeState struct {
+	// leaderLatency applies while the node leads.
+	leaderLatency time.Duration
+	follower      FollowerSample
+	// throughput is the cluster's, relative to the normal one. It is 1 if unset.
+	throughput float64
+}
+
+func buildState(latency time.Duration) nodeState {
+	return nodeState{leaderLatency: latency, follower: FollowerSample{MaxLatency: latency}}
+}
+
+func (c *modelCluster) countResigned() (count int) {
+	for index := range c.detectors {
+		if c.detectors[index].phase == Resigned {
+			count++
+		}
+	}
+	return count
+}
+
+// runModel gives every node the normal state until onsetTime, and then that of getState, with log-normal noise.
+func runModel(t *testing.T, duration time.Duration, getState func(c *modelCluster, index int) nodeState) *modelCluster {
+	c, random := &modelCluster{}, rand.New(rand.NewPCG(1, 0))
+	for index := range c.detectors {
+		c.detectors[index].Name = fmt.Sprint(index)
+	}
+	for c.now = sampleInterval; c.now < onsetTime+duration; c.now += sampleInterval {
+		var states [3]nodeState
+		for index := range states {
+			if states[index] = buildState(normalLatency); c.now >= onsetTime {
+				states[index] = getState(c, index)
+			}
+		}
+		for index, state := range states {
+			d := &c.detectors[index]
+			if d.phase != Resigned {
+				latency := time.Duration(float64(state.leaderLatency) * math.Exp(0.3*random.NormFloat64()))
+				bytes := 3 * nodeBytes / float64(3-c.countResigned())
+				if state.throughput > 0 {
+					bytes *= state.throughput
+				}
+				d.AddLoad(Load{MaxLatency: latency, CommittedBytes: int64(bytes)})
+				d.ReportSuccessor()
+			}
+			var peers []PeerReport
+			for _, peer := range []*SlownessDetector{&c.detectors[(index+1)%3], &c.detectors[(index+2)%3]} {
+				report := PeerReport{Load: peer.sumWindow()}
+				if peer.phase != Leading {
+					report.Claimant = peer.Name
+				}
+				if peer.phase != Resigned {
+					report.Follower = state.follower
+				}
+				peers = append(peers, report)
+			}
+			if d.CloseSample(c.now, sampleInterval, peers) && d.phase == Resigned {
+				c.resignationTimes[index] = append(c.resignationTimes[index], c.now-onsetTime)
+			}
+		}
+		require.LessOrEqual(t, c.countResigned(), 1)
+		c.resignedDuration += sampleInterval * time.Duration(c.countResigned())
+	}
+	return c
+}
+
+func (c *modelCluster) countResignations() int {
+	return len(c.resignationTimes[0]) + len(c.resignationTimes[1]) + len(c.resignationTimes[2])
+}
+
+func TestSlowNodeResignsOnceAndReturnsAfterItsFault(t *testing.T) {
+	const faultDuration = 10 * time.Minute
+	for name, getSlowState := range map[string]func(now time.Duration) nodeState{
+		"late": func(time.Duration) nodeState { return buildState(normalLatency + 60*time.Millisecond) },
+		"periodic stall": func(now time.Duration) nodeState {
+			if now%(4*sampleInterval) == 0 {
+				return buildState(100 * time.Millisecond)
+			}
+			return buildState(normalLatency)
+		},
+		"link too slow for a follower": func(time.Duration) nodeState {
+			return nodeState{leaderLatency: time.Second, follower: FollowerSample{HasBacklog: true}}
+		},
+	} {
+		c := runModel(t, 2*faultDuration, func(c *modelCluster, index int) nodeState {
+			if index == 1 && c.now < onsetTime+faultDuration {
+				return getSlowState(c.now)
+			}
+			return buildState(normalLatency)
+		})
+		require.Equal(t, 1, c.countResignations(), name)
+		require.LessOrEqual(t, c.resignationTimes[1][0], 500*time.Millisecond, name)
+		require.InDelta(t, faultDuration+quietDuration, c.resignedDuration, float64(time.Second), name)
+	}
+}
+
+func TestNoNodeResignsWithoutBeingTheSlowOne(t *testing.T) {
+	buildSlowIf := func(isSlow bool) nodeState {
+		if isSlow {
+			return buildState(300 * time.Millisecond)
+		}
+		return buildState(normalLatency)
+	}
+	for name, getState := range map[string]func(c *modelCluster, index int) nodeState{
+		"all fast":      func(*modelCluster, int) nodeState { return buildSlowIf(false) },
+		"all slow":      func(*modelCluster, int) nodeState { return buildSlowIf(true) },
+		"one fast":      func(_ *modelCluster, index int) nodeState { return buildSlowIf(index != 0) },
+		"shared stalls": func(c *modelCluster, _ int) nodeState { return buildSlowIf(c.now%(4*sampleInterval) == 0) },
+		"rare stalls": func(c *modelCluster, index int) nodeState {
+			return buildSlowIf(index == 0 && c.now%(5*time.Second) < 2*sampleInterval)
+		},
+		"catching up": func(_ *modelCluster, index int) nodeState {
+			return nodeState{leaderLatency: normalLatency, follower: FollowerSample{MaxLatency: time.Second, HasBacklog: true}}
+		},
+	} {
+		require.Zero(t, runModel(t, 10*time.Minute, getState).countResignations(), name)
+	}
+}
+
+func TestNodeThatIsSlowOnlyAsALeaderIsTriedLessAndLessOften(t *testing.T) {
+	c := runModel(t, 10*time.Minute, func(_ *modelCluster, index int) nodeState {
+		state := buildState(normalLatency)
+		if index == 2 {
+			state.leaderLatency = 300 * time.Millisecond
+		}
+		return state
+	})
+	require.Len(t, c.resignationTimes[2], 4)
+}
+
+// In a saturated cluster one leader holds the queue. Without it another does, and the throughput is lower.
+func TestSaturatedClusterRollsBackAndDoesNotChaseItsQueue(t *testing.T) {
+	const duration = 10 * time.Minute
+	c := runModel(t, duration, func(c *modelCluster, index int) nodeState {
+		queueIndex, state := int(c.now/(7*time.Second))%3, buildState(normalLatency)
+		if c.detectors[queueIndex].phase == Resigned {
+			queueIndex = (queueIndex + 1) % 3
+		}
+		if index == queueIndex {
+			state.leaderLatency = time.Second
+		}
+		if c.countResigned() > 0 {
+			state.throughput = 0.8
+		}
+		return state
+	})
+	require.Positive(t, c.resignedDuration)
+	require.Less(t, c.resignedDuration, duration/30)
+}
+
+func TestOnlyTheFirstOfTwoSimultaneousClaimsStands(t *testing.T) {
+	for claimant, expected := range map[string]Phase{"a": Leading, "b": Resigned, "c": Resigned} {
+		d := &SlownessDetector{Name: "b"}
+		d.resign(sampleInterval, Load{})
+		d.CloseSample(sampleInterval, sampleInterval, []PeerReport{{Claimant: claimant}})
+		require.Equal(t, expected, d.phase, claimant)
+	}
+}
+
+func TestIdlePeerIsNoEvidence(t *testing.T) {
+	d := &SlownessDetector{window: [windowSampleCount]Load{{CommittedBytes: 100 * nodeBytes}}}
+	for peerBytes, expected := range map[int64]bool{0: false, nodeBytes: false, 50 * nodeBytes: true} {
+		require.Equal(t, expected, d.isSlow(time.Second, []PeerReport{{Load: Load{MaxLatency: time.Millisecond, CommittedBytes: peerBytes}}}))
+	}
+}
