@@ -37,4 +37,4 @@ ends, so one that passes 64 MiB now takes a permit, of which there is one for ea
 single permit would serialize the copies of a node with a large disk.
 
 An export may replace an unfinished one. That alone would let two running exports mix their parts, so each writes an owner marker, and
-checks before it stores a file that its marker is the only one. A part that is in flight during the takeover can still be stored.
+checks before it stores a file that its marker is the only one. A part that is in flight during the takeover can still be stored, so the new owner also counts the parts before it writes `_SUCCESS`.

@@ -49,7 +49,7 @@ var mutations = []harness.Mutation{
 		if err == nil { err = bucket.WriteSnapshot(ctx, p.store, bucket.GetSnapshotKey(record), bucket.Snapshot{Settings: record.Settings, Manifests: []manifest.Manifest{early[0]}}) }`),
 	harness.Mutate("retained drop pruned", snapshotDirectory+"cleanup.go", "record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_DROP", "record.Kind == metapb.SnapshotKind_SNAPSHOT_KIND_SCHEDULED"),
 	harness.Mutate("snapshot deleted with its expired drop", snapshotDirectory+"cleanup.go", "len(keptKeys) == 0", "true"),
-	harness.Mutate("expired drop never deleted", "storage/bucket/schema.go", "case !keptKeys[key]:", "case false:"),
+	harness.Mutate("expired drop never deleted", "storage/bucket/schema.go", "case !isKept[key]:", "case false:"),
 }
 
 // This needs no compilation, so every test run notices an edit that outdates a mutation.

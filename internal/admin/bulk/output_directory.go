@@ -73,7 +73,15 @@ func (d outputDirectory) Create(ctx context.Context, key string, write func(io.W
 	})
 }
 
-func (d outputDirectory) markComplete(ctx context.Context) error {
+// markComplete fails if an earlier owner has stored a part that it was uploading when it lost the directory.
+func (d outputDirectory) markComplete(ctx context.Context, partCount int) error {
+	keys, err := d.List(ctx, d.path)
+	if err != nil {
+		return err
+	}
+	if parts := slices.DeleteFunc(keys, func(key string) bool { return !strings.HasPrefix(key, d.path+"part-") }); len(parts) != partCount {
+		return fmt.Errorf("the destination holds %d parts, expected %d; another export has written to it", len(parts), partCount)
+	}
 	if err := d.Create(ctx, d.path+successMarker, writeNothing); err != nil {
 		return err
 	}

@@ -48,6 +48,12 @@ func TestRunningExportFailsWhenAnotherTakesItsDirectory(t *testing.T) {
 			}
 		}), "another export has taken the destination")
 		requireImportedRowCount(t, location, 8)
+
+		require.ErrorContains(t, exportRows(t, &batchExporter{batchCount: 1}, root.getLocation("late/"), func(progress Progress) {
+			if progress.RowCount == 1 {
+				root.writeFile("late/part-00009.parquet", "the late upload of an earlier owner")
+			}
+		}), "holds 2 parts, expected 1")
 	})
 }
 

@@ -47,10 +47,14 @@ func (o rowOutput) writeRows(ctx context.Context, produceRows rowsProducer) erro
 		return err
 	}
 	o.store = directory
-	if err := o.writeParts(ctx, produceRows, func(index int) string { return fmt.Sprintf("%spart-%05d.%s", o.path, index, o.format) }); err != nil {
+	var partCount int
+	if err := o.writeParts(ctx, produceRows, func(index int) string {
+		partCount++
+		return fmt.Sprintf("%spart-%05d.%s", o.path, index, o.format)
+	}); err != nil {
 		return err
 	}
-	return directory.markComplete(ctx)
+	return directory.markComplete(ctx, partCount)
 }
 
 // writeParts starts a new part whenever one has maxPartSize bytes of keys and vectors. It writes at least one.

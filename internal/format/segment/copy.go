@@ -20,7 +20,7 @@ func (r *StreamReader) copyBatches(output io.Writer) error {
 	var pending []pendingRead
 	defer func() {
 		for _, abandoned := range pending {
-			<-abandoned.result
+			<-abandoned.result //nolint:errcheck // The copy has already failed.
 		}
 	}()
 	for offset := int64(0); offset < r.indexOffset || len(pending) > 0; {
