@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,14 +86,16 @@ func TestClosedProducerKeepsOneEntryAndRejectsLateAttempts(t *testing.T) {
 func TestClosedLogAnswersRetriesButRefusesNewWritesAfterRestarts(t *testing.T) {
 	c := startTestCluster(t, 3, disableRetention)
 	collection := c.createCollection(2, 1)
-	committed := newWrite(1, "a")
+	// The log is truncated only if that frees more bytes than its snapshot takes.
+	const rowCount = 200
+	committed := newWrite(0, slices.Repeat([]string{"a"}, rowCount)...)
 	c.appendWrite(collection, committed)
 	closeLogAndRetry := func() {
 		c.appendWrite(collection, logclient.BuildProducerClose(collection, record.AllProducers)[0])
-		require.EqualValues(t, 1, c.appendWrite(collection, committed))
+		require.EqualValues(t, rowCount, c.appendWrite(collection, committed))
 	}
 	closeLogAndRetry()
-	c.advanceCheckpoint(collection, 1, 1)
+	c.advanceCheckpoint(collection, 0, rowCount)
 	for _, n := range c.nodes {
 		c.waitForTruncation(n, collection, 0)
 	}
