@@ -72,6 +72,8 @@ type fakeFaults struct {
 	// interceptCall runs before every call to a node, which fails if it returns an error.
 	interceptCall func(ctx context.Context, nodeName string, request any) error
 	isStale       func(nodeName string, shardIndex uint32) bool
+	// finishSearch runs after every search of a query node, and may change its response.
+	finishSearch func(ctx context.Context, nodeName string, request *querypb.SearchRequest, response *querypb.SearchResponse) error
 }
 
 func (c *fakeCluster) setFaults(faults fakeFaults) {
@@ -282,7 +284,7 @@ type fakeConnection struct {
 
 func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response any, _ ...grpc.CallOption) error {
 	c.cluster.mutex.Lock()
-	interceptCall := c.cluster.faults.interceptCall
+	interceptCall, finishSearch := c.cluster.faults.interceptCall, c.cluster.faults.finishSearch
 	c.cluster.mutex.Unlock()
 	if interceptCall != nil {
 		if err := interceptCall(ctx, c.nodeName, request); err != nil {
@@ -290,9 +292,13 @@ func (c fakeConnection) Invoke(ctx context.Context, _ string, request, response 
 		}
 	}
 	c.cluster.mutex.Lock()
-	defer c.cluster.mutex.Unlock()
-	if answer := c.cluster.answerCall(c.nodeName, request); answer != nil {
+	answer := c.cluster.answerCall(c.nodeName, request)
+	c.cluster.mutex.Unlock()
+	if answer != nil {
 		proto.Merge(response.(proto.Message), answer)
+	}
+	if search, isSearch := request.(*querypb.SearchRequest); isSearch && finishSearch != nil {
+		return finishSearch(ctx, c.nodeName, search, response.(*querypb.SearchResponse))
 	}
 	return nil
 }

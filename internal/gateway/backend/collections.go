@@ -45,6 +45,7 @@ type Collection struct {
 	RowEstimate atomic.Int64
 	Routes      atomic.Value
 	InsertGate  admission.InsertGate
+	SearchGates [admission.SearchKindCount]admission.SearchGate
 }
 
 func NewCollection(schema *metapb.Collection) *Collection {

@@ -31,7 +31,9 @@ type replicaCall struct {
 	isOverdue bool
 	// isTentative is described in querypb.Selection. Such a call does not count as an attempt.
 	isTentative bool
-	cancel      context.CancelFunc
+	// requiresLists is true if another replica of one of the shards may have the lists of the index.
+	requiresLists bool
+	cancel        context.CancelFunc
 }
 
 func (c *replicaCall) hasShard(shardIndex uint32) bool {
@@ -64,6 +66,10 @@ type coverageTracker struct {
 	longestCallDuration time.Duration
 	// isTentative applies to the calls of the next planCalls only.
 	isTentative bool
+	// needsLists is true for a search of the index. failedNodes have not answered it, for another reason than load, and
+	// nodesWithoutLists are those of them that lack the lists.
+	needsLists                     bool
+	failedNodes, nodesWithoutLists []string
 }
 
 func newCoverageTracker(shards []uint32, minimumPositions []uint64) *coverageTracker {
@@ -110,6 +116,7 @@ func (t *coverageTracker) planCalls(routes *routeTable, suspects []string, now t
 		call.shards = append(call.shards, shardIndex)
 		call.isRepeat = call.isRepeat || int(progress.attemptCount) >= len(replicas)
 		call.isHedge = call.isHedge || progress.overdueCallCount > 0
+		call.requiresLists = call.requiresLists || t.mayFindListsElsewhere(nodeName, replicas, suspects)
 		if !call.isTentative {
 			progress.attemptCount++
 		}
@@ -129,6 +136,7 @@ func (t *coverageTracker) chooseReplica(shardIndex uint32, replicas, suspects []
 	for offset := range replicas {
 		index := (int(progress.nextReplicaIndex) + offset) % len(replicas)
 		isAvoided := (isHedge || progress.attemptCount == 0) && slices.Contains(suspects, replicas[index])
+		isAvoided = isAvoided || slices.Contains(t.nodesWithoutLists, replicas[index]) && t.mayFindListsElsewhere(replicas[index], replicas, suspects)
 		if !isAvoided && (!isHedge || !t.isReading(replicas[index], shardIndex)) {
 			return index
 		}
@@ -137,6 +145,26 @@ func (t *coverageTracker) chooseReplica(shardIndex uint32, replicas, suspects []
 		return -1
 	}
 	return 0
+}
+
+// mayFindListsElsewhere reports whether one of replicas other than nodeName may answer from its lists, however busy it is.
+func (t *coverageTracker) mayFindListsElsewhere(nodeName string, replicas, suspects []string) bool {
+	return t.needsLists && slices.ContainsFunc(replicas, func(other string) bool {
+		return other != nodeName && !slices.Contains(suspects, other) && !slices.Contains(t.failedNodes, other)
+	})
+}
+
+// recordFailure notes a call that has failed for another reason than load. A node that lacks the lists counts as one that has refused it.
+func (t *coverageTracker) recordFailure(call *replicaCall, lacksLists bool) {
+	if !slices.Contains(t.failedNodes, call.nodeName) {
+		t.failedNodes = append(t.failedNodes, call.nodeName)
+	}
+	if lacksLists && !slices.Contains(t.nodesWithoutLists, call.nodeName) {
+		t.nodesWithoutLists = append(t.nodesWithoutLists, call.nodeName)
+		for _, shardIndex := range call.shards {
+			t.progress[shardIndex].refusalCount++
+		}
+	}
 }
 
 func (t *coverageTracker) isReading(nodeName string, shardIndex uint32) bool {
@@ -187,7 +215,9 @@ func (t *coverageTracker) acceptCoverage(call *replicaCall, coverage *querypb.Co
 	if cause := coverage.GetOmissionCause(); cause != "" {
 		return nil, errors.New(cause)
 	}
-	if len(shards) == 0 {
+	if len(shards) == 0 && coverage.GetLacksLists() {
+		return nil, errNoLists
+	} else if len(shards) == 0 {
 		return nil, errShardOmitted
 	}
 	for index, shardIndex := range shards {

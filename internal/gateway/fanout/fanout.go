@@ -25,12 +25,16 @@ const (
 	viewWaitTimeout = 100 * time.Millisecond
 	// retryInterval separates two attempts on the same node.
 	retryInterval = 25 * time.Millisecond
-	// hedgeCheckInterval is how often a waiting read probes its nodes and looks for overdue calls.
-	hedgeCheckInterval = 20 * time.Millisecond
+	// A waiting read probes its nodes and looks for overdue calls every hedgeCheckInterval. That grows to a fraction of
+	// its age, because many reads wait during an overload.
+	hedgeCheckInterval    = 20 * time.Millisecond
+	hedgeCheckDivisor     = 8
+	maxHedgeCheckInterval = 100 * time.Millisecond
 )
 
 var (
 	errNoReplica    = errors.New("no query node is assigned")
+	errNoLists      = errors.New("the node has no lists of the index")
 	errShardOmitted = errors.New("the response omits a shard")
 )
 
@@ -48,6 +52,10 @@ type Query[Response queryResponse] struct {
 	// Rows is nil for a read that returns no rows.
 	Rows *RowReservation
 	Send SendFunc[Response]
+	// UsesIndex is true for a search that query nodes are expected to answer from their inverted lists. Its QueryHash
+	// is the same for all its pages.
+	UsesIndex bool
+	QueryHash uint64
 	// Refine, if not nil, receives responses that cover all shards. It returns nil to accept them, or the Send with which
 	// the read starts again.
 	Refine func([]Response) SendFunc[Response]
@@ -96,7 +104,7 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	f.reader.health.recordRead()
-	hedgeChecks := time.NewTicker(hedgeCheckInterval)
+	startTime, hedgeChecks := time.Now(), time.NewTimer(hedgeCheckInterval)
 	defer hedgeChecks.Stop()
 	f.preferMirrors()
 	for !f.isComplete() {
@@ -107,6 +115,7 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 		select {
 		case <-hedgeChecks.C:
 			f.markOverdueCalls(time.Now())
+			hedgeChecks.Reset(max(hedgeCheckInterval, min(time.Since(startTime)/hedgeCheckDivisor, maxHedgeCheckInterval)))
 		case result := <-f.results:
 			if err := f.handleResult(ctx, result); err != nil {
 				return err
@@ -123,9 +132,10 @@ func (f *fanOut[Response]) run(ctx context.Context) error {
 }
 
 func (f *fanOut[Response]) preferMirrors() {
-	if f.plan.UsesIndex {
-		routes := f.reader.getRoutes(f.plan.Collection)
-		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.reader.health.listSuspects(time.Now()), &f.reader.loads))
+	if f.query.UsesIndex {
+		routes, now := f.reader.getRoutes(f.plan.Collection), time.Now()
+		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.reader.health.listSuspects(now), &f.reader.loads, f.query.QueryHash, now))
+		f.tracker.needsLists = true
 		// A node that lacks a served position is behind its mirror, which can answer at once. For any other position it waits.
 		f.tracker.isTentative = f.plan.requiresOnlyServedPositions()
 	}
@@ -170,6 +180,7 @@ func (f *fanOut[Response]) startCalls(ctx context.Context, now time.Time) {
 			MinimumPositions:     backend.SelectPositions(f.tracker.minimumPositions, call.shards),
 			WaitTimeoutMs:        uint32(viewWaitTimeout.Milliseconds()),
 			IsTentative:          call.isTentative,
+			RequiresLists:        call.requiresLists,
 			ReservedResponseSize: f.query.Rows.getAllowedSize(),
 		}
 		f.reader.goroutines.Go(func() {
@@ -196,7 +207,7 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 		if slices.Contains(suspects, call.nodeName) || f.tracker.isSlow(call, now) && health.reserveHedge() {
 			f.tracker.markOverdue(call)
 			// The call may be canceled, so this is all that the estimate learns of it.
-			f.updateLatency(call, nil)
+			f.updateLatency(call, f.tracker.longestCallDuration, nil)
 			f.lastFailure = fmt.Errorf("query node %q has not answered", call.nodeName)
 		}
 	}
@@ -220,7 +231,7 @@ func (f *fanOut[Response]) sendCall(ctx context.Context, call *replicaCall, send
 
 // handleResult returns an error only if the whole read must fail.
 func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[Response]) error {
-	call, err := result.call, result.err
+	call, err, earlierDuration := result.call, result.err, f.tracker.longestCallDuration
 	if !f.tracker.removeCall(call) {
 		return nil
 	}
@@ -230,6 +241,8 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 		err = f.acceptResponse(call, result.response)
 	case codes.InvalidArgument:
 		return apierror.NewInvalid("%s", status.Convert(err).Message())
+	case codes.Aborted:
+		return apierror.New(codes.DeadlineExceeded, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 	case codes.OutOfRange:
 		if f.query.Rows != nil {
 			f.restart()
@@ -240,8 +253,12 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 			return apierror.New(codes.ResourceExhausted, "query node %q: %s", call.nodeName, status.Convert(err).Message())
 		}
 	}
-	f.updateLatency(call, err)
-	if call.isTentative && errors.Is(err, errShardOmitted) {
+	f.updateLatency(call, earlierDuration, err)
+	isRedirect := call.isTentative && errors.Is(err, errShardOmitted)
+	if err != nil && !isRedirect && status.Code(err) != codes.ResourceExhausted {
+		f.tracker.recordFailure(call, errors.Is(err, errNoLists))
+	}
+	if isRedirect || errors.Is(err, errNoLists) {
 		f.reader.Metrics.ReadRedirects.Inc()
 	} else if len(f.tracker.listUncovered(call.shards)) > 0 && ctx.Err() == nil {
 		f.reader.Metrics.ReadRetries.Inc()
@@ -252,17 +269,17 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 }
 
 // updateLatency passes the outcome of call to the estimate by which searches of the index choose their mirrors.
-func (f *fanOut[Response]) updateLatency(call *replicaCall, err error) {
-	if !f.plan.UsesIndex {
+func (f *fanOut[Response]) updateLatency(call *replicaCall, earlierDuration time.Duration, err error) {
+	if !f.query.UsesIndex {
 		return
 	}
-	switch load := f.reader.loads.getLoad(call.nodeName); {
+	switch load, now := f.reader.loads.getLoad(call.nodeName), time.Now(); {
 	case err == nil:
-		load.recordLatency(time.Since(call.startTime))
+		load.recordLatency(now, now.Sub(call.startTime), earlierDuration)
 	case call.isTentative && errors.Is(err, errShardOmitted):
-		load.multiplyLatency(redirectFactor)
+		load.recordFailure(now, redirectFactor)
 	default:
-		load.multiplyLatency(failureFactor)
+		load.recordFailure(now, failureFactor)
 	}
 }
 

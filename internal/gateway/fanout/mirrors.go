@@ -3,8 +3,17 @@ package fanout
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
+)
+
+const (
+	// localCostFactor favors a node on the gateway's machine, whose calls cost both of them less.
+	localCostFactor = 0.5
+	// A node with this many unanswered calls beyond twice those of a mirror is impaired.
+	maxExcessCallCount = 8
 )
 
 // mirrorSet is a set of query nodes, and the shards whose replicas are exactly those nodes.
@@ -19,10 +28,12 @@ type mirrorNode struct {
 	// setIndexes are the sets that the node belongs to. They have shardCount shards in all.
 	setIndexes []int
 	shardCount int
+	// isLocal is true if the node runs on the gateway's machine.
+	isLocal bool
 }
 
 // buildMirrorSets groups the shards by their replicas, with the largest set first.
-func buildMirrorSets(replicas [][]string) (sets []*mirrorSet) {
+func buildMirrorSets(replicas [][]string, isLocal func(nodeName string) bool) (sets []*mirrorSet) {
 	setsByKey, nodesByName := map[string]*mirrorSet{}, map[string]*mirrorNode{}
 	for shardIndex, nodeNames := range replicas {
 		nodeNames = slices.Sorted(slices.Values(nodeNames))
@@ -30,7 +41,9 @@ func buildMirrorSets(replicas [][]string) (sets []*mirrorSet) {
 		if setsByKey[key] == nil {
 			set := &mirrorSet{}
 			for _, name := range nodeNames {
-				nodesByName[name] = cmp.Or(nodesByName[name], &mirrorNode{name: name})
+				if nodesByName[name] == nil {
+					nodesByName[name] = &mirrorNode{name: name, isLocal: isLocal(name)}
+				}
 				set.nodes = append(set.nodes, nodesByName[name])
 			}
 			setsByKey[key], sets = set, append(sets, set)
@@ -46,45 +59,88 @@ func buildMirrorSets(replicas [][]string) (sets []*mirrorSet) {
 	return sets
 }
 
+// mirrorCandidate is a node that may answer a set.
+type mirrorCandidate struct {
+	*mirrorNode
+	// cost is infinite for a suspect.
+	cost      float64
+	callCount int32
+	isLate    bool
+	// waste is the node's shards divided by those that it would answer.
+	waste float64
+	// splitHash is equal for nodes that would answer the same sets.
+	splitHash uint64
+}
+
 // chooseMirrors returns one node of each of sets, or nil for a set without nodes.
 //
 // A node's inverted lists span all its shards, so a search costs it the same however few of them it answers. A chosen node
-// therefore answers all its sets, and the choice minimizes the expected latency per share of useful work.
-func chooseMirrors(sets []*mirrorSet, suspects []string, loads *nodeLoads) []*mirrorNode {
+// therefore answers all its remaining sets. Its result depends on those sets, and the pages of one query must agree, so
+// queryHash decides how the shards are split. The load decides only among the nodes with that split, unless a node is impaired.
+func chooseMirrors(sets []*mirrorSet, suspects []string, loads *nodeLoads, queryHash uint64, now time.Time) []*mirrorNode {
 	chosen := make([]*mirrorNode, len(sets))
-	computeCost := func(node *mirrorNode) float64 {
-		if slices.Contains(suspects, node.name) {
-			return math.Inf(1)
-		}
-		remainingShardCount := 0
-		for _, setIndex := range node.setIndexes {
-			if chosen[setIndex] == nil {
-				remainingShardCount += len(sets[setIndex].shards)
-			}
-		}
-		return loads.getLoad(node.name).computeCost() * float64(node.shardCount) / float64(remainingShardCount)
-	}
+	candidates := make([]mirrorCandidate, 0, 4)
 	for setIndex, set := range sets {
 		if chosen[setIndex] != nil || len(set.nodes) == 0 {
 			continue
 		}
-		best, lowestCost := set.nodes[0], math.Inf(1)
+		candidates = candidates[:0]
 		for _, node := range set.nodes {
-			if cost := computeCost(node); cost < lowestCost {
-				best, lowestCost = node, cost
+			load := loads.getLoad(node.name)
+			candidate := mirrorCandidate{mirrorNode: node, cost: load.computeCost(), callCount: load.callCount.Load(), isLate: load.isLate(now), splitHash: queryHash}
+			if slices.Contains(suspects, node.name) {
+				candidate.cost = math.Inf(1)
+			} else if node.isLocal {
+				candidate.cost *= localCostFactor
 			}
+			remainingShardCount := 0
+			for _, otherIndex := range node.setIndexes {
+				if chosen[otherIndex] == nil {
+					remainingShardCount += len(sets[otherIndex].shards)
+					candidate.splitHash = rand.NewPCG(candidate.splitHash, uint64(otherIndex)).Uint64()
+				}
+			}
+			candidate.waste = float64(node.shardCount) / float64(remainingShardCount)
+			candidates = append(candidates, candidate)
 		}
+		best := chooseCandidate(candidates)
 		for _, node := range set.nodes {
-			if node != best {
+			if node != best.mirrorNode {
 				loads.getLoad(node.name).recordSkip()
 			}
 		}
-		chosen[setIndex] = best
+		chosen[setIndex] = best.mirrorNode
 		for _, otherIndex := range best.setIndexes {
-			if !math.IsInf(lowestCost, 1) {
-				chosen[otherIndex] = best
+			if chosen[otherIndex] == nil && !math.IsInf(best.cost, 1) {
+				chosen[otherIndex] = best.mirrorNode
 			}
 		}
 	}
 	return chosen
+}
+
+func chooseCandidate(candidates []mirrorCandidate) mirrorCandidate {
+	minCallCount := slices.MinFunc(candidates, func(left, right mirrorCandidate) int { return cmp.Compare(left.callCount, right.callCount) }).callCount
+	getImpairment := func(c mirrorCandidate) int {
+		switch {
+		case math.IsInf(c.cost, 1):
+			return 3
+		case c.callCount > 2*minCallCount+maxExcessCallCount:
+			return 2
+		case c.isLate:
+			return 1
+		default:
+			return 0
+		}
+	}
+	getRank := func(c mirrorCandidate) float64 { return c.waste * (1 + float64(c.splitHash)/math.MaxUint64) }
+	best := slices.MinFunc(candidates, func(left, right mirrorCandidate) int {
+		return cmp.Or(getImpairment(left)-getImpairment(right), cmp.Compare(getRank(left), getRank(right)))
+	})
+	for _, other := range candidates {
+		if other.splitHash == best.splitHash && other.cost*other.waste < best.cost*best.waste {
+			best = other
+		}
+	}
+	return best
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -11,6 +12,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
+
+func isNeverLocal(string) bool { return false }
 
 func TestOnlySearchesOfServedPositionsAreTentative(t *testing.T) {
 	plan := &Plan{Collection: backend.NewCollection(&metapb.Collection{ShardCount: 2}), tokenPositions: []uint64{0, 5}}
@@ -28,9 +31,9 @@ func TestChooseMirrorsScansFewShards(t *testing.T) {
 		for word := range strings.FieldsSeq(placement) {
 			replicas = append(replicas, strings.Split(word, ""))
 		}
-		for range 100 {
+		for queryHash := range uint64(100) {
 			nodes := map[*mirrorNode]bool{}
-			for _, node := range chooseMirrors(buildMirrorSets(replicas), nil, &nodeLoads{}) {
+			for _, node := range chooseMirrors(buildMirrorSets(replicas, isNeverLocal), nil, &nodeLoads{}, queryHash, time.Time{}) {
 				nodes[node] = true
 			}
 			scannedShardCount := 0
@@ -46,9 +49,9 @@ func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodeNames := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"a", "b", "c", "d", "e"}), 0, 3, rapid.ID)
 		replicas, suspects := rapid.SliceOfN(nodeNames, 1, 20).Draw(t, "replicas"), nodeNames.Draw(t, "suspects")
-		sets := buildMirrorSets(replicas)
+		sets := buildMirrorSets(replicas, isNeverLocal)
 		var shards []uint32
-		for setIndex, node := range chooseMirrors(sets, suspects, &nodeLoads{}) {
+		for setIndex, node := range chooseMirrors(sets, suspects, &nodeLoads{}, rapid.Uint64().Draw(t, "queryHash"), time.Time{}) {
 			for _, shardIndex := range sets[setIndex].shards {
 				shards = append(shards, shardIndex)
 				require.Equal(t, len(replicas[shardIndex]) == 0, node == nil)
@@ -62,4 +65,14 @@ func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 		}
 		require.ElementsMatch(t, backend.ListIndexes(len(replicas)), shards)
 	})
+}
+
+func TestLocalMirrorIsChosenUntilItIsBusier(t *testing.T) {
+	sets, loads := buildMirrorSets([][]string{{"a", "b"}}, func(nodeName string) bool { return nodeName == "b" }), &nodeLoads{}
+	for callCount, expected := range map[int32]string{0: "b", 3: "a"} {
+		loads.getLoad("b").callCount.Store(callCount)
+		for queryHash := range uint64(100) {
+			require.Equal(t, expected, chooseMirrors(sets, nil, loads, queryHash, time.Time{})[0].name)
+		}
+	}
 }

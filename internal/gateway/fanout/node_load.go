@@ -22,6 +22,12 @@ const (
 	failureFactor = 2
 	// redirectFactor is lower, because every node sometimes lags behind its mirror.
 	redirectFactor = 1.125
+
+	// A call is late if it takes lateMargin more than twice as long as the earlier calls of its search, which does not
+	// depend on the cost of that search. minLateCallCount such calls or failures in a row make a node late for lateDuration.
+	lateMargin       = 20 * time.Millisecond
+	minLateCallCount = 3
+	lateDuration     = 5 * time.Second
 )
 
 // nodeLoads holds a nodeLoad for each query node. The zero value is ready for use.
@@ -45,6 +51,10 @@ type nodeLoad struct {
 	mutex sync.Mutex
 	// latency estimates the duration of a search of the index. It is 0 before the first.
 	latency time.Duration
+	// measuredLatency is latency without the decay since its latest change.
+	measuredLatency time.Duration
+	lateCallCount   int
+	lateEndTime     time.Time
 }
 
 // computeCost is proportional to the time that the node would take for its unanswered calls and one more. Its random
@@ -55,17 +65,40 @@ func (l *nodeLoad) computeCost() float64 {
 	return (float64(l.callCount.Load()) + 1 + rand.Float64()) * float64(max(l.latency, minLatency))
 }
 
-func (l *nodeLoad) recordLatency(duration time.Duration) {
+func (l *nodeLoad) isLate(now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.latency = cmp.Or(l.latency, duration)
-	l.latency += (duration - l.latency) / latencyWeightDivisor
+	return now.Before(l.lateEndTime)
 }
 
-func (l *nodeLoad) multiplyLatency(factor float64) {
+func (l *nodeLoad) recordLateCallLocked(now time.Time) {
+	if l.lateCallCount++; l.lateCallCount >= minLateCallCount {
+		l.lateEndTime = now.Add(lateDuration)
+	}
+}
+
+// recordLatency takes the longest duration of the search's earlier calls, or 0.
+func (l *nodeLoad) recordLatency(now time.Time, duration, earlierDuration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if earlierDuration > 0 && duration > 2*earlierDuration+lateMargin {
+		l.recordLateCallLocked(now)
+	} else {
+		l.lateCallCount = 0
+	}
+	l.latency = cmp.Or(l.latency, duration)
+	// A call that confirms the estimate undoes its decay.
+	l.latency = max(l.latency+(duration-l.latency)/latencyWeightDivisor, min(duration, l.measuredLatency))
+	l.measuredLatency = l.latency
+}
+
+// recordFailure multiplies the estimate by factor.
+func (l *nodeLoad) recordFailure(now time.Time, factor float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.recordLateCallLocked(now)
 	l.latency = min(time.Duration(factor*float64(max(l.latency, minLatency))), maxLatency)
+	l.measuredLatency = max(l.measuredLatency, l.latency)
 }
 
 // recordSkip notes that a search chose another node. An unanswered call will update the estimate by itself.

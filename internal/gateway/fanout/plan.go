@@ -49,8 +49,6 @@ type Plan struct {
 	// tokenPositions is indexed by shard. It has not been checked against the confirmed heads.
 	tokenPositions []uint64
 	isStrong       bool
-	// UsesIndex is true for a search that query nodes are expected to answer from their inverted lists.
-	UsesIndex bool
 }
 
 // NewPlan returns the plan of a bounded read that includes positions, which are committed and indexed by shard.

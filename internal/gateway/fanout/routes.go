@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"cmp"
+	"net"
 	"slices"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
@@ -19,7 +20,7 @@ type routeTable struct {
 }
 
 // buildRouteTable prefers, for each shard in turn, the replica that is preferred for the fewest shards so far.
-func buildRouteTable(placement *metapb.Placement, shardCount uint32) *routeTable {
+func buildRouteTable(placement *metapb.Placement, shardCount uint32, isLocal func(nodeName string) bool) *routeTable {
 	table := &routeTable{placement: placement, replicas: make([][]string, shardCount)}
 	preferredCounts := map[string]int{}
 	for shardIndex, shardPlacement := range placement.GetShards() {
@@ -32,16 +33,22 @@ func buildRouteTable(placement *metapb.Placement, shardCount uint32) *routeTable
 		}
 		table.replicas[shardIndex] = replicas
 	}
-	table.mirrorSets = buildMirrorSets(table.replicas)
+	table.mirrorSets = buildMirrorSets(table.replicas, isLocal)
 	return table
 }
 
 // getRoutes returns the route table of the current placement of target.
 func (r *Reader) getRoutes(target *backend.Collection) *routeTable {
-	placement := r.Catalog.Snapshot().Placements[target.Schema.Id]
+	snapshot := r.Catalog.Snapshot()
+	placement := snapshot.Placements[target.Schema.Id]
 	table, _ := target.Routes.Load().(*routeTable)
 	if table == nil || table.placement != placement {
-		table = buildRouteTable(placement, target.Schema.ShardCount)
+		getHost := func(nodeName string) string {
+			// An unknown node has an empty host.
+			host, _, _ := net.SplitHostPort(snapshot.Nodes[nodeName].GetAddress())
+			return host
+		}
+		table = buildRouteTable(placement, target.Schema.ShardCount, func(nodeName string) bool { return getHost(nodeName) == getHost(r.NodeName) })
 		target.Routes.Store(table)
 	}
 	return table

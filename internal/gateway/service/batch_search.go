@@ -40,7 +40,9 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 	for range concurrency {
 		workers.Go(func() (err error) {
 			for index := int(startedCount.Add(1)) - 1; index < len(results); index = int(startedCount.Add(1)) - 1 {
-				if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), plan, request.Searches[index]); err != nil {
+				search := request.Searches[index]
+				gate := getSearchGate(plan, search, admission.SearchIsInBatch)
+				if results[index], positions[index], err = r.runSearch(reservations[index].Attach(workerContext), plan, search, gate); err != nil {
 					return prependSearchIndex(index, err)
 				}
 				if err := encode.CheckResponseSize(int(responseSize.Add(int64(results[index].SizeVT())))); err != nil {
@@ -57,7 +59,7 @@ func (r *reader) searchBatch(ctx context.Context, request *veclogv1.BatchSearchR
 	return encode.NewBatch(results, position), err
 }
 
-// planBatch validates every search before any runs.
+// planBatch admits and validates every search before any runs.
 func (r *reader) planBatch(ctx context.Context, request *veclogv1.BatchSearchRequest) (*fanout.Plan, error) {
 	if len(request.Searches) == 0 {
 		return nil, apierror.NewInvalid("searches: list is empty, expected 1 to %d searches", limits.MaxBatchSearchCount)
@@ -71,6 +73,9 @@ func (r *reader) planBatch(ctx context.Context, request *veclogv1.BatchSearchReq
 	}
 	hitCount := 0
 	for index, search := range request.Searches {
+		if err := checkSearchGate(ctx, getSearchGate(plan, search, admission.SearchIsInBatch)); err != nil {
+			return nil, err
+		}
 		if err := cmp.Or(validateSearchTarget(plan, request, search), validateSearch(plan, search)); err != nil {
 			return nil, prependSearchIndex(index, err)
 		}

@@ -3,104 +3,93 @@ package service
 import (
 	"context"
 	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 )
 
-// partialHits is the response of one query node to a search.
-type partialHits struct {
+// nodeHits is the response of one query node to a search.
+type nodeHits struct {
 	*querypb.SearchResponse
-	// isTruncated is true if the node may hold further hits, all worse than those of the response.
-	isTruncated bool
+	// topKs has the number of hits that the node was asked for in each stage.
+	topKs []uint32
+}
+
+func (n nodeHits) selectStage(stage int) hitList {
+	hits := n.GetHits()
+	if len(n.topKs) > 1 {
+		hits = slices.DeleteFunc(slices.Clone(hits), func(hit *querypb.Hit) bool { return hit.Stages&(1<<stage) == 0 })
+	}
+	return hitList{hits, len(hits) >= int(n.topKs[stage])}
 }
 
 // searchResult is the merged answer of the query nodes.
 type searchResult struct {
-	hits          []*querypb.Hit
-	position      string
-	isApproximate bool
+	// ranking is described at mergeStages.
+	ranking                   []*querypb.Hit
+	position                  string
+	isApproximate, lacksLists bool
+	// queueWait is the longest of the query nodes.
+	queueWait time.Duration
 }
 
-// findBestHits returns the ordered hits of query, which has no selection, over all shards.
+// usesIndex reports whether query nodes are expected to answer a search from their inverted lists.
+func (r *reader) usesIndex(plan *fanout.Plan, isExact bool) bool {
+	return !isExact && r.Catalog.Snapshot().Indexes[plan.Schema.Id].GetCodebook() != nil
+}
+
+// findBestHits answers query, which has neither a selection nor a top_k, over all shards. depths has the top_k of each stage.
 //
-// Keys are hashed, so a node's shards hold a random share of the hits, and the first attempt asks each node only
-// for the most that its share plausibly holds. If that proves too few, the second asks for all.
+// Keys are hashed, so a node's shards hold a random share of the hits, and the first attempt asks each node only for the most
+// that its share plausibly holds. If that proves too few in a stage, the second asks for all from that stage on.
 func (r *reader) findBestHits(
-	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest,
+	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest, depths []int,
 ) (result searchResult, err error) {
-	if index := r.Catalog.Snapshot().Indexes[plan.Schema.Id]; index.GetCodebook() != nil && !query.Exact {
-		indexPlan := *plan
-		indexPlan.UsesIndex, plan = true, &indexPlan
-	}
-	firstShare := 0.0
-	if query.GroupBy != "" {
-		// Other nodes can hold nearer rows of the groups of all of a node's hits.
-		firstShare = 1
-	}
-	newSend := func(minShare float64) fanout.SendFunc[partialHits] {
-		return func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (partialHits, error) {
-			topK := vector.ComputeSampleCapacity(int(query.TopK), max(minShare, float64(len(selection.Shards))/float64(len(plan.AllShards))))
+	newSend := func(firstFullStage int) fanout.SendFunc[nodeHits] {
+		return func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (nodeHits, error) {
+			topKs := make([]uint32, len(depths))
+			for stage, depth := range depths {
+				if topKs[stage] = uint32(depth); stage < firstFullStage {
+					topKs[stage] = uint32(vector.ComputeSampleCapacity(depth, float64(len(selection.Shards))/float64(len(plan.AllShards))))
+				}
+			}
 			// Package searchstream carries this call to querynode's Search.
 			response, err := client.Search(ctx, &querypb.SearchRequest{
-				Selection: selection, Vector: query.Vector, TopK: uint32(topK), Filter: query.Filter, MaxDistance: query.MaxDistance,
-				Exact: query.Exact, TargetRecall: query.TargetRecall, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
+				Selection: selection, Vector: query.Vector, TopK: topKs[len(topKs)-1], EarlierTopKs: topKs[:len(topKs)-1],
+				Filter: query.Filter, MaxDistance: query.MaxDistance, GroupBy: query.GroupBy, GroupSize: query.GroupSize,
+				Exact: query.Exact, TargetRecall: query.TargetRecall, IsBackground: query.IsBackground,
 				IncludeVector: query.IncludeVector, OutputAttributes: query.OutputAttributes, OmitAttributes: query.OmitAttributes,
 			})
-			// A response with query.TopK hits completes the merge by itself.
-			return partialHits{response, len(response.GetHits()) >= topK}, err
+			return nodeHits{response, topKs}, err
 		}
 	}
-	var responses []partialHits
-	responses, result.position, err = fanout.ReadShards(ctx, r.Reader, plan, fanout.Query[partialHits]{
-		Shards: plan.AllShards, Rows: reservation, Send: newSend(firstShare),
-		Refine: func(responses []partialHits) fanout.SendFunc[partialHits] {
-			var isComplete bool
-			if result.hits, isComplete = mergeHits(responses, int(query.TopK), int(query.GroupSize)); isComplete {
+	read := fanout.Query[nodeHits]{
+		Shards: plan.AllShards, Rows: reservation, Send: newSend(len(depths)),
+		Refine: func(responses []nodeHits) fanout.SendFunc[nodeHits] {
+			ranking, incompleteStage, isComplete := mergeStages(responses, depths, int(query.GroupSize))
+			if result.ranking = ranking; isComplete {
 				return nil
 			}
-			return newSend(1)
+			return newSend(incompleteStage)
 		},
-	})
-	result.isApproximate = slices.ContainsFunc(responses, partialHits.GetIsApproximate)
-	return result, err
-}
-
-// mergeHits returns the topK best hits, unless it needs one after the end of a truncated response. The responses
-// cover disjoint shards, so no key repeats.
-//
-// It keeps the best groupSize hits of a group. A node has dropped only rows that the merge would drop too, and every
-// prefix of its response gives the merge at least as many hits, so a response with topK hits still completes it.
-func mergeHits(responses []partialHits, topK, groupSize int) (hits []*querypb.Hit, isComplete bool) {
-	hitCount := 0
+	}
+	if query.GroupBy != "" {
+		// Other nodes can hold nearer rows of the groups of all of a node's hits.
+		read.Send = newSend(0)
+	}
+	if read.UsesIndex = r.usesIndex(plan, query.Exact); read.UsesIndex {
+		read.QueryHash = xxhash.Sum64(vector.AsBytes(query.Vector))
+	}
+	var responses []nodeHits
+	responses, result.position, err = fanout.ReadShards(ctx, r.Reader, plan, read)
 	for _, response := range responses {
-		hitCount += len(response.Hits)
+		result.isApproximate = result.isApproximate || response.IsApproximate
+		result.lacksLists = result.lacksLists || response.Coverage.LacksLists
+		result.queueWait = max(result.queueWait, time.Duration(response.QueueWaitNs))
 	}
-	hits, usedCounts := make([]*querypb.Hit, 0, min(topK, hitCount)), make([]int, len(responses))
-	hitCountsByGroup := map[string]int{}
-	for len(hits) < topK {
-		var best *querypb.Hit
-		var bestIndex int
-		for index, response := range responses {
-			if usedCounts[index] < len(response.Hits) {
-				if hit := response.Hits[usedCounts[index]]; best == nil || hit.Distance < best.Distance || hit.Distance == best.Distance && hit.Key < best.Key {
-					best, bestIndex = hit, index
-				}
-			} else if response.isTruncated {
-				return nil, false
-			}
-		}
-		if best == nil {
-			break
-		}
-		if usedCounts[bestIndex]++; len(best.Group) > 0 {
-			if hitCountsByGroup[string(best.Group)] == groupSize {
-				continue
-			}
-			hitCountsByGroup[string(best.Group)]++
-		}
-		hits = append(hits, best)
-	}
-	return hits, true
+	return result, err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
@@ -13,9 +14,11 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributes"
 	"github.com/gunnarsen-visual/veclog/internal/format/attributeschema"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/admission"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/encode"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
@@ -28,6 +31,9 @@ func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest
 	if err != nil {
 		return nil, err
 	}
+	if err := checkSearchGate(ctx, getSearchGate(plan, request, 0)); err != nil {
+		return nil, err
+	}
 	if err := validateSearch(plan, request); err != nil {
 		return nil, err
 	}
@@ -36,7 +42,7 @@ func (r *reader) searchRows(ctx context.Context, request *veclogv1.SearchRequest
 			return nil, err
 		}
 	}
-	response, _, err := r.runSearch(ctx, plan, request)
+	response, _, err := r.runSearch(ctx, plan, request, getSearchGate(plan, request, 0))
 	return response, err
 }
 
@@ -45,22 +51,46 @@ func countReadHits(request *veclogv1.SearchRequest) int {
 	return int(request.Offset) + int(cmp.Or(request.GetTopK(), defaultTopK))
 }
 
-// runSearch answers a request that has passed validateSearch.
-func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest) (_ *encode.Rows, position string, err error) {
+// getSearchGate returns the gate of the kind of request, with the flags of kind.
+func getSearchGate(plan *fanout.Plan, request *veclogv1.SearchRequest, kind admission.SearchKind) *admission.SearchGate {
+	if request.Exact {
+		kind |= admission.SearchIsExact
+	}
+	if request.Filter != "" {
+		kind |= admission.SearchIsFiltered
+	}
+	if request.GroupBy != "" {
+		kind |= admission.SearchIsGrouped
+	}
+	return &plan.SearchGates[kind]
+}
+
+// checkSearchGate needs the deadline that Method.Serve gives ctx.
+func checkSearchGate(ctx context.Context, gate *admission.SearchGate) error {
+	deadline, _ := ctx.Deadline()
+	return gate.CheckOpen(time.Now(), deadline)
+}
+
+// runSearch answers a request that has passed validateSearch and checkSearchGate.
+func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *veclogv1.SearchRequest, gate *admission.SearchGate) (_ *encode.Rows, position string, err error) {
 	queryVector, err := r.resolveQueryVector(ctx, plan, request)
 	if err != nil {
 		return nil, "", err
 	}
-	hitCount, vectorSize := countReadHits(request), 0
+	offset, topK, vectorSize := int(request.Offset), int(cmp.Or(request.GetTopK(), defaultTopK)), 0
+	depths := []int{offset + topK}
+	if offset > 0 && r.usesIndex(plan, request.Exact) && r.Catalog.Snapshot().FeatureVersion >= feature.Version3 {
+		depths = listStageDepths(offset, topK)
+	}
 	if request.IncludeVector {
 		vectorSize = plan.Space.GetVectorSize()
 	}
-	reservation, err := fanout.ReserveRows(ctx, plan, request, hitCount, vectorSize)
+	reservation, err := fanout.ReserveRows(ctx, plan, request, depths[len(depths)-1], vectorSize)
 	if err != nil {
 		return nil, "", err
 	}
 	query := &querypb.SearchRequest{
-		Vector: queryVector, TopK: uint32(hitCount), Filter: request.Filter, MaxDistance: request.MaxDistance,
+		Vector: queryVector, Filter: request.Filter, MaxDistance: request.MaxDistance,
 		Exact: request.Exact, TargetRecall: request.GetTargetRecall(),
 		IncludeVector: request.IncludeVector, OutputAttributes: request.OutputAttributes, OmitAttributes: request.OmitAttributes,
 	}
@@ -68,11 +98,14 @@ func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *vecl
 	if request.GroupBy != "" {
 		query.GroupBy, query.GroupSize = request.GroupBy, cmp.Or(request.GetGroupSize(), 1)
 	}
-	best, err := r.findBestHits(ctx, plan, reservation, query)
+	queueLength := gate.StartSearch(time.Now())
+	best, err := r.findBestHits(ctx, plan, reservation, query, depths)
 	if err != nil {
+		gate.FinishSearch(time.Now(), queueLength, nil)
 		return nil, "", err
 	}
-	hits := encode.ConvertHits(ctx, best.hits[min(int(request.Offset), len(best.hits)):], plan.Space.Type)
+	gate.FinishSearch(time.Now(), queueLength, &admission.SearchOutcome{QueueWait: best.queueWait, IsExact: !best.isApproximate, LacksLists: best.lacksLists})
+	hits := encode.ConvertHits(ctx, selectPage(best.ranking, offset, topK), plan.Space.Type)
 	response, err := reservation.HoldRows(encode.NewRows(&veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}, "hits", hits))
 	return response, best.position, err
 }

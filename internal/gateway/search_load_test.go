@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
+)
+
+type searchHook = func(ctx context.Context, nodeName string, request *querypb.SearchRequest, response *querypb.SearchResponse) error
+
+// startIndexedCluster gives the collection a codebook. Each word of placement is a set of replicas, with a letter for each node.
+func startIndexedCluster(fixture hedgeFixture, placement string, finishSearch searchHook) {
+	sets, shards := strings.Fields(placement), make([]*metapb.ShardPlacement, testShardCount)
+	for index := range shards {
+		shards[index] = &metapb.ShardPlacement{QueryNodes: strings.Split(sets[index%len(sets)], "")}
+	}
+	fixture.updateCatalog(func(next *metastore.Snapshot) {
+		next.Indexes, next.Placements[1] = map[uint64]*metapb.Index{1: {Codebook: &metapb.Codebook{Id: 1}}}, &metapb.Placement{Shards: shards}
+	})
+	fixture.cached = fixture.latest
+	fixture.setFaults(fakeFaults{finishSearch: finishSearch})
+}
+
+func sendSearch(ctx context.Context, api *testService, component float32) error {
+	_, err := api.serveCall(ctx, "Search", &veclogv1.SearchRequest{Collection: "items", Vector: []float32{component, 0}})
+	return err
+}
+
+func TestEqualQueriesSplitTheShardsEqually(t *testing.T) {
+	runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+		var mutex sync.Mutex
+		selections, callCounts := map[float32]map[string]bool{}, map[string]int{}
+		startIndexedCluster(fixture, "ab bc ca de", func(ctx context.Context, nodeName string, request *querypb.SearchRequest, _ *querypb.SearchResponse) error {
+			mutex.Lock()
+			if selections[request.Vector[0]] == nil {
+				selections[request.Vector[0]] = map[string]bool{}
+			}
+			selections[request.Vector[0]][fmt.Sprint(request.Selection.Shards)] = true
+			callCounts[nodeName]++
+			mutex.Unlock()
+			return wait.Sleep(ctx, time.Millisecond+rand.N(3*time.Millisecond))
+		})
+		var clients sync.WaitGroup
+		for _, api := range []*testService{fixture.service, fixture.service, newTestService(fixture.fakeCluster, defaultMaxInFlightBytes)} {
+			clients.Go(func() {
+				for index := range 500 {
+					require.NoError(t, sendSearch(t.Context(), api, float32(index%100)))
+				}
+			})
+		}
+		clients.Wait()
+		for _, distinct := range selections {
+			require.Len(t, distinct, 3)
+		}
+		for _, nodeName := range []string{"a", "b", "c"} {
+			require.InDelta(t, 1000, callCounts[nodeName], 300, nodeName)
+		}
+	})
+}
+
+func TestLateOrStutteringMirrorDelaysFewSearches(t *testing.T) {
+	for name, getDelay := range map[string]func(elapsed time.Duration) time.Duration{
+		"late": func(time.Duration) time.Duration { return 60 * time.Millisecond },
+		"stuttering": func(elapsed time.Duration) time.Duration {
+			return max(0, 100*time.Millisecond-elapsed%(400*time.Millisecond))
+		},
+	} {
+		for _, placement := range []string{"ab cd", "ab bc ca", "bc ca ab"} {
+			t.Run(name+"/"+placement, func(t *testing.T) {
+				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+					start := time.Now()
+					startIndexedCluster(fixture, placement, func(ctx context.Context, nodeName string, _ *querypb.SearchRequest, _ *querypb.SearchResponse) error {
+						if nodeName == "a" {
+							return wait.Sleep(ctx, 3*time.Millisecond+getDelay(time.Since(start)))
+						}
+						return wait.Sleep(ctx, 3*time.Millisecond)
+					})
+					result := offerSearches(t, []*testService{fixture.service}, time.Millisecond, 4*time.Second, time.Second)
+					require.Empty(t, result.refusalLatencies)
+					require.Zero(t, result.failedCount)
+					delayedCount := len(slices.DeleteFunc(result.latencies, func(latency time.Duration) bool { return latency < 10*time.Millisecond }))
+					t.Log("delayed searches of 3,000:", delayedCount)
+					require.Less(t, delayedCount, 30)
+				})
+			})
+		}
+	}
+}
+
+func TestMirrorWithoutListsScansOnlyIfNoOtherCanAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		mirrorError               error
+		mirrorDelay               time.Duration
+		mirrorLacksLists, mayScan bool
+		expectedCode              codes.Code
+	}{
+		"healthy":       {},
+		"slow":          {mirrorDelay: time.Second},
+		"overloaded":    {mirrorError: status.Error(codes.ResourceExhausted, "full"), expectedCode: codes.ResourceExhausted},
+		"dead":          {mirrorError: errors.New("connection refused"), mayScan: true},
+		"without lists": {mirrorLacksLists: true, mayScan: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+				var scanCount, callCount atomic.Int64
+				startIndexedCluster(fixture, "ab", func(ctx context.Context, nodeName string, request *querypb.SearchRequest, response *querypb.SearchResponse) error {
+					if callCount.Add(1); nodeName == "b" && !test.mirrorLacksLists {
+						return errors.Join(wait.Sleep(ctx, test.mirrorDelay), test.mirrorError)
+					} else if request.Selection.RequiresLists {
+						response.Coverage, response.Hits = &querypb.Coverage{LacksLists: true}, nil
+					} else {
+						scanCount.Add(1)
+					}
+					return nil
+				})
+				for range 50 {
+					require.Equal(t, test.expectedCode, status.Code(sendSearch(t.Context(), fixture.service, 0)))
+				}
+				require.Equal(t, test.mayScan, scanCount.Load() > 0)
+				require.LessOrEqual(t, callCount.Load(), int64(3*50))
+			})
+		})
+	}
+}
+
+// loadResult describes the searches that started after the warm-up.
+type loadResult struct {
+	latencies, refusalLatencies []time.Duration
+	failedCount                 int
+	lastRefusal                 error
+}
+
+// offerSearches starts a search with a timeout of 1 s every interval, on each of gateways in turn.
+func offerSearches(t *testing.T, gateways []*testService, interval, duration, warmUp time.Duration) (result loadResult) {
+	var mutex sync.Mutex
+	var searches sync.WaitGroup
+	for index := range int(duration / interval) {
+		searches.Go(func() {
+			start := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			err := sendSearch(ctx, gateways[index%len(gateways)], float32(index))
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case time.Duration(index)*interval < warmUp:
+			case err == nil:
+				result.latencies = append(result.latencies, time.Since(start))
+			case status.Code(err) == codes.ResourceExhausted:
+				result.refusalLatencies, result.lastRefusal = append(result.refusalLatencies, time.Since(start)), err
+			default:
+				result.failedCount++
+			}
+		})
+		time.Sleep(interval)
+	}
+	searches.Wait()
+	time.Sleep(probeTimeout)
+	return result
+}
+
+func TestSearchGoodputStaysFlatUnderOverload(t *testing.T) {
+	const searchTime, duration, warmUp = 10 * time.Millisecond, 6 * time.Second, 2 * time.Second
+	for _, lacksLists := range []bool{false, true} {
+		for _, factor := range []time.Duration{2, 10} {
+			t.Run(fmt.Sprint("lacksLists=", lacksLists, "/factor=", int(factor)), func(t *testing.T) {
+				runHedgeTest(t, func(t *testing.T, fixture hedgeFixture) {
+					// Each of three groups has two nodes with one core, which run their searches in order.
+					cores := map[string]chan struct{}{}
+					for _, nodeName := range strings.Split("abcdef", "") {
+						cores[nodeName] = make(chan struct{}, 1)
+					}
+					startIndexedCluster(fixture, "ab cd ef", func(ctx context.Context, nodeName string, _ *querypb.SearchRequest, response *querypb.SearchResponse) error {
+						start := time.Now()
+						select {
+						case cores[nodeName] <- struct{}{}:
+						case <-ctx.Done():
+							return ctx.Err()
+						}
+						defer func() { <-cores[nodeName] }()
+						response.QueueWaitNs, response.IsApproximate, response.Coverage.LacksLists = uint64(time.Since(start)), !lacksLists, lacksLists
+						return wait.Sleep(ctx, searchTime)
+					})
+					gateways := []*testService{fixture.service, newTestService(fixture.fakeCluster, defaultMaxInFlightBytes)}
+					result := offerSearches(t, gateways, searchTime/2/factor, duration, warmUp)
+					require.Greater(t, len(result.latencies), int((duration-warmUp)*2/searchTime*95/100))
+					require.Zero(t, result.failedCount)
+					require.Zero(t, slices.Max(result.refusalLatencies))
+					require.Equal(t, lacksLists, strings.Contains(result.lastRefusal.Error(), "no replica has the lists"), result.lastRefusal)
+
+					result = offerSearches(t, gateways, searchTime, time.Second, 0)
+					require.Empty(t, result.refusalLatencies)
+					require.Less(t, slices.Max(result.latencies), 10*searchTime)
+				})
+			})
+		}
+	}
+}
