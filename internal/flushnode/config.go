@@ -46,7 +46,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.TargetSegmentCount, "target-segment-count", c.TargetSegmentCount, "number of segments in a shard above which some are merged; most shards start up to a quarter earlier")
 	flags.IntVar(&c.CompactionConcurrency, "compaction-concurrency", c.CompactionConcurrency, "maximum number of concurrent small compaction jobs; as many large ones, and one urgent one, run beside them")
 	flags.Var(&c.KeyCacheSize, "key-cache-size", "space in the data directory for the keys of segments, which compaction otherwise reads from the object store")
-	flags.DurationVar(&c.PurgeDelay, "purge-delay", c.PurgeDelay, "time from the seal of a delete to the rewrite of the segments that hold the deleted row")
+	flags.DurationVar(&c.PurgeDelay, "purge-delay", c.PurgeDelay, "time from the seal of a write to the rewrite of the segment that holds the row that it deletes or replaces")
 	flags.DurationVar(&c.GarbageGracePeriod, "gc-grace-period", c.GarbageGracePeriod, "minimum time for which a replaced segment stays in the object store")
 }
 

@@ -111,7 +111,7 @@ func (c *cluster) checkConvergence() {
 	livePositions := c.log.Replay(m.Checkpoint)
 	for _, entry := range m.Segments {
 		for _, position := range c.uploadedPositions[entry.SegmentID] {
-			harness.CheckCondition(livePositions[string(c.log.GetRow(position).Key)] != 0, "position %d of a deleted key is never purged", position)
+			harness.CheckCondition(livePositions[string(c.log.GetRow(position).Key)] == position, "position %d is deleted or replaced, but is never purged", position)
 		}
 	}
 }

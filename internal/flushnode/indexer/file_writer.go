@@ -232,7 +232,12 @@ func (w *fileWriter) sweepIfDue(ctx context.Context, current manifest.Manifest) 
 		s.isIdle, s.dueTime, s.failureCount = true, time.Now().Add(c.IdleInterval), 0
 	}
 	if s.isIdle && s.basis.Version != current.Version {
-		s.basis, s.isIdle, s.dueTime = current, false, time.Now().Add(c.GracePeriod)
+		delay := c.GracePeriod
+		if s.basis.Version == 0 {
+			// A change of owner does not extend the deadline of the files that were retired before it.
+			delay = min(delay, time.Until(current.Statistics.Erasure.GetGarbageDeadline(c.GracePeriod)))
+		}
+		s.basis, s.isIdle, s.dueTime = current, false, time.Now().Add(delay)
 	}
 }
 

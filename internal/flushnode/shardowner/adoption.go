@@ -45,7 +45,7 @@ func (a *adoption) execute(ctx context.Context, environment *Environment, object
 func (a *adoption) applyResult(m *Machine, _ time.Time) {
 	position := a.checkpoint
 	if a.result != nil {
-		m.sealing.uncommitted, position = &uploadedSeal{Segment: *a.result, mayHoldDeletes: true}, a.result.End
+		m.sealing.uncommitted, position = a.result, a.result.End
 	}
 	m.sealing.startBuffer(position)
 }

@@ -21,7 +21,6 @@ type writeBuffer struct {
 	size int64
 	// segmentSize is the size of the rows in a segment, where a row with a short key is larger than in a record.
 	segmentSize int64
-	hasDeletes  bool
 }
 
 func (b *writeBuffer) isEmpty() bool { return b.start == b.end }
@@ -41,7 +40,6 @@ func (b *writeBuffer) appendRecord(r record.Record, version feature.Version) {
 	b.end += uint64(r.RowCount())
 	for _, row := range r.Rows() {
 		b.segmentSize += int64(segment.GetRowSize(version, r.Format(), row))
-		b.hasDeletes = b.hasDeletes || row.Deleted
 	}
 }
 

@@ -1,9 +1,11 @@
 package shardowner
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/bucket"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
@@ -31,12 +33,21 @@ func (m *Machine) planCommit(now time.Time) {
 		next = next.ReplaceSegments(first, first+len(merge.job.GetInputs()), merge.result)
 	}
 	if seal != nil {
-		next = next.AppendSeal(seal.Segment)
-		if seal.mayHoldDeletes {
-			m.compaction.recordDelete(now, seal.End)
-		}
+		next = next.AppendSeal(*seal)
+		m.compaction.recordSeal(now, seal.End)
 	}
 	next.Version, next.Statistics = m.manifest.Version+1, m.compaction.statistics
+	erasure := &next.Statistics.Erasure
+	if m.compaction.isPurging() {
+		erasure.PurgePosition = m.compaction.getPurgePosition(merge)
+	}
+	erasure.OldestGarbageUnixMillis = cmp.Or(m.garbage.basisGarbageMillis, m.garbage.laterGarbageMillis)
+	if merge != nil {
+		erasure.OldestGarbageUnixMillis = cmp.Or(erasure.OldestGarbageUnixMillis, now.UnixMilli())
+	}
+	if m.config.GetFeatureVersion() < feature.Version3 {
+		*erasure = manifest.Erasure{}
+	}
 	m.commitRequested = false
 	m.startAction(Commit, &commit{next: next, hasSeal: seal != nil, merge: merge, keys: m.keys, settledSequence: m.getSettledSequence()})
 }
@@ -74,5 +85,6 @@ func (c *commit) applyResult(m *Machine, now time.Time) {
 	}
 	if c.merge != nil {
 		m.compaction.removeMerge(c.merge)
+		m.garbage.laterGarbageMillis = cmp.Or(m.garbage.laterGarbageMillis, now.UnixMilli())
 	}
 }

@@ -34,7 +34,7 @@ const (
 type CompactionConfig struct {
 	// TargetSegmentCount is the highest of the shards' merge thresholds. Zero disables compaction.
 	TargetSegmentCount int
-	// PurgeDelay is the time from the seal of a delete to the rewrite of the segments that hold its key.
+	// PurgeDelay is the time from the seal of a write to the rewrite of the segment that holds the row that it deletes or replaces.
 	PurgeDelay time.Duration
 	// MemoryLimit bounds the key table of one job, in bytes.
 	MemoryLimit int64
@@ -61,11 +61,8 @@ type compactionState struct {
 	// merges are being written or committed.
 	merges []*merge
 
-	// A purge rewrites the log range (0, purgeEnd]. purgeEnd is zero if none is running.
-	purgeEnd       uint64
-	purgeStartTime time.Time
-	// lastDeleteEnd is the end of this epoch's last seal that holds a delete.
-	lastDeleteEnd uint64
+	// lastSealEnd is the checkpoint of the latest commit, which may be running.
+	lastSealEnd uint64
 
 	// lastSealTime is that of the last commit of a seal, or the start of the epoch.
 	lastSealTime time.Time
@@ -168,6 +165,7 @@ func (m *Machine) tryReclaimSpace() bool {
 
 func (m *Machine) tryJob(kind Kind, window compaction.Window, exhaustive bool) bool {
 	operation := &merge{keys: m.keys, job: compaction.Job{Segments: m.manifest.Segments, Window: window, Exhaustive: exhaustive, MemoryLimit: m.getJobMemoryLimit()}}
+	operation.isPurge = exhaustive && m.compaction.isPurging()
 	inputs := operation.job.GetInputs()
 	size := compaction.SumSizes(inputs)
 	if exhaustive {

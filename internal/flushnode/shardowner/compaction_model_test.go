@@ -67,7 +67,7 @@ type modelPhase struct {
 	// overwriteFraction of the rows replace a uniformly chosen live key.
 	overwriteFraction float64
 	// isCyclic makes every row replace the oldest live row instead.
-	isCyclic, hasDeletes bool
+	isCyclic bool
 }
 
 type modelResult struct {
@@ -121,7 +121,7 @@ func (n *nodeModel) runPhase(phase modelPhase) (result modelResult) {
 
 func (s *shardModel) addSeal(phase modelPhase, rowSize int64, random *rand.Rand) {
 	// Keys are hashed, so the row count of a seal is a Poisson variable.
-	phase.sealRowCount += int64(random.NormFloat64() * math.Sqrt(float64(phase.sealRowCount)))
+	phase.sealRowCount = max(phase.sealRowCount+int64(random.NormFloat64()*math.Sqrt(float64(phase.sealRowCount))), 1)
 	start, rowCount := s.machine.manifest.Checkpoint, float64(phase.sealRowCount)
 	if phase.isCyclic {
 		s.deadPrefixEnd += uint64(phase.sealRowCount)
@@ -131,9 +131,7 @@ func (s *shardModel) addSeal(phase modelPhase, rowSize int64, random *rand.Rand)
 	s.hazard += phase.overwriteFraction * rowCount / s.liveRowCount
 	id := manifest.SegmentID{Start: start, End: start + uint64(phase.sealRowCount)}
 	s.seals[id.End] = sealPrefix{s.hazard, s.seals[start].weight + rowCount*math.Exp(s.hazard)}
-	s.machine.sealing.uncommitted = &uploadedSeal{
-		Segment: manifest.Segment{SegmentID: id, RowCount: phase.sealRowCount, Size: phase.sealRowCount * rowSize}, mayHoldDeletes: phase.hasDeletes,
-	}
+	s.machine.sealing.uncommitted = &manifest.Segment{SegmentID: id, RowCount: phase.sealRowCount, Size: phase.sealRowCount * rowSize}
 }
 
 // countLiveRows returns how many rows of entry no write through position supersedes.
@@ -198,6 +196,9 @@ func (n *nodeModel) executeAction(s *shardModel, action *Action) (readBytes, wri
 		for _, input := range o.job.GetInputs() {
 			o.result.RowCount += s.countLiveRows(input, lastKnownPosition)
 		}
+		if o.skipped = o.isUnneeded(o.result.RowCount); o.skipped {
+			return readBytes, 0
+		}
 		o.result.Size = emptySegmentSize + o.result.RowCount*n.rowSize
 		return readBytes + compaction.SumSizes(o.job.GetInputs()), o.result.Size
 	case *garbageCollection:
@@ -220,7 +221,7 @@ func (n *nodeModel) executeAction(s *shardModel, action *Action) (readBytes, wri
 // then overwritten at the peak rate through its first purge.
 func TestFullShardsStayWithinTheirBounds(t *testing.T) {
 	t.Parallel()
-	overwrites := modelPhase{duration: 26 * time.Hour, sealRowCount: 1560, overwriteFraction: 1, hasDeletes: true}
+	overwrites := modelPhase{duration: 26 * time.Hour, sealRowCount: 1560, overwriteFraction: 1}
 	for name, test := range map[string]struct {
 		node   *nodeModel
 		growth modelPhase
@@ -273,4 +274,20 @@ func TestGarbageCollectionsAreSpreadOverTheGracePeriod(t *testing.T) {
 		node.runPhase(modelPhase{duration: 5 * time.Minute, sealRowCount: 100})
 		require.GreaterOrEqual(t, len(node.collectionCounts), 100, "seconds with a collection after %d idle seconds", idleSeconds)
 	}
+}
+
+// With -v this prints figures like those in journal/erasure-of-replaced-rows.md. Each shard has 3.1 GB, and 86% of its rows are replaced a day.
+func TestPurgesAddLittleToTheMergesOfABusyShard(t *testing.T) {
+	t.Parallel()
+	var mergedBytes []float64
+	for _, purgeDelay := range []time.Duration{1000 * time.Hour, 24 * time.Hour} {
+		node := newNodeModel(2, 3100, 100e6)
+		for _, s := range node.shards {
+			s.machine.config.Compaction.PurgeDelay = purgeDelay
+		}
+		node.runPhase(modelPhase{duration: 4 * time.Minute, sealRowCount: 42_000})
+		mergedBytes = append(mergedBytes, node.runPhase(modelPhase{duration: 49 * time.Hour, sealRowCount: 100, overwriteFraction: 1}).mergedBytes)
+	}
+	t.Logf("merged bytes without and with purges: %.0f", mergedBytes)
+	require.Less(t, mergedBytes[1], 1.3*mergedBytes[0])
 }

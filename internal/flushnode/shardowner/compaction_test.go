@@ -154,7 +154,7 @@ func TestPermitGoesToTheShardWithMostSegments(t *testing.T) {
 			f.sealKeys(m, fmt.Sprint(key))
 		}
 		require.Len(t, f.committed.Segments, segmentCount)
-		require.Zero(t, m.GetDeadline(), "a waiting shard needs no poll")
+		require.Greater(t, m.GetDeadline().Sub(f.now), 23*time.Hour, "a waiting shard needs no poll before its purge")
 		fixtures, machines = append(fixtures, f), append(machines, m)
 	}
 	machines[2].Close()

@@ -81,7 +81,11 @@ func (f *fixture) writeKeys(keys ...string) {
 		}
 		f.rows = append(f.rows, row)
 	}
-	f.records[uint64(start)] = record.Format{Dimension: f.config.Dimension}.Build([]record.Write{{Rows: f.rows[start:]}})
+	f.records[uint64(start)] = f.buildRecord(f.rows[start:])
+}
+
+func (f *fixture) buildRecord(rows []record.Row) record.Record {
+	return record.Format{Dimension: f.config.Dimension}.Build([]record.Write{{Rows: rows}})
 }
 
 func (f *fixture) deliverRecord(m *Machine) bool {

@@ -1,6 +1,7 @@
 package shardowner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,6 +36,26 @@ type garbageState struct {
 	startTime time.Time
 	// isRequested starts a cycle even if the manifest has not changed.
 	isRequested bool
+	// These are the times of the first replacement of a segment that the current cycle covers, and of the first that it does not, or zero.
+	basisGarbageMillis, laterGarbageMillis int64
+	// inheritedDeadline is zero, or the latest end of this epoch's first cycle.
+	inheritedDeadline time.Time
+}
+
+// resumeGarbageCollection keeps the deadline of the segments that earlier owners have replaced. That can shorten the grace period of
+// those that were replaced last, which is safe.
+func (m *Machine) resumeGarbageCollection() {
+	if erasure := m.manifest.Statistics.Erasure; erasure.OldestGarbageUnixMillis != 0 {
+		m.garbage.laterGarbageMillis, m.garbage.inheritedDeadline = erasure.OldestGarbageUnixMillis, erasure.GetGarbageDeadline(m.config.Garbage.GracePeriod)
+	}
+}
+
+// limitDelay returns dueTime, or the time that precedes the inherited deadline by margin if that is earlier.
+func (g *garbageState) limitDelay(dueTime time.Time, margin time.Duration) time.Time {
+	if limit := g.inheritedDeadline.Add(-margin); !g.inheritedDeadline.IsZero() && limit.Before(dueTime) {
+		return limit
+	}
+	return dueTime
 }
 
 // pinRetryDelay separates the deletions of a cycle that has met an incomplete snapshot.
@@ -101,10 +122,11 @@ func (m *Machine) planGarbageCollection(now time.Time) {
 		return
 	}
 	if g.startTime.IsZero() {
-		g.startTime = now.Add(m.getGarbageOffset())
+		g.startTime = g.limitDelay(now.Add(m.getGarbageOffset()), m.config.Garbage.GracePeriod)
 	}
 	if isContinuing || basis.isFirstManifest() || m.isDue(now, g.startTime) {
 		g.basis, g.startTime, g.isRequested = basis, time.Time{}, false
+		g.basisGarbageMillis, g.laterGarbageMillis = cmp.Or(g.basisGarbageMillis, g.laterGarbageMillis), 0
 		m.startAction(CopyManifest, &manifestCopy{manifest: basis.manifest})
 	}
 }
@@ -136,7 +158,7 @@ func (o *manifestCopy) applyResult(m *Machine, now time.Time) {
 		m.commitRequested, m.garbage.dueTime = true, now.Add(m.config.Garbage.IdleInterval)
 		return
 	}
-	m.garbage.copied, m.garbage.dueTime = true, now.Add(m.config.Garbage.GracePeriod)
+	m.garbage.copied, m.garbage.dueTime = true, m.garbage.limitDelay(now.Add(m.config.Garbage.GracePeriod), 0)
 	if m.garbage.basis.isFirstManifest() {
 		m.garbage.dueTime = m.garbage.dueTime.Add(-m.getGarbageOffset())
 	}
@@ -197,5 +219,6 @@ func (o *garbageCollection) applyResult(m *Machine, now time.Time) {
 		m.garbage.dueTime = now.Add(pinRetryDelay)
 		return
 	}
+	m.garbage.basisGarbageMillis, m.garbage.inheritedDeadline = 0, time.Time{}
 	m.garbage.copied, m.garbage.isContinuing, m.garbage.dueTime = false, true, now.Add(m.config.Garbage.IdleInterval)
 }

@@ -68,6 +68,8 @@ type Machine struct {
 func New(config Config, current manifest.Manifest, now time.Time) *Machine {
 	m := &Machine{config: config, manifest: current, sealing: newSealingState(config, now), keys: compaction.NewKeyCache(config.Compaction.KeyDisk)}
 	m.compaction.statistics, m.compaction.lastSealTime = current.Statistics, now
+	m.resumePurge(now)
+	m.resumeGarbageCollection()
 	m.startAction(Adopt, &adoption{checkpoint: current.Checkpoint})
 	return m
 }

@@ -19,12 +19,13 @@ type compactionJob interface {
 
 // merge runs a compaction job.
 type merge struct {
-	job  compaction.Job
-	id   manifest.SegmentID
-	keys *compaction.KeyCache
+	job     compaction.Job
+	id      manifest.SegmentID
+	keys    *compaction.KeyCache
+	isPurge bool
 
 	result manifest.Segment
-	// skipped is set, instead of result, if the job would have copied its only input unchanged.
+	// skipped is set, instead of result, if the job isUnneeded.
 	skipped bool
 	// isWritten is set once the machine has learned that result is in the bucket.
 	isWritten bool
@@ -37,14 +38,19 @@ func (o *merge) getReadEnd() uint64 {
 	return o.id.End
 }
 
+// isUnneeded reports whether a job that keeps rowCount rows would drop none, and need not lower the segment count.
+func (o *merge) isUnneeded(rowCount int64) bool {
+	inputs := o.job.GetInputs()
+	return (o.isPurge || len(inputs) == 1) && rowCount == compaction.SumRowCounts(inputs)
+}
+
 func (o *merge) execute(ctx context.Context, environment *Environment, objects bucket.Shard) error {
 	store := environment.getSegmentStore(objects, o.keys)
 	selection, err := o.job.SelectRows(ctx, store)
 	if err != nil {
 		return environment.Counters.countCorruption(err)
 	}
-	inputs := o.job.GetInputs()
-	if o.skipped = len(inputs) == 1 && selection.RowCount() == inputs[0].RowCount; o.skipped {
+	if o.skipped = o.isUnneeded(selection.RowCount()); o.skipped {
 		return nil
 	}
 	o.result, err = store.CreateSegment(ctx, o.id, func(writer *segment.Writer) error {

@@ -3,32 +3,70 @@ package shardowner
 import (
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 )
 
-// recordDelete notes that the seal which ends at end, and is about to be committed, holds a delete.
-func (c *compactionState) recordDelete(now time.Time, end uint64) {
-	c.lastDeleteEnd = end
+// A purge rewrites each segment that holds a deleted or replaced row. Any write may replace one, which only
+// the purge's scan of keys can tell, so every seal schedules a purge (journal/erasure-of-replaced-rows.md).
+
+// recordSeal notes that the seal which ends at end is about to be committed.
+func (c *compactionState) recordSeal(now time.Time, end uint64) {
+	c.lastSealEnd = end
 	if c.statistics.OldestDeleteUnixMillis == 0 {
 		c.statistics.OldestDeleteUnixMillis = now.UnixMilli()
 	}
 }
 
+func (c *compactionState) isPurging() bool { return c.statistics.Erasure.PurgeStartUnixMillis != 0 }
+
+// resumePurge continues from the manifest of an earlier owner.
+func (m *Machine) resumePurge(now time.Time) {
+	c, checkpoint := &m.compaction, m.manifest.Checkpoint
+	erasure := &c.statistics.Erasure
+	if erasure.PurgeEnd > checkpoint {
+		*erasure = manifest.Erasure{}
+	}
+	if c.isPurging() && erasure.PurgePosition < erasure.PurgeEnd {
+		c.rewrites = []compaction.Range{{Start: erasure.PurgePosition, End: erasure.PurgeEnd}}
+	}
+	// Earlier releases scheduled no purge for replaced rows.
+	if c.lastSealEnd = checkpoint; erasure.PurgeEnd < checkpoint && c.statistics.OldestDeleteUnixMillis == 0 {
+		c.recordSeal(now, checkpoint)
+		m.commitRequested = true
+	}
+}
+
+// getPurgePosition returns the position through which a running purge is complete, once committedMerge, which may be nil, is committed.
+func (c *compactionState) getPurgePosition(committedMerge *merge) uint64 {
+	position := c.statistics.Erasure.PurgeEnd
+	if len(c.rewrites) > 0 {
+		position = c.rewrites[0].Start
+	}
+	for _, pending := range c.merges {
+		if pending != committedMerge {
+			position = min(position, pending.id.Start)
+		}
+	}
+	return position
+}
+
 // planPurge finishes a purge that has no rewrite left, or starts one that is due. It requires that no job is running.
 func (m *Machine) planPurge(now time.Time) {
 	c := &m.compaction
-	if c.purgeEnd != 0 && len(c.rewrites) == 0 {
+	erasure := &c.statistics.Erasure
+	if c.isPurging() && len(c.rewrites) == 0 {
 		c.statistics.OldestDeleteUnixMillis = 0
-		if c.lastDeleteEnd > c.purgeEnd {
-			c.recordDelete(c.purgeStartTime, c.lastDeleteEnd)
+		if c.lastSealEnd > erasure.PurgeEnd {
+			c.statistics.OldestDeleteUnixMillis = erasure.PurgeStartUnixMillis
 		}
-		c.purgeEnd, m.commitRequested = 0, true
+		erasure.PurgeStartUnixMillis, erasure.PurgePosition, m.commitRequested = 0, 0, true
 	}
-	// The time in the committed manifest, unlike that in c.statistics, refers to a delete at or below the checkpoint.
-	oldestDelete := m.manifest.Statistics.OldestDeleteUnixMillis
-	if c.purgeEnd == 0 && oldestDelete != 0 && oldestDelete == c.statistics.OldestDeleteUnixMillis &&
-		m.isDue(now, time.UnixMilli(oldestDelete).Add(m.config.Compaction.PurgeDelay)) {
-		c.purgeEnd, c.purgeStartTime = m.manifest.Checkpoint, now
-		c.rewrites = []compaction.Range{{End: c.purgeEnd}}
+	// The time in the committed manifest, unlike that in c.statistics, refers to a write at or below the checkpoint.
+	oldestWrite := m.manifest.Statistics.OldestDeleteUnixMillis
+	if !c.isPurging() && m.manifest.Checkpoint > 0 && oldestWrite != 0 && oldestWrite == c.statistics.OldestDeleteUnixMillis &&
+		m.isDue(now, time.UnixMilli(oldestWrite).Add(m.config.Compaction.PurgeDelay)) {
+		erasure.PurgeEnd, erasure.PurgeStartUnixMillis = m.manifest.Checkpoint, now.UnixMilli()
+		c.rewrites = []compaction.Range{{End: erasure.PurgeEnd}}
 	}
 }

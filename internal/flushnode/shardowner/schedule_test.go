@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
 )
 
 // schedule interleaves the actions of several epochs of one shard at random.
@@ -112,7 +113,11 @@ func TestRandomSchedulesKeepTheBucketRestorable(t *testing.T) {
 			}
 			for key, expected := range live {
 				require.Equal(t, expected, s.isTextStored(key), key)
+				if !expected {
+					delete(live, key)
+				}
 			}
+			require.EqualValues(t, len(live), compaction.SumRowCounts(s.committed.Segments), "no replaced row remains")
 		})
 	}
 }

@@ -16,7 +16,7 @@ type sealingState struct {
 	reading       bool
 	buffer        writeBuffer
 	uploadingSize int64
-	uncommitted   *uploadedSeal
+	uncommitted   *manifest.Segment
 	// pendingSequence is nonzero while the rows go, or have gone uncommitted, to a name with the epoch.
 	pendingSequence uint64
 
@@ -25,11 +25,6 @@ type sealingState struct {
 	// nextRequest is the requested position that triggers the next seal, if it is past buffer.start.
 	// It lags highestRequest so that a series of rising requests cannot postpone the first.
 	nextRequest, highestRequest uint64
-}
-
-type uploadedSeal struct {
-	manifest.Segment
-	mayHoldDeletes bool
 }
 
 // newSealingState spreads the seals of a collection's shards evenly over the interval.

@@ -18,9 +18,11 @@ const (
 
 // Encode returns the form of m that is stored in etcd and in the bucket.
 func (m Manifest) Encode() []byte {
+	erasure := m.Statistics.Erasure
 	message := manifestpb.Manifest{
 		Version: m.Version, Epoch: m.Epoch, Owner: m.Owner, Checkpoint: m.Checkpoint,
 		OldestDeleteUnixMs: m.Statistics.OldestDeleteUnixMillis, LiveSize: m.Statistics.LiveSize, LiveSizeExpiry: m.Statistics.LiveSizeExpiry,
+		PurgeEnd: erasure.PurgeEnd, PurgePosition: erasure.PurgePosition, PurgeStartUnixMs: erasure.PurgeStartUnixMillis, OldestGarbageUnixMs: erasure.OldestGarbageUnixMillis,
 	}
 	for _, s := range m.Segments {
 		message.Segments = append(message.Segments, &manifestpb.Segment{
@@ -53,7 +55,8 @@ func Decode(data []byte) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	m := Manifest{Version: message.Version, Epoch: message.Epoch, Owner: message.Owner, Checkpoint: message.Checkpoint}
-	m.Statistics = Statistics{message.OldestDeleteUnixMs, message.LiveSize, message.LiveSizeExpiry}
+	erasure := Erasure{message.PurgeEnd, message.PurgePosition, message.PurgeStartUnixMs, message.OldestGarbageUnixMs}
+	m.Statistics = Statistics{message.OldestDeleteUnixMs, message.LiveSize, message.LiveSizeExpiry, erasure}
 	for _, s := range message.Segments {
 		m.Segments = append(m.Segments, Segment{
 			SegmentID: SegmentID{Start: s.Start, End: s.End, Epoch: s.Epoch, Sequence: s.Sequence},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // ErrMalformed is wrapped by every error of Decode and Validate.
@@ -48,13 +49,29 @@ type Manifest struct {
 
 // Statistics schedule compaction. They are stored so that a new owner need not scan the shard.
 type Statistics struct {
-	// OldestDeleteUnixMillis is when the earliest delete was sealed whose key may still have bytes
+	// OldestDeleteUnixMillis is when the earliest write was sealed whose deleted or replaced row may still have bytes
 	// in the segments. It is zero if there is none.
 	OldestDeleteUnixMillis int64
 	// LiveSize estimates the bytes of the live rows at an earlier checkpoint. Writes through the
 	// position LiveSizeExpiry can supersede at most a fifth of them.
 	LiveSize       int64
 	LiveSizeExpiry uint64
+	Erasure        Erasure
+}
+
+// Erasure lets a new owner continue the removal of deleted and replaced rows. It needs feature version 3.
+type Erasure struct {
+	// The latest purge covers the log range (0, PurgeEnd]. While it runs, PurgeStartUnixMillis is not zero, and
+	// the segments through PurgePosition are purged.
+	PurgeEnd, PurgePosition uint64
+	PurgeStartUnixMillis    int64
+	// OldestGarbageUnixMillis is when the earliest segment was replaced that may still be stored, or zero.
+	OldestGarbageUnixMillis int64
+}
+
+// GetGarbageDeadline returns when the segments that are replaced so far must be deleted. It is in the past if there are none.
+func (e Erasure) GetGarbageDeadline(gracePeriod time.Duration) time.Time {
+	return time.UnixMilli(e.OldestGarbageUnixMillis).Add(2 * gracePeriod)
 }
 
 // Validate checks that the segments are well formed and tile (0, Checkpoint].

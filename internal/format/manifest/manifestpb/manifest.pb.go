@@ -32,8 +32,13 @@ type Manifest struct {
 	OldestDeleteUnixMs int64                  `protobuf:"varint,6,opt,name=oldest_delete_unix_ms,json=oldestDeleteUnixMs,proto3" json:"oldest_delete_unix_ms,omitempty"`
 	LiveSize           int64                  `protobuf:"varint,7,opt,name=live_size,json=liveSize,proto3" json:"live_size,omitempty"`
 	LiveSizeExpiry     uint64                 `protobuf:"varint,8,opt,name=live_size_expiry,json=liveSizeExpiry,proto3" json:"live_size_expiry,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The fields below need feature version 3.
+	PurgeEnd            uint64 `protobuf:"varint,9,opt,name=purge_end,json=purgeEnd,proto3" json:"purge_end,omitempty"`
+	PurgePosition       uint64 `protobuf:"varint,10,opt,name=purge_position,json=purgePosition,proto3" json:"purge_position,omitempty"`
+	PurgeStartUnixMs    int64  `protobuf:"varint,11,opt,name=purge_start_unix_ms,json=purgeStartUnixMs,proto3" json:"purge_start_unix_ms,omitempty"`
+	OldestGarbageUnixMs int64  `protobuf:"varint,12,opt,name=oldest_garbage_unix_ms,json=oldestGarbageUnixMs,proto3" json:"oldest_garbage_unix_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -118,6 +123,34 @@ func (x *Manifest) GetLiveSize() int64 {
 func (x *Manifest) GetLiveSizeExpiry() uint64 {
 	if x != nil {
 		return x.LiveSizeExpiry
+	}
+	return 0
+}
+
+func (x *Manifest) GetPurgeEnd() uint64 {
+	if x != nil {
+		return x.PurgeEnd
+	}
+	return 0
+}
+
+func (x *Manifest) GetPurgePosition() uint64 {
+	if x != nil {
+		return x.PurgePosition
+	}
+	return 0
+}
+
+func (x *Manifest) GetPurgeStartUnixMs() int64 {
+	if x != nil {
+		return x.PurgeStartUnixMs
+	}
+	return 0
+}
+
+func (x *Manifest) GetOldestGarbageUnixMs() int64 {
+	if x != nil {
+		return x.OldestGarbageUnixMs
 	}
 	return 0
 }
@@ -218,7 +251,7 @@ var File_internal_format_manifest_manifestpb_manifest_proto protoreflect.FileDes
 
 const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\n" +
-	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xa0\x02\n" +
+	"2internal/format/manifest/manifestpb/manifest.proto\x12\x0fveclog.manifest\"\xc8\x03\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -229,7 +262,12 @@ const file_internal_format_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\bsegments\x18\x05 \x03(\v2\x18.veclog.manifest.SegmentR\bsegments\x121\n" +
 	"\x15oldest_delete_unix_ms\x18\x06 \x01(\x03R\x12oldestDeleteUnixMs\x12\x1b\n" +
 	"\tlive_size\x18\a \x01(\x03R\bliveSize\x12(\n" +
-	"\x10live_size_expiry\x18\b \x01(\x04R\x0eliveSizeExpiry\"\xb0\x01\n" +
+	"\x10live_size_expiry\x18\b \x01(\x04R\x0eliveSizeExpiry\x12\x1b\n" +
+	"\tpurge_end\x18\t \x01(\x04R\bpurgeEnd\x12%\n" +
+	"\x0epurge_position\x18\n" +
+	" \x01(\x04R\rpurgePosition\x12-\n" +
+	"\x13purge_start_unix_ms\x18\v \x01(\x03R\x10purgeStartUnixMs\x123\n" +
+	"\x16oldest_garbage_unix_ms\x18\f \x01(\x03R\x13oldestGarbageUnixMs\"\xb0\x01\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x14\n" +

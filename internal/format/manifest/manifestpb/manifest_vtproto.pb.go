@@ -33,6 +33,10 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.OldestDeleteUnixMs = m.OldestDeleteUnixMs
 	r.LiveSize = m.LiveSize
 	r.LiveSizeExpiry = m.LiveSizeExpiry
+	r.PurgeEnd = m.PurgeEnd
+	r.PurgePosition = m.PurgePosition
+	r.PurgeStartUnixMs = m.PurgeStartUnixMs
+	r.OldestGarbageUnixMs = m.OldestGarbageUnixMs
 	if rhs := m.Segments; rhs != nil {
 		tmpContainer := make([]*Segment, len(rhs))
 		for k, v := range rhs {
@@ -118,6 +122,18 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 	if this.LiveSizeExpiry != that.LiveSizeExpiry {
 		return false
 	}
+	if this.PurgeEnd != that.PurgeEnd {
+		return false
+	}
+	if this.PurgePosition != that.PurgePosition {
+		return false
+	}
+	if this.PurgeStartUnixMs != that.PurgeStartUnixMs {
+		return false
+	}
+	if this.OldestGarbageUnixMs != that.OldestGarbageUnixMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -194,6 +210,26 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldestGarbageUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestGarbageUnixMs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.PurgeStartUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeStartUnixMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.PurgePosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgePosition))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.PurgeEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeEnd))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.LiveSizeExpiry != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LiveSizeExpiry))
@@ -349,6 +385,18 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.LiveSizeExpiry != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LiveSizeExpiry))
+	}
+	if m.PurgeEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgeEnd))
+	}
+	if m.PurgePosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgePosition))
+	}
+	if m.PurgeStartUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgeStartUnixMs))
+	}
+	if m.OldestGarbageUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestGarbageUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -590,6 +638,82 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LiveSizeExpiry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeEnd", wireType)
+			}
+			m.PurgeEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgePosition", wireType)
+			}
+			m.PurgePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeStartUnixMs", wireType)
+			}
+			m.PurgeStartUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeStartUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestGarbageUnixMs", wireType)
+			}
+			m.OldestGarbageUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestGarbageUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1000,6 +1124,82 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LiveSizeExpiry |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeEnd", wireType)
+			}
+			m.PurgeEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgePosition", wireType)
+			}
+			m.PurgePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgePosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeStartUnixMs", wireType)
+			}
+			m.PurgeStartUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeStartUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestGarbageUnixMs", wireType)
+			}
+			m.OldestGarbageUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestGarbageUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

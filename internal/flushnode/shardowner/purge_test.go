@@ -1,0 +1,95 @@
+package shardowner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+)
+
+// sealMarkedRow writes key with a vector that holds marker.
+func (f *fixture) sealMarkedRow(m *Machine, key, marker string) {
+	f.writeKeys(key)
+	start := uint64(len(f.rows) - 1)
+	copy(f.rows[start].Vector, marker)
+	f.records[start] = f.buildRecord(f.rows[start:])
+	f.advanceClock(m, f.config.SealInterval)
+	require.True(f, f.isTextStored(marker))
+}
+
+func (f *fixture) replaceOwner(m *Machine) *Machine {
+	m.Close()
+	return f.fenceShard()
+}
+
+func TestReplacedRowMeetsItsDeadlineThroughChangesOfOwner(t *testing.T) {
+	for _, ownerLifetime := range []time.Duration{time.Hour, 50 * time.Second, 5 * time.Second} {
+		f := newCompactingFixture(t, 24)
+		f.config.Compaction.PurgeDelay = 10 * time.Minute
+		m := f.fenceShard()
+		f.sealMarkedRow(m, "a", "replaced")
+		f.sealKeys(m, "a")
+		deadline := f.now.Add(f.config.Compaction.PurgeDelay + 2*f.config.Garbage.GracePeriod)
+		for f.now.Before(deadline) {
+			f.advanceClock(m, min(ownerLifetime, deadline.Sub(f.now)))
+			m = f.replaceOwner(m)
+		}
+		require.False(t, f.isTextStored("replaced"), ownerLifetime)
+		f.requireCheckpoint(2)
+	}
+}
+
+func TestNewOwnerKeepsTheGracePeriodWithinTheDeadline(t *testing.T) {
+	f := newCompactingFixture(t, 1)
+	m := f.fenceShard()
+	f.sealMarkedRow(m, "a", "replaced")
+	f.sealKeys(m, "a")
+	f.advanceClock(f.replaceOwner(m), f.config.Garbage.GracePeriod-f.config.SealInterval)
+	require.Len(t, f.committed.Segments, 1)
+	require.True(t, f.isTextStored("replaced"))
+}
+
+func TestNewOwnerContinuesAPurge(t *testing.T) {
+	node := newNodeModel(1, 3100, 21e6)
+	s := node.shards[0]
+	node.runPhase(modelPhase{duration: 4 * time.Minute, sealRowCount: 40_000})
+	s.machine.config.Compaction.PurgeDelay = 5 * time.Minute
+	// A purge of the shard's 3 GB takes over 140 s, and the purged segments get further replaced rows meanwhile.
+	for range 15 {
+		node.runPhase(modelPhase{duration: time.Minute, sealRowCount: 100, overwriteFraction: 1})
+		config, current := s.machine.config, s.machine.manifest
+		config.Compaction.SmallJobPermits, config.Compaction.LargeJobPermits = nil, nil
+		current.Epoch++
+		s.machine, s.jobs = New(config, current, node.getTime()), nil
+	}
+	require.Less(t, node.getTime().Sub(time.UnixMilli(s.machine.manifest.Statistics.OldestDeleteUnixMillis)), 10*time.Minute)
+}
+
+func TestPurgeRewritesNothingWithoutAReplacedRow(t *testing.T) {
+	f := newCompactingFixture(t, 24)
+	m := f.fenceShard()
+	for index := range 3 {
+		f.sealKeys(m, fmt.Sprint(index))
+	}
+	f.advanceClock(m, 48*time.Hour)
+	require.Zero(t, f.environment.Counters.CompactedBytes.Load())
+	version := f.committed.Version
+	f.advanceClock(f.replaceOwner(m), 48*time.Hour)
+	require.Equal(t, version, f.committed.Version, "a purged shard needs no further commit")
+}
+
+func TestRowThatAnEarlierReleaseReplacedIsPurged(t *testing.T) {
+	f := newCompactingFixture(t, 24)
+	f.config.GetFeatureVersion = func() feature.Version { return feature.Version2 }
+	m := f.fenceShard()
+	f.sealMarkedRow(m, "a", "replaced")
+	f.sealKeys(m, "a")
+	f.committed.Statistics = manifest.Statistics{}
+	f.advanceClock(f.replaceOwner(m), 24*time.Hour+2*time.Minute)
+	require.False(t, f.isTextStored("replaced"))
+	require.Zero(t, f.committed.Statistics.Erasure)
+}
