@@ -29,7 +29,16 @@ func newModelChecker(cluster *modelCluster, history []*metastore.Snapshot) *mode
 }
 
 func (c *modelChecker) checkHistory() {
+	var revision int64
+	defer func() {
+		for _, call := range c.calls {
+			if c.t.Failed() && call.startRevision < revision && revision <= call.endRevision {
+				c.t.Logf("in progress at revision %d: %s of %q, with error %v", revision, call.operation, call.name, call.err)
+			}
+		}
+	}()
 	for index, current := range c.history[1:] {
+		revision = current.Revision
 		c.checkAliases(current)
 		c.checkRemovals(c.history[index], current)
 		c.recordAdditions(c.history[index], current)
@@ -60,7 +69,9 @@ func (c *modelChecker) checkAliases(current *metastore.Snapshot) {
 // findCalls returns the calls of operation on name that may have written revision.
 func (c *modelChecker) findCalls(operation, name string, revision int64) []modelCall {
 	return slices.DeleteFunc(slices.Clone(c.calls), func(call modelCall) bool {
-		return call.operation != operation || call.name != name || revision <= call.startRevision || revision > call.endRevision || isRefusal(call.err)
+		// After a lost response, a drop cannot recognize a record that was meanwhile removed. Its collection is then not found.
+		isRefused := isRefusal(call.err) && (operation != "drop" || !call.hasLostResponse || !errors.Is(call.err, metastore.ErrNotFound))
+		return call.operation != operation || call.name != name || revision <= call.startRevision || revision > call.endRevision || isRefused
 	})
 }
 
