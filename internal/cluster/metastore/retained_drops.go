@@ -45,8 +45,8 @@ func (c *Catalog) CloseCollection(ctx context.Context, request DropRequest, rete
 	var restore *metapb.Restore
 	err = c.applyChange(ctx, func(next *change) (err error) {
 		if live != nil {
-			// A repeated decision must not select a successor.
-			request.ExpectedID = live.Id
+			// A repeated decision concerns only the collection that the last one selected.
+			request.ExpectedID, restore = live.Id, nil
 		}
 		if live != nil && next.basis.CollectionSnapshots[live.Id] != nil || restore != nil && next.basis.Dropped[restore.GetSchema().Id] {
 			return nil
