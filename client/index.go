@@ -29,14 +29,33 @@ type IndexOptions struct {
 type Index struct {
 	State        IndexState `json:"state"`
 	TargetRecall float64    `json:"target_recall"`
-	// MeasuredRecall comes from the cluster's latest comparison with exact searches. It is zero before the first.
-	MeasuredRecall float64 `json:"measured_recall"`
+	// MeasuredRecall is that of recent searches, from a sample that is compared with exact ones. Searches for stored
+	// rows stand in until there are 100 samples. It is zero before the first comparison.
+	MeasuredRecall float64      `json:"measured_recall"`
+	RecallByKind   RecallByKind `json:"recall_by_kind"`
 	// Progress is the share of the current build that is done.
 	Progress float64 `json:"progress"`
 	// ListCount is the number of inverted lists, or zero before the first training.
 	ListCount int `json:"list_count"`
 	// Error is why a query node cannot build its lists, if one reports a failure.
 	Error string `json:"error"`
+}
+
+// RecallByKind has the zero value for a kind of search without samples. A grouped search may have a filter too.
+type RecallByKind struct {
+	Unfiltered RecallMeasurement `json:"unfiltered,omitzero"`
+	Filtered   RecallMeasurement `json:"filtered,omitzero"`
+	Grouped    RecallMeasurement `json:"grouped,omitzero"`
+}
+
+// RecallMeasurement describes the recent searches of one kind.
+type RecallMeasurement struct {
+	Recall float64 `json:"recall"`
+	// TargetRecall is the mean target of those searches, which can set their own.
+	TargetRecall float64 `json:"target_recall"`
+	SampleCount  int     `json:"sample_count"`
+	// IsBelowTarget is true if Recall is below TargetRecall by more than the sampling error.
+	IsBelowTarget bool `json:"is_below_target"`
 }
 
 // CreateIndex adds an approximate index to an empty or a busy collection and returns at once. The index trains by
@@ -60,9 +79,14 @@ func (c *Client) DropIndex(ctx context.Context, collection string) error {
 }
 
 func decodeIndex(index *veclogv1.Index) Index {
+	decodeRecall := func(kind string) RecallMeasurement {
+		measured := index.GetRecallByKind()[kind]
+		return RecallMeasurement{measured.GetRecall(), measured.GetTargetRecall(), int(measured.GetSampleCount()), measured.GetIsBelowTarget()}
+	}
 	return Index{
 		State: IndexState(index.GetState()), TargetRecall: index.GetTargetRecall(), MeasuredRecall: index.GetMeasuredRecall(),
 		Progress: index.GetProgress(), ListCount: int(index.GetListCount()), Error: index.GetError(),
+		RecallByKind: RecallByKind{decodeRecall("unfiltered"), decodeRecall("filtered"), decodeRecall("grouped")},
 	}
 }
 

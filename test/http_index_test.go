@@ -19,7 +19,7 @@ func checkHTTPIndex(t *testing.T, api httpAPI) {
 	}
 	api.requireRejection("/indexed/search", `{"key": "a", "exact": "true"}`, http.StatusBadRequest, `exact: value is "true", expected true or false`)
 
-	expected := map[string]any{"state": "untrained", "target_recall": 0.95, "measured_recall": 0.0, "progress": 0.0, "list_count": 0.0, "error": ""}
+	expected := map[string]any{"state": "untrained", "target_recall": 0.95, "measured_recall": 0.0, "progress": 0.0, "list_count": 0.0, "error": "", "recall_by_kind": map[string]any{}}
 	require.Equal(t, expected, api.post("/indexed/index", "", http.StatusOK).fields)
 	expected["target_recall"] = 0.99
 	for range 2 {

@@ -1912,14 +1912,17 @@ type Index struct {
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The share of the 10 nearest neighbors that a search should return on average.
 	TargetRecall float64 `protobuf:"fixed64,2,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
-	// That share in the cluster's latest comparison with exact searches, or 0 before the first.
+	// The recall of recent searches through all gateways, from a sample that is compared with exact searches. Searches for
+	// stored rows stand in until there are 100 samples. It is 0 before the first comparison.
 	MeasuredRecall float64 `protobuf:"fixed64,3,opt,name=measured_recall,json=measuredRecall,proto3" json:"measured_recall,omitempty"`
 	// 0 to 1: how much of the current build is done. It is 1 only in the state "ready".
 	Progress float64 `protobuf:"fixed64,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The number of inverted lists, or 0 before the first training.
 	ListCount uint32 `protobuf:"varint,5,opt,name=list_count,json=listCount,proto3" json:"list_count,omitempty"`
 	// Why a query node cannot build its lists. Empty if none reports a failure.
-	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// The keys are those of "unfiltered", "filtered" and "grouped" that have samples. A grouped search may have a filter too.
+	RecallByKind  map[string]*RecallMeasurement `protobuf:"bytes,7,rep,name=recall_by_kind,json=recallByKind,proto3" json:"recall_by_kind,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1996,6 +1999,85 @@ func (x *Index) GetError() string {
 	return ""
 }
 
+func (x *Index) GetRecallByKind() map[string]*RecallMeasurement {
+	if x != nil {
+		return x.RecallByKind
+	}
+	return nil
+}
+
+// RecallMeasurement describes the recent searches of one kind.
+type RecallMeasurement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The mean share of its true neighbors that a search returned.
+	Recall float64 `protobuf:"fixed64,1,opt,name=recall,proto3" json:"recall,omitempty"`
+	// The mean target of those searches, which can set their own.
+	TargetRecall float64 `protobuf:"fixed64,2,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
+	SampleCount  uint32  `protobuf:"varint,3,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	// recall is below target_recall by more than the sampling error.
+	IsBelowTarget bool `protobuf:"varint,4,opt,name=is_below_target,json=isBelowTarget,proto3" json:"is_below_target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallMeasurement) Reset() {
+	*x = RecallMeasurement{}
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallMeasurement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallMeasurement) ProtoMessage() {}
+
+func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallMeasurement.ProtoReflect.Descriptor instead.
+func (*RecallMeasurement) Descriptor() ([]byte, []int) {
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RecallMeasurement) GetRecall() float64 {
+	if x != nil {
+		return x.Recall
+	}
+	return 0
+}
+
+func (x *RecallMeasurement) GetTargetRecall() float64 {
+	if x != nil {
+		return x.TargetRecall
+	}
+	return 0
+}
+
+func (x *RecallMeasurement) GetSampleCount() uint32 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
+func (x *RecallMeasurement) GetIsBelowTarget() bool {
+	if x != nil {
+		return x.IsBelowTarget
+	}
+	return false
+}
+
 type CreateIndexRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
@@ -2009,7 +2091,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2103,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[34]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2116,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{34}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateIndexRequest) GetCollection() string {
@@ -2067,7 +2149,7 @@ type DescribeIndexRequest struct {
 
 func (x *DescribeIndexRequest) Reset() {
 	*x = DescribeIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2161,7 @@ func (x *DescribeIndexRequest) String() string {
 func (*DescribeIndexRequest) ProtoMessage() {}
 
 func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[35]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2174,7 @@ func (x *DescribeIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeIndexRequest.ProtoReflect.Descriptor instead.
 func (*DescribeIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{35}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DescribeIndexRequest) GetCollection() string {
@@ -2114,7 +2196,7 @@ type Alias struct {
 
 func (x *Alias) Reset() {
 	*x = Alias{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2208,7 @@ func (x *Alias) String() string {
 func (*Alias) ProtoMessage() {}
 
 func (x *Alias) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[36]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2221,7 @@ func (x *Alias) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alias.ProtoReflect.Descriptor instead.
 func (*Alias) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{36}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Alias) GetAlias() string {
@@ -2173,7 +2255,7 @@ type SetAliasRequest struct {
 
 func (x *SetAliasRequest) Reset() {
 	*x = SetAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2267,7 @@ func (x *SetAliasRequest) String() string {
 func (*SetAliasRequest) ProtoMessage() {}
 
 func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[37]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2280,7 @@ func (x *SetAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAliasRequest.ProtoReflect.Descriptor instead.
 func (*SetAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{37}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetAliasRequest) GetAlias() string {
@@ -2223,7 +2305,7 @@ type ListAliasesRequest struct {
 
 func (x *ListAliasesRequest) Reset() {
 	*x = ListAliasesRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2317,7 @@ func (x *ListAliasesRequest) String() string {
 func (*ListAliasesRequest) ProtoMessage() {}
 
 func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[38]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2330,7 @@ func (x *ListAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesRequest.ProtoReflect.Descriptor instead.
 func (*ListAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{38}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
 }
 
 type ListAliasesResponse struct {
@@ -2260,7 +2342,7 @@ type ListAliasesResponse struct {
 
 func (x *ListAliasesResponse) Reset() {
 	*x = ListAliasesResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2354,7 @@ func (x *ListAliasesResponse) String() string {
 func (*ListAliasesResponse) ProtoMessage() {}
 
 func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[39]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2367,7 @@ func (x *ListAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAliasesResponse.ProtoReflect.Descriptor instead.
 func (*ListAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{39}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListAliasesResponse) GetAliases() []*Alias {
@@ -2304,7 +2386,7 @@ type DeleteAliasRequest struct {
 
 func (x *DeleteAliasRequest) Reset() {
 	*x = DeleteAliasRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2398,7 @@ func (x *DeleteAliasRequest) String() string {
 func (*DeleteAliasRequest) ProtoMessage() {}
 
 func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[40]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2411,7 @@ func (x *DeleteAliasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAliasRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{40}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeleteAliasRequest) GetAlias() string {
@@ -2347,7 +2429,7 @@ type DeleteAliasResponse struct {
 
 func (x *DeleteAliasResponse) Reset() {
 	*x = DeleteAliasResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2441,7 @@ func (x *DeleteAliasResponse) String() string {
 func (*DeleteAliasResponse) ProtoMessage() {}
 
 func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[41]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2454,7 @@ func (x *DeleteAliasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAliasResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAliasResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{41}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
 }
 
 type DropIndexRequest struct {
@@ -2386,7 +2468,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2480,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[42]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2493,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{42}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DropIndexRequest) GetCollection() string {
@@ -2436,7 +2518,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2530,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[43]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2543,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{43}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
 }
 
 type Row struct {
@@ -2485,7 +2567,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2579,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[44]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2592,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{44}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Row) GetKey() string {
@@ -2572,7 +2654,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2666,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[45]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2679,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{45}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Producer) GetId() []byte {
@@ -2641,7 +2723,7 @@ type CloseProducerRequest struct {
 
 func (x *CloseProducerRequest) Reset() {
 	*x = CloseProducerRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2735,7 @@ func (x *CloseProducerRequest) String() string {
 func (*CloseProducerRequest) ProtoMessage() {}
 
 func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[46]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2748,7 @@ func (x *CloseProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerRequest.ProtoReflect.Descriptor instead.
 func (*CloseProducerRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{46}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CloseProducerRequest) GetCollection() string {
@@ -2698,7 +2780,7 @@ type CloseProducerResponse struct {
 
 func (x *CloseProducerResponse) Reset() {
 	*x = CloseProducerResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2792,7 @@ func (x *CloseProducerResponse) String() string {
 func (*CloseProducerResponse) ProtoMessage() {}
 
 func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[47]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2805,7 @@ func (x *CloseProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseProducerResponse.ProtoReflect.Descriptor instead.
 func (*CloseProducerResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{47}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
 }
 
 type InsertRequest struct {
@@ -2751,7 +2833,7 @@ type InsertRequest struct {
 
 func (x *InsertRequest) Reset() {
 	*x = InsertRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2845,7 @@ func (x *InsertRequest) String() string {
 func (*InsertRequest) ProtoMessage() {}
 
 func (x *InsertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[48]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2858,7 @@ func (x *InsertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InsertRequest.ProtoReflect.Descriptor instead.
 func (*InsertRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{48}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *InsertRequest) GetCollection() string {
@@ -2857,7 +2939,7 @@ type RowUpdate struct {
 
 func (x *RowUpdate) Reset() {
 	*x = RowUpdate{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2951,7 @@ func (x *RowUpdate) String() string {
 func (*RowUpdate) ProtoMessage() {}
 
 func (x *RowUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[49]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2964,7 @@ func (x *RowUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowUpdate.ProtoReflect.Descriptor instead.
 func (*RowUpdate) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{49}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RowUpdate) GetKey() string {
@@ -2932,7 +3014,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3026,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[50]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3039,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{50}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UpdateRequest) GetCollection() string {
@@ -3023,7 +3105,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3117,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[51]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3130,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{51}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DeleteRequest) GetCollection() string {
@@ -3110,7 +3192,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3204,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[52]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3217,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{52}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -3168,7 +3250,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3262,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[53]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3275,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{53}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WriteResponse) GetPosition() string {
@@ -3234,7 +3316,7 @@ type WriteStreamRequest struct {
 
 func (x *WriteStreamRequest) Reset() {
 	*x = WriteStreamRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3328,7 @@ func (x *WriteStreamRequest) String() string {
 func (*WriteStreamRequest) ProtoMessage() {}
 
 func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[54]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3341,7 @@ func (x *WriteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamRequest.ProtoReflect.Descriptor instead.
 func (*WriteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{54}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WriteStreamRequest) GetWrites() []*StreamedWrite {
@@ -3285,7 +3367,7 @@ type StreamedWrite struct {
 
 func (x *StreamedWrite) Reset() {
 	*x = StreamedWrite{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3379,7 @@ func (x *StreamedWrite) String() string {
 func (*StreamedWrite) ProtoMessage() {}
 
 func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[55]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3392,7 @@ func (x *StreamedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedWrite.ProtoReflect.Descriptor instead.
 func (*StreamedWrite) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{55}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StreamedWrite) GetId() uint64 {
@@ -3360,7 +3442,7 @@ type WriteStreamResponse struct {
 
 func (x *WriteStreamResponse) Reset() {
 	*x = WriteStreamResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3454,7 @@ func (x *WriteStreamResponse) String() string {
 func (*WriteStreamResponse) ProtoMessage() {}
 
 func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[56]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3467,7 @@ func (x *WriteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStreamResponse.ProtoReflect.Descriptor instead.
 func (*WriteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{56}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WriteStreamResponse) GetResults() []*StreamedResult {
@@ -3417,7 +3499,7 @@ type StreamedResult struct {
 
 func (x *StreamedResult) Reset() {
 	*x = StreamedResult{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3511,7 @@ func (x *StreamedResult) String() string {
 func (*StreamedResult) ProtoMessage() {}
 
 func (x *StreamedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[57]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3524,7 @@ func (x *StreamedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamedResult.ProtoReflect.Descriptor instead.
 func (*StreamedResult) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{57}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StreamedResult) GetId() uint64 {
@@ -3521,7 +3603,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3615,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[58]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3628,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{58}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SearchRequest) GetCollection() string {
@@ -3686,7 +3768,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3780,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[59]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3793,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{59}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Hit) GetKey() string {
@@ -3776,7 +3858,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3870,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[60]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3883,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{60}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -3841,7 +3923,7 @@ type BatchSearchRequest struct {
 
 func (x *BatchSearchRequest) Reset() {
 	*x = BatchSearchRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3935,7 @@ func (x *BatchSearchRequest) String() string {
 func (*BatchSearchRequest) ProtoMessage() {}
 
 func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[61]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3948,7 @@ func (x *BatchSearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchRequest.ProtoReflect.Descriptor instead.
 func (*BatchSearchRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{61}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BatchSearchRequest) GetCollection() string {
@@ -3916,7 +3998,7 @@ type BatchSearchResponse struct {
 
 func (x *BatchSearchResponse) Reset() {
 	*x = BatchSearchResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4010,7 @@ func (x *BatchSearchResponse) String() string {
 func (*BatchSearchResponse) ProtoMessage() {}
 
 func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[62]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4023,7 @@ func (x *BatchSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSearchResponse.ProtoReflect.Descriptor instead.
 func (*BatchSearchResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{62}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BatchSearchResponse) GetResults() []*SearchResponse {
@@ -3972,7 +4054,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +4066,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[63]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3997,7 +4079,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{63}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GetRequest) GetCollection() string {
@@ -4046,7 +4128,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4140,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[64]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4153,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{64}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetResponse) GetRows() []*Row {
@@ -4110,7 +4192,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4204,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[65]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4217,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{65}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ScanRequest) GetCollection() string {
@@ -4216,7 +4298,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4310,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[66]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4323,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{66}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -4287,7 +4369,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4381,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[67]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4394,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{67}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CountRequest) GetCollection() string {
@@ -4360,7 +4442,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4454,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[68]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4467,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{68}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CountResponse) GetRowCount() uint64 {
@@ -4416,7 +4498,7 @@ type ExportShardRequest struct {
 
 func (x *ExportShardRequest) Reset() {
 	*x = ExportShardRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4510,7 @@ func (x *ExportShardRequest) String() string {
 func (*ExportShardRequest) ProtoMessage() {}
 
 func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[69]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4523,7 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
 func (*ExportShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{69}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ExportShardRequest) GetCollection() string {
@@ -4490,7 +4572,7 @@ type ExportShardResponse struct {
 
 func (x *ExportShardResponse) Reset() {
 	*x = ExportShardResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4584,7 @@ func (x *ExportShardResponse) String() string {
 func (*ExportShardResponse) ProtoMessage() {}
 
 func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[70]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4597,7 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
 func (*ExportShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{70}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ExportShardResponse) GetPosition() string {
@@ -4541,7 +4623,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +4635,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[71]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +4648,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{71}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *FlushRequest) GetCollection() string {
@@ -4585,7 +4667,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4679,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[72]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4692,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{72}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *FlushResponse) GetPosition() string {
@@ -4629,7 +4711,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4641,7 +4723,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[73]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4654,7 +4736,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{73}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListShardsRequest) GetCollection() string {
@@ -4681,7 +4763,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4775,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[74]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +4788,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{74}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Shard) GetShard() uint32 {
@@ -4767,7 +4849,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4861,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[75]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4874,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{75}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListShardsResponse) GetShards() []*Shard {
@@ -4812,7 +4894,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4824,7 +4906,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[76]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4837,7 +4919,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{76}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ExplainRequest) GetCollection() string {
@@ -4864,7 +4946,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4876,7 +4958,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[77]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4889,7 +4971,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{77}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ExplainResponse) GetShard() *ShardStatus {
@@ -4927,7 +5009,7 @@ type KeyReplica struct {
 
 func (x *KeyReplica) Reset() {
 	*x = KeyReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4939,7 +5021,7 @@ func (x *KeyReplica) String() string {
 func (*KeyReplica) ProtoMessage() {}
 
 func (x *KeyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[78]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4952,7 +5034,7 @@ func (x *KeyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReplica.ProtoReflect.Descriptor instead.
 func (*KeyReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{78}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *KeyReplica) GetNode() string {
@@ -5014,7 +5096,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +5108,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[79]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,7 +5121,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{79}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetStatusRequest) GetSelection() *StatusSelection {
@@ -5062,7 +5144,7 @@ type StatusSelection struct {
 
 func (x *StatusSelection) Reset() {
 	*x = StatusSelection{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5074,7 +5156,7 @@ func (x *StatusSelection) String() string {
 func (*StatusSelection) ProtoMessage() {}
 
 func (x *StatusSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[80]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5087,7 +5169,7 @@ func (x *StatusSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusSelection.ProtoReflect.Descriptor instead.
 func (*StatusSelection) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{80}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *StatusSelection) GetCollectionName() string {
@@ -5121,7 +5203,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5133,7 +5215,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[81]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5146,7 +5228,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{81}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -5206,7 +5288,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5218,7 +5300,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[82]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5231,7 +5313,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{82}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -5290,7 +5372,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5302,7 +5384,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[83]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5315,7 +5397,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{83}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5427,7 +5509,7 @@ type GatewayCounters struct {
 
 func (x *GatewayCounters) Reset() {
 	*x = GatewayCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5439,7 +5521,7 @@ func (x *GatewayCounters) String() string {
 func (*GatewayCounters) ProtoMessage() {}
 
 func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[84]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5452,7 +5534,7 @@ func (x *GatewayCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCounters.ProtoReflect.Descriptor instead.
 func (*GatewayCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{84}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GatewayCounters) GetAcknowledgedRowCount() uint64 {
@@ -5513,7 +5595,7 @@ type CallCounters struct {
 
 func (x *CallCounters) Reset() {
 	*x = CallCounters{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5525,7 +5607,7 @@ func (x *CallCounters) String() string {
 func (*CallCounters) ProtoMessage() {}
 
 func (x *CallCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[85]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5538,7 +5620,7 @@ func (x *CallCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallCounters.ProtoReflect.Descriptor instead.
 func (*CallCounters) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{85}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *CallCounters) GetMethod() string {
@@ -5605,7 +5687,7 @@ type ErrorCounter struct {
 
 func (x *ErrorCounter) Reset() {
 	*x = ErrorCounter{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5617,7 +5699,7 @@ func (x *ErrorCounter) String() string {
 func (*ErrorCounter) ProtoMessage() {}
 
 func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[86]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5630,7 +5712,7 @@ func (x *ErrorCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorCounter.ProtoReflect.Descriptor instead.
 func (*ErrorCounter) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{86}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ErrorCounter) GetCode() string {
@@ -5672,7 +5754,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5684,7 +5766,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[87]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5697,7 +5779,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{87}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *LatencyBucket) GetUpperBoundSeconds() float64 {
@@ -5731,7 +5813,7 @@ type CollectionStatus struct {
 
 func (x *CollectionStatus) Reset() {
 	*x = CollectionStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5743,7 +5825,7 @@ func (x *CollectionStatus) String() string {
 func (*CollectionStatus) ProtoMessage() {}
 
 func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[88]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5756,7 +5838,7 @@ func (x *CollectionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionStatus.ProtoReflect.Descriptor instead.
 func (*CollectionStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{88}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *CollectionStatus) GetCollection() *Collection {
@@ -5833,7 +5915,7 @@ type CollectionSummary struct {
 
 func (x *CollectionSummary) Reset() {
 	*x = CollectionSummary{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5845,7 +5927,7 @@ func (x *CollectionSummary) String() string {
 func (*CollectionSummary) ProtoMessage() {}
 
 func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[89]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5858,7 +5940,7 @@ func (x *CollectionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectionSummary.ProtoReflect.Descriptor instead.
 func (*CollectionSummary) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{89}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *CollectionSummary) GetState() string {
@@ -5951,7 +6033,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5963,7 +6045,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[90]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5976,7 +6058,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{90}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ShardMap) GetStates() []uint32 {
@@ -6014,7 +6096,7 @@ type ShardDetail struct {
 
 func (x *ShardDetail) Reset() {
 	*x = ShardDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6026,7 +6108,7 @@ func (x *ShardDetail) String() string {
 func (*ShardDetail) ProtoMessage() {}
 
 func (x *ShardDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[91]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6039,7 +6121,7 @@ func (x *ShardDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDetail.ProtoReflect.Descriptor instead.
 func (*ShardDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{91}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ShardDetail) GetStatus() *ShardStatus {
@@ -6088,7 +6170,7 @@ type ShardReplica struct {
 
 func (x *ShardReplica) Reset() {
 	*x = ShardReplica{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6100,7 +6182,7 @@ func (x *ShardReplica) String() string {
 func (*ShardReplica) ProtoMessage() {}
 
 func (x *ShardReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[92]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6113,7 +6195,7 @@ func (x *ShardReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReplica.ProtoReflect.Descriptor instead.
 func (*ShardReplica) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{92}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ShardReplica) GetNode() string {
@@ -6184,7 +6266,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6196,7 +6278,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[93]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6209,7 +6291,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{93}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -6313,7 +6395,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6325,7 +6407,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_api_veclogv1_veclog_proto_msgTypes[94]
+	mi := &file_api_veclogv1_veclog_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6338,7 +6420,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{94}
+	return file_api_veclogv1_veclog_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ErrorDetail) GetMessage() string {
@@ -6534,7 +6616,7 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"expectedId\x12\x14\n" +
 	"\x05purge\x18\x03 \x01(\bR\x05purge\x12\x1b\n" +
 	"\tkeep_live\x18\x04 \x01(\bR\bkeepLive\"\x18\n" +
-	"\x16DropCollectionResponse\"\xbc\x01\n" +
+	"\x16DropCollectionResponse\"\xe5\x02\n" +
 	"\x05Index\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x12'\n" +
@@ -6542,7 +6624,16 @@ const file_api_veclogv1_veclog_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\x01R\bprogress\x12\x1d\n" +
 	"\n" +
 	"list_count\x18\x05 \x01(\rR\tlistCount\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05error\"\x91\x01\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\x12H\n" +
+	"\x0erecall_by_kind\x18\a \x03(\v2\".veclog.v1.Index.RecallByKindEntryR\frecallByKind\x1a]\n" +
+	"\x11RecallByKindEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.veclog.v1.RecallMeasurementR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x11RecallMeasurement\x12\x16\n" +
+	"\x06recall\x18\x01 \x01(\x01R\x06recall\x12#\n" +
+	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x12!\n" +
+	"\fsample_count\x18\x03 \x01(\rR\vsampleCount\x12&\n" +
+	"\x0fis_below_target\x18\x04 \x01(\bR\risBelowTarget\"\x91\x01\n" +
 	"\x12CreateIndexRequest\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -7008,7 +7099,7 @@ func file_api_veclogv1_veclog_proto_rawDescGZIP() []byte {
 	return file_api_veclogv1_veclog_proto_rawDescData
 }
 
-var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
+var file_api_veclogv1_veclog_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
 var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*Snapshot)(nil),                    // 0: veclog.v1.Snapshot
 	(*CreateSnapshotRequest)(nil),       // 1: veclog.v1.CreateSnapshotRequest
@@ -7044,212 +7135,216 @@ var file_api_veclogv1_veclog_proto_goTypes = []any{
 	(*DropCollectionRequest)(nil),       // 31: veclog.v1.DropCollectionRequest
 	(*DropCollectionResponse)(nil),      // 32: veclog.v1.DropCollectionResponse
 	(*Index)(nil),                       // 33: veclog.v1.Index
-	(*CreateIndexRequest)(nil),          // 34: veclog.v1.CreateIndexRequest
-	(*DescribeIndexRequest)(nil),        // 35: veclog.v1.DescribeIndexRequest
-	(*Alias)(nil),                       // 36: veclog.v1.Alias
-	(*SetAliasRequest)(nil),             // 37: veclog.v1.SetAliasRequest
-	(*ListAliasesRequest)(nil),          // 38: veclog.v1.ListAliasesRequest
-	(*ListAliasesResponse)(nil),         // 39: veclog.v1.ListAliasesResponse
-	(*DeleteAliasRequest)(nil),          // 40: veclog.v1.DeleteAliasRequest
-	(*DeleteAliasResponse)(nil),         // 41: veclog.v1.DeleteAliasResponse
-	(*DropIndexRequest)(nil),            // 42: veclog.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),           // 43: veclog.v1.DropIndexResponse
-	(*Row)(nil),                         // 44: veclog.v1.Row
-	(*Producer)(nil),                    // 45: veclog.v1.Producer
-	(*CloseProducerRequest)(nil),        // 46: veclog.v1.CloseProducerRequest
-	(*CloseProducerResponse)(nil),       // 47: veclog.v1.CloseProducerResponse
-	(*InsertRequest)(nil),               // 48: veclog.v1.InsertRequest
-	(*RowUpdate)(nil),                   // 49: veclog.v1.RowUpdate
-	(*UpdateRequest)(nil),               // 50: veclog.v1.UpdateRequest
-	(*DeleteRequest)(nil),               // 51: veclog.v1.DeleteRequest
-	(*ShardPosition)(nil),               // 52: veclog.v1.ShardPosition
-	(*WriteResponse)(nil),               // 53: veclog.v1.WriteResponse
-	(*WriteStreamRequest)(nil),          // 54: veclog.v1.WriteStreamRequest
-	(*StreamedWrite)(nil),               // 55: veclog.v1.StreamedWrite
-	(*WriteStreamResponse)(nil),         // 56: veclog.v1.WriteStreamResponse
-	(*StreamedResult)(nil),              // 57: veclog.v1.StreamedResult
-	(*SearchRequest)(nil),               // 58: veclog.v1.SearchRequest
-	(*Hit)(nil),                         // 59: veclog.v1.Hit
-	(*SearchResponse)(nil),              // 60: veclog.v1.SearchResponse
-	(*BatchSearchRequest)(nil),          // 61: veclog.v1.BatchSearchRequest
-	(*BatchSearchResponse)(nil),         // 62: veclog.v1.BatchSearchResponse
-	(*GetRequest)(nil),                  // 63: veclog.v1.GetRequest
-	(*GetResponse)(nil),                 // 64: veclog.v1.GetResponse
-	(*ScanRequest)(nil),                 // 65: veclog.v1.ScanRequest
-	(*ScanResponse)(nil),                // 66: veclog.v1.ScanResponse
-	(*CountRequest)(nil),                // 67: veclog.v1.CountRequest
-	(*CountResponse)(nil),               // 68: veclog.v1.CountResponse
-	(*ExportShardRequest)(nil),          // 69: veclog.v1.ExportShardRequest
-	(*ExportShardResponse)(nil),         // 70: veclog.v1.ExportShardResponse
-	(*FlushRequest)(nil),                // 71: veclog.v1.FlushRequest
-	(*FlushResponse)(nil),               // 72: veclog.v1.FlushResponse
-	(*ListShardsRequest)(nil),           // 73: veclog.v1.ListShardsRequest
-	(*Shard)(nil),                       // 74: veclog.v1.Shard
-	(*ListShardsResponse)(nil),          // 75: veclog.v1.ListShardsResponse
-	(*ExplainRequest)(nil),              // 76: veclog.v1.ExplainRequest
-	(*ExplainResponse)(nil),             // 77: veclog.v1.ExplainResponse
-	(*KeyReplica)(nil),                  // 78: veclog.v1.KeyReplica
-	(*GetStatusRequest)(nil),            // 79: veclog.v1.GetStatusRequest
-	(*StatusSelection)(nil),             // 80: veclog.v1.StatusSelection
-	(*GetStatusResponse)(nil),           // 81: veclog.v1.GetStatusResponse
-	(*Problem)(nil),                     // 82: veclog.v1.Problem
-	(*NodeStatus)(nil),                  // 83: veclog.v1.NodeStatus
-	(*GatewayCounters)(nil),             // 84: veclog.v1.GatewayCounters
-	(*CallCounters)(nil),                // 85: veclog.v1.CallCounters
-	(*ErrorCounter)(nil),                // 86: veclog.v1.ErrorCounter
-	(*LatencyBucket)(nil),               // 87: veclog.v1.LatencyBucket
-	(*CollectionStatus)(nil),            // 88: veclog.v1.CollectionStatus
-	(*CollectionSummary)(nil),           // 89: veclog.v1.CollectionSummary
-	(*ShardMap)(nil),                    // 90: veclog.v1.ShardMap
-	(*ShardDetail)(nil),                 // 91: veclog.v1.ShardDetail
-	(*ShardReplica)(nil),                // 92: veclog.v1.ShardReplica
-	(*ShardStatus)(nil),                 // 93: veclog.v1.ShardStatus
-	(*ErrorDetail)(nil),                 // 94: veclog.v1.ErrorDetail
-	nil,                                 // 95: veclog.v1.Collection.AttributeTypesEntry
-	nil,                                 // 96: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	(*timestamppb.Timestamp)(nil),       // 97: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),         // 98: google.protobuf.Duration
-	(*structpb.Struct)(nil),             // 99: google.protobuf.Struct
+	(*RecallMeasurement)(nil),           // 34: veclog.v1.RecallMeasurement
+	(*CreateIndexRequest)(nil),          // 35: veclog.v1.CreateIndexRequest
+	(*DescribeIndexRequest)(nil),        // 36: veclog.v1.DescribeIndexRequest
+	(*Alias)(nil),                       // 37: veclog.v1.Alias
+	(*SetAliasRequest)(nil),             // 38: veclog.v1.SetAliasRequest
+	(*ListAliasesRequest)(nil),          // 39: veclog.v1.ListAliasesRequest
+	(*ListAliasesResponse)(nil),         // 40: veclog.v1.ListAliasesResponse
+	(*DeleteAliasRequest)(nil),          // 41: veclog.v1.DeleteAliasRequest
+	(*DeleteAliasResponse)(nil),         // 42: veclog.v1.DeleteAliasResponse
+	(*DropIndexRequest)(nil),            // 43: veclog.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),           // 44: veclog.v1.DropIndexResponse
+	(*Row)(nil),                         // 45: veclog.v1.Row
+	(*Producer)(nil),                    // 46: veclog.v1.Producer
+	(*CloseProducerRequest)(nil),        // 47: veclog.v1.CloseProducerRequest
+	(*CloseProducerResponse)(nil),       // 48: veclog.v1.CloseProducerResponse
+	(*InsertRequest)(nil),               // 49: veclog.v1.InsertRequest
+	(*RowUpdate)(nil),                   // 50: veclog.v1.RowUpdate
+	(*UpdateRequest)(nil),               // 51: veclog.v1.UpdateRequest
+	(*DeleteRequest)(nil),               // 52: veclog.v1.DeleteRequest
+	(*ShardPosition)(nil),               // 53: veclog.v1.ShardPosition
+	(*WriteResponse)(nil),               // 54: veclog.v1.WriteResponse
+	(*WriteStreamRequest)(nil),          // 55: veclog.v1.WriteStreamRequest
+	(*StreamedWrite)(nil),               // 56: veclog.v1.StreamedWrite
+	(*WriteStreamResponse)(nil),         // 57: veclog.v1.WriteStreamResponse
+	(*StreamedResult)(nil),              // 58: veclog.v1.StreamedResult
+	(*SearchRequest)(nil),               // 59: veclog.v1.SearchRequest
+	(*Hit)(nil),                         // 60: veclog.v1.Hit
+	(*SearchResponse)(nil),              // 61: veclog.v1.SearchResponse
+	(*BatchSearchRequest)(nil),          // 62: veclog.v1.BatchSearchRequest
+	(*BatchSearchResponse)(nil),         // 63: veclog.v1.BatchSearchResponse
+	(*GetRequest)(nil),                  // 64: veclog.v1.GetRequest
+	(*GetResponse)(nil),                 // 65: veclog.v1.GetResponse
+	(*ScanRequest)(nil),                 // 66: veclog.v1.ScanRequest
+	(*ScanResponse)(nil),                // 67: veclog.v1.ScanResponse
+	(*CountRequest)(nil),                // 68: veclog.v1.CountRequest
+	(*CountResponse)(nil),               // 69: veclog.v1.CountResponse
+	(*ExportShardRequest)(nil),          // 70: veclog.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),         // 71: veclog.v1.ExportShardResponse
+	(*FlushRequest)(nil),                // 72: veclog.v1.FlushRequest
+	(*FlushResponse)(nil),               // 73: veclog.v1.FlushResponse
+	(*ListShardsRequest)(nil),           // 74: veclog.v1.ListShardsRequest
+	(*Shard)(nil),                       // 75: veclog.v1.Shard
+	(*ListShardsResponse)(nil),          // 76: veclog.v1.ListShardsResponse
+	(*ExplainRequest)(nil),              // 77: veclog.v1.ExplainRequest
+	(*ExplainResponse)(nil),             // 78: veclog.v1.ExplainResponse
+	(*KeyReplica)(nil),                  // 79: veclog.v1.KeyReplica
+	(*GetStatusRequest)(nil),            // 80: veclog.v1.GetStatusRequest
+	(*StatusSelection)(nil),             // 81: veclog.v1.StatusSelection
+	(*GetStatusResponse)(nil),           // 82: veclog.v1.GetStatusResponse
+	(*Problem)(nil),                     // 83: veclog.v1.Problem
+	(*NodeStatus)(nil),                  // 84: veclog.v1.NodeStatus
+	(*GatewayCounters)(nil),             // 85: veclog.v1.GatewayCounters
+	(*CallCounters)(nil),                // 86: veclog.v1.CallCounters
+	(*ErrorCounter)(nil),                // 87: veclog.v1.ErrorCounter
+	(*LatencyBucket)(nil),               // 88: veclog.v1.LatencyBucket
+	(*CollectionStatus)(nil),            // 89: veclog.v1.CollectionStatus
+	(*CollectionSummary)(nil),           // 90: veclog.v1.CollectionSummary
+	(*ShardMap)(nil),                    // 91: veclog.v1.ShardMap
+	(*ShardDetail)(nil),                 // 92: veclog.v1.ShardDetail
+	(*ShardReplica)(nil),                // 93: veclog.v1.ShardReplica
+	(*ShardStatus)(nil),                 // 94: veclog.v1.ShardStatus
+	(*ErrorDetail)(nil),                 // 95: veclog.v1.ErrorDetail
+	nil,                                 // 96: veclog.v1.Collection.AttributeTypesEntry
+	nil,                                 // 97: veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	nil,                                 // 98: veclog.v1.Index.RecallByKindEntry
+	(*timestamppb.Timestamp)(nil),       // 99: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 100: google.protobuf.Duration
+	(*structpb.Struct)(nil),             // 101: google.protobuf.Struct
 }
 var file_api_veclogv1_veclog_proto_depIdxs = []int32{
-	97, // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	97, // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
-	98, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
-	98, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
-	98, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
-	0,  // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
-	2,  // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
-	2,  // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
-	26, // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
-	98, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
-	95, // 10: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
-	98, // 11: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
-	96, // 12: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
-	26, // 13: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
-	36, // 14: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
-	99, // 15: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
-	99, // 16: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
-	44, // 17: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
-	45, // 18: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
-	99, // 19: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
-	99, // 20: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
-	49, // 21: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
-	45, // 22: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
-	45, // 23: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
-	52, // 24: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
-	55, // 25: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
-	57, // 26: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
-	53, // 27: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
-	94, // 28: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
-	99, // 29: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
-	99, // 30: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
-	59, // 31: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
-	58, // 32: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
-	60, // 33: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
-	44, // 34: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
-	44, // 35: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
-	44, // 36: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
-	74, // 37: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
-	93, // 38: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
-	78, // 39: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
-	80, // 40: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
-	83, // 41: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
-	88, // 42: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
-	82, // 43: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
-	84, // 44: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
-	87, // 45: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
-	87, // 46: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
-	85, // 47: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
-	86, // 48: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
-	26, // 49: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
-	93, // 50: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
-	89, // 51: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
-	33, // 52: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
-	90, // 53: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
-	91, // 54: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
-	93, // 55: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
-	92, // 56: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
-	27, // 57: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
-	28, // 58: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
-	30, // 59: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
-	31, // 60: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
-	37, // 61: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
-	38, // 62: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
-	40, // 63: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
-	48, // 64: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
-	50, // 65: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
-	51, // 66: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
-	54, // 67: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
-	46, // 68: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
-	58, // 69: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
-	61, // 70: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
-	63, // 71: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
-	65, // 72: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
-	67, // 73: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
-	69, // 74: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
-	71, // 75: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
-	34, // 76: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
-	35, // 77: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
-	42, // 78: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
-	73, // 79: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
-	76, // 80: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
-	79, // 81: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
-	24, // 82: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
-	1,  // 83: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
-	3,  // 84: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
-	5,  // 85: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
-	7,  // 86: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
-	9,  // 87: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
-	10, // 88: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
-	12, // 89: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
-	14, // 90: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
-	16, // 91: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
-	18, // 92: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
-	20, // 93: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
-	22, // 94: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
-	26, // 95: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
-	29, // 96: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
-	26, // 97: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
-	32, // 98: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
-	36, // 99: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
-	39, // 100: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
-	41, // 101: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
-	53, // 102: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
-	53, // 103: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
-	53, // 104: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
-	56, // 105: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
-	47, // 106: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
-	60, // 107: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
-	62, // 108: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
-	64, // 109: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
-	66, // 110: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
-	68, // 111: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
-	70, // 112: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
-	72, // 113: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
-	33, // 114: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
-	33, // 115: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
-	43, // 116: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
-	75, // 117: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
-	77, // 118: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
-	81, // 119: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
-	25, // 120: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
-	0,  // 121: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
-	4,  // 122: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
-	6,  // 123: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
-	8,  // 124: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
-	11, // 125: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
-	11, // 126: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
-	13, // 127: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
-	15, // 128: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
-	17, // 129: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
-	19, // 130: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
-	21, // 131: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
-	23, // 132: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
-	95, // [95:133] is the sub-list for method output_type
-	57, // [57:95] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	99,  // 0: veclog.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	99,  // 1: veclog.v1.Snapshot.expire_time:type_name -> google.protobuf.Timestamp
+	100, // 2: veclog.v1.CreateSnapshotRequest.retention:type_name -> google.protobuf.Duration
+	100, // 3: veclog.v1.SnapshotSchedule.interval:type_name -> google.protobuf.Duration
+	100, // 4: veclog.v1.SnapshotSchedule.retention:type_name -> google.protobuf.Duration
+	0,   // 5: veclog.v1.ListSnapshotsResponse.snapshots:type_name -> veclog.v1.Snapshot
+	2,   // 6: veclog.v1.ListSnapshotsResponse.schedule:type_name -> veclog.v1.SnapshotSchedule
+	2,   // 7: veclog.v1.SetSnapshotScheduleRequest.schedule:type_name -> veclog.v1.SnapshotSchedule
+	26,  // 8: veclog.v1.RestoreProgress.collection:type_name -> veclog.v1.Collection
+	100, // 9: veclog.v1.Collection.seal_interval:type_name -> google.protobuf.Duration
+	96,  // 10: veclog.v1.Collection.attribute_types:type_name -> veclog.v1.Collection.AttributeTypesEntry
+	100, // 11: veclog.v1.CreateCollectionRequest.seal_interval:type_name -> google.protobuf.Duration
+	97,  // 12: veclog.v1.CreateCollectionRequest.attribute_types:type_name -> veclog.v1.CreateCollectionRequest.AttributeTypesEntry
+	26,  // 13: veclog.v1.ListCollectionsResponse.collections:type_name -> veclog.v1.Collection
+	98,  // 14: veclog.v1.Index.recall_by_kind:type_name -> veclog.v1.Index.RecallByKindEntry
+	37,  // 15: veclog.v1.ListAliasesResponse.aliases:type_name -> veclog.v1.Alias
+	101, // 16: veclog.v1.Row.attributes:type_name -> google.protobuf.Struct
+	101, // 17: veclog.v1.Row.exact_integers:type_name -> google.protobuf.Struct
+	45,  // 18: veclog.v1.InsertRequest.rows:type_name -> veclog.v1.Row
+	46,  // 19: veclog.v1.InsertRequest.producer:type_name -> veclog.v1.Producer
+	101, // 20: veclog.v1.RowUpdate.set:type_name -> google.protobuf.Struct
+	101, // 21: veclog.v1.RowUpdate.exact_integers:type_name -> google.protobuf.Struct
+	50,  // 22: veclog.v1.UpdateRequest.rows:type_name -> veclog.v1.RowUpdate
+	46,  // 23: veclog.v1.UpdateRequest.producer:type_name -> veclog.v1.Producer
+	46,  // 24: veclog.v1.DeleteRequest.producer:type_name -> veclog.v1.Producer
+	53,  // 25: veclog.v1.WriteResponse.shard_positions:type_name -> veclog.v1.ShardPosition
+	56,  // 26: veclog.v1.WriteStreamRequest.writes:type_name -> veclog.v1.StreamedWrite
+	58,  // 27: veclog.v1.WriteStreamResponse.results:type_name -> veclog.v1.StreamedResult
+	54,  // 28: veclog.v1.StreamedResult.response:type_name -> veclog.v1.WriteResponse
+	95,  // 29: veclog.v1.StreamedResult.error:type_name -> veclog.v1.ErrorDetail
+	101, // 30: veclog.v1.Hit.attributes:type_name -> google.protobuf.Struct
+	101, // 31: veclog.v1.Hit.exact_integers:type_name -> google.protobuf.Struct
+	60,  // 32: veclog.v1.SearchResponse.hits:type_name -> veclog.v1.Hit
+	59,  // 33: veclog.v1.BatchSearchRequest.searches:type_name -> veclog.v1.SearchRequest
+	61,  // 34: veclog.v1.BatchSearchResponse.results:type_name -> veclog.v1.SearchResponse
+	45,  // 35: veclog.v1.GetResponse.rows:type_name -> veclog.v1.Row
+	45,  // 36: veclog.v1.ScanResponse.rows:type_name -> veclog.v1.Row
+	45,  // 37: veclog.v1.ExportShardResponse.rows:type_name -> veclog.v1.Row
+	75,  // 38: veclog.v1.ListShardsResponse.shards:type_name -> veclog.v1.Shard
+	94,  // 39: veclog.v1.ExplainResponse.shard:type_name -> veclog.v1.ShardStatus
+	79,  // 40: veclog.v1.ExplainResponse.replicas:type_name -> veclog.v1.KeyReplica
+	81,  // 41: veclog.v1.GetStatusRequest.selection:type_name -> veclog.v1.StatusSelection
+	84,  // 42: veclog.v1.GetStatusResponse.nodes:type_name -> veclog.v1.NodeStatus
+	89,  // 43: veclog.v1.GetStatusResponse.collections:type_name -> veclog.v1.CollectionStatus
+	83,  // 44: veclog.v1.GetStatusResponse.problem_details:type_name -> veclog.v1.Problem
+	85,  // 45: veclog.v1.NodeStatus.counters:type_name -> veclog.v1.GatewayCounters
+	88,  // 46: veclog.v1.GatewayCounters.insert_latency:type_name -> veclog.v1.LatencyBucket
+	88,  // 47: veclog.v1.GatewayCounters.search_latency:type_name -> veclog.v1.LatencyBucket
+	86,  // 48: veclog.v1.GatewayCounters.calls:type_name -> veclog.v1.CallCounters
+	87,  // 49: veclog.v1.CallCounters.errors:type_name -> veclog.v1.ErrorCounter
+	26,  // 50: veclog.v1.CollectionStatus.collection:type_name -> veclog.v1.Collection
+	94,  // 51: veclog.v1.CollectionStatus.shards:type_name -> veclog.v1.ShardStatus
+	90,  // 52: veclog.v1.CollectionStatus.summary:type_name -> veclog.v1.CollectionSummary
+	33,  // 53: veclog.v1.CollectionStatus.index:type_name -> veclog.v1.Index
+	91,  // 54: veclog.v1.CollectionStatus.shard_map:type_name -> veclog.v1.ShardMap
+	92,  // 55: veclog.v1.CollectionStatus.selected_shard:type_name -> veclog.v1.ShardDetail
+	94,  // 56: veclog.v1.ShardDetail.status:type_name -> veclog.v1.ShardStatus
+	93,  // 57: veclog.v1.ShardDetail.replicas:type_name -> veclog.v1.ShardReplica
+	34,  // 58: veclog.v1.Index.RecallByKindEntry.value:type_name -> veclog.v1.RecallMeasurement
+	27,  // 59: veclog.v1.Veclog.CreateCollection:input_type -> veclog.v1.CreateCollectionRequest
+	28,  // 60: veclog.v1.Veclog.ListCollections:input_type -> veclog.v1.ListCollectionsRequest
+	30,  // 61: veclog.v1.Veclog.DescribeCollection:input_type -> veclog.v1.DescribeCollectionRequest
+	31,  // 62: veclog.v1.Veclog.DropCollection:input_type -> veclog.v1.DropCollectionRequest
+	38,  // 63: veclog.v1.Veclog.SetAlias:input_type -> veclog.v1.SetAliasRequest
+	39,  // 64: veclog.v1.Veclog.ListAliases:input_type -> veclog.v1.ListAliasesRequest
+	41,  // 65: veclog.v1.Veclog.DeleteAlias:input_type -> veclog.v1.DeleteAliasRequest
+	49,  // 66: veclog.v1.Veclog.Insert:input_type -> veclog.v1.InsertRequest
+	51,  // 67: veclog.v1.Veclog.Update:input_type -> veclog.v1.UpdateRequest
+	52,  // 68: veclog.v1.Veclog.Delete:input_type -> veclog.v1.DeleteRequest
+	55,  // 69: veclog.v1.Veclog.WriteStream:input_type -> veclog.v1.WriteStreamRequest
+	47,  // 70: veclog.v1.Veclog.CloseProducer:input_type -> veclog.v1.CloseProducerRequest
+	59,  // 71: veclog.v1.Veclog.Search:input_type -> veclog.v1.SearchRequest
+	62,  // 72: veclog.v1.Veclog.BatchSearch:input_type -> veclog.v1.BatchSearchRequest
+	64,  // 73: veclog.v1.Veclog.Get:input_type -> veclog.v1.GetRequest
+	66,  // 74: veclog.v1.Veclog.Scan:input_type -> veclog.v1.ScanRequest
+	68,  // 75: veclog.v1.Veclog.Count:input_type -> veclog.v1.CountRequest
+	70,  // 76: veclog.v1.Veclog.ExportShard:input_type -> veclog.v1.ExportShardRequest
+	72,  // 77: veclog.v1.Veclog.Flush:input_type -> veclog.v1.FlushRequest
+	35,  // 78: veclog.v1.Veclog.CreateIndex:input_type -> veclog.v1.CreateIndexRequest
+	36,  // 79: veclog.v1.Veclog.DescribeIndex:input_type -> veclog.v1.DescribeIndexRequest
+	43,  // 80: veclog.v1.Veclog.DropIndex:input_type -> veclog.v1.DropIndexRequest
+	74,  // 81: veclog.v1.Veclog.ListShards:input_type -> veclog.v1.ListShardsRequest
+	77,  // 82: veclog.v1.Veclog.Explain:input_type -> veclog.v1.ExplainRequest
+	80,  // 83: veclog.v1.Veclog.GetStatus:input_type -> veclog.v1.GetStatusRequest
+	24,  // 84: veclog.v1.Veclog.DrainNode:input_type -> veclog.v1.DrainNodeRequest
+	1,   // 85: veclog.v1.Veclog.CreateSnapshot:input_type -> veclog.v1.CreateSnapshotRequest
+	3,   // 86: veclog.v1.Veclog.ListSnapshots:input_type -> veclog.v1.ListSnapshotsRequest
+	5,   // 87: veclog.v1.Veclog.DeleteSnapshot:input_type -> veclog.v1.DeleteSnapshotRequest
+	7,   // 88: veclog.v1.Veclog.SetSnapshotSchedule:input_type -> veclog.v1.SetSnapshotScheduleRequest
+	9,   // 89: veclog.v1.Veclog.RestoreSnapshot:input_type -> veclog.v1.RestoreSnapshotRequest
+	10,  // 90: veclog.v1.Veclog.UndropCollection:input_type -> veclog.v1.UndropCollectionRequest
+	12,  // 91: veclog.v1.Veclog.ReadSnapshotObject:input_type -> veclog.v1.ReadSnapshotObjectRequest
+	14,  // 92: veclog.v1.Veclog.GetRestoreState:input_type -> veclog.v1.GetRestoreStateRequest
+	16,  // 93: veclog.v1.Veclog.BeginRestore:input_type -> veclog.v1.BeginRestoreRequest
+	18,  // 94: veclog.v1.Veclog.WriteRestoreObject:input_type -> veclog.v1.WriteRestoreObjectRequest
+	20,  // 95: veclog.v1.Veclog.CommitRestoreShard:input_type -> veclog.v1.CommitRestoreShardRequest
+	22,  // 96: veclog.v1.Veclog.CompleteRestore:input_type -> veclog.v1.CompleteRestoreRequest
+	26,  // 97: veclog.v1.Veclog.CreateCollection:output_type -> veclog.v1.Collection
+	29,  // 98: veclog.v1.Veclog.ListCollections:output_type -> veclog.v1.ListCollectionsResponse
+	26,  // 99: veclog.v1.Veclog.DescribeCollection:output_type -> veclog.v1.Collection
+	32,  // 100: veclog.v1.Veclog.DropCollection:output_type -> veclog.v1.DropCollectionResponse
+	37,  // 101: veclog.v1.Veclog.SetAlias:output_type -> veclog.v1.Alias
+	40,  // 102: veclog.v1.Veclog.ListAliases:output_type -> veclog.v1.ListAliasesResponse
+	42,  // 103: veclog.v1.Veclog.DeleteAlias:output_type -> veclog.v1.DeleteAliasResponse
+	54,  // 104: veclog.v1.Veclog.Insert:output_type -> veclog.v1.WriteResponse
+	54,  // 105: veclog.v1.Veclog.Update:output_type -> veclog.v1.WriteResponse
+	54,  // 106: veclog.v1.Veclog.Delete:output_type -> veclog.v1.WriteResponse
+	57,  // 107: veclog.v1.Veclog.WriteStream:output_type -> veclog.v1.WriteStreamResponse
+	48,  // 108: veclog.v1.Veclog.CloseProducer:output_type -> veclog.v1.CloseProducerResponse
+	61,  // 109: veclog.v1.Veclog.Search:output_type -> veclog.v1.SearchResponse
+	63,  // 110: veclog.v1.Veclog.BatchSearch:output_type -> veclog.v1.BatchSearchResponse
+	65,  // 111: veclog.v1.Veclog.Get:output_type -> veclog.v1.GetResponse
+	67,  // 112: veclog.v1.Veclog.Scan:output_type -> veclog.v1.ScanResponse
+	69,  // 113: veclog.v1.Veclog.Count:output_type -> veclog.v1.CountResponse
+	71,  // 114: veclog.v1.Veclog.ExportShard:output_type -> veclog.v1.ExportShardResponse
+	73,  // 115: veclog.v1.Veclog.Flush:output_type -> veclog.v1.FlushResponse
+	33,  // 116: veclog.v1.Veclog.CreateIndex:output_type -> veclog.v1.Index
+	33,  // 117: veclog.v1.Veclog.DescribeIndex:output_type -> veclog.v1.Index
+	44,  // 118: veclog.v1.Veclog.DropIndex:output_type -> veclog.v1.DropIndexResponse
+	76,  // 119: veclog.v1.Veclog.ListShards:output_type -> veclog.v1.ListShardsResponse
+	78,  // 120: veclog.v1.Veclog.Explain:output_type -> veclog.v1.ExplainResponse
+	82,  // 121: veclog.v1.Veclog.GetStatus:output_type -> veclog.v1.GetStatusResponse
+	25,  // 122: veclog.v1.Veclog.DrainNode:output_type -> veclog.v1.DrainNodeResponse
+	0,   // 123: veclog.v1.Veclog.CreateSnapshot:output_type -> veclog.v1.Snapshot
+	4,   // 124: veclog.v1.Veclog.ListSnapshots:output_type -> veclog.v1.ListSnapshotsResponse
+	6,   // 125: veclog.v1.Veclog.DeleteSnapshot:output_type -> veclog.v1.DeleteSnapshotResponse
+	8,   // 126: veclog.v1.Veclog.SetSnapshotSchedule:output_type -> veclog.v1.SetSnapshotScheduleResponse
+	11,  // 127: veclog.v1.Veclog.RestoreSnapshot:output_type -> veclog.v1.RestoreProgress
+	11,  // 128: veclog.v1.Veclog.UndropCollection:output_type -> veclog.v1.RestoreProgress
+	13,  // 129: veclog.v1.Veclog.ReadSnapshotObject:output_type -> veclog.v1.ReadSnapshotObjectResponse
+	15,  // 130: veclog.v1.Veclog.GetRestoreState:output_type -> veclog.v1.RestoreState
+	17,  // 131: veclog.v1.Veclog.BeginRestore:output_type -> veclog.v1.BeginRestoreResponse
+	19,  // 132: veclog.v1.Veclog.WriteRestoreObject:output_type -> veclog.v1.WriteRestoreObjectResponse
+	21,  // 133: veclog.v1.Veclog.CommitRestoreShard:output_type -> veclog.v1.CommitRestoreShardResponse
+	23,  // 134: veclog.v1.Veclog.CompleteRestore:output_type -> veclog.v1.CompleteRestoreResponse
+	97,  // [97:135] is the sub-list for method output_type
+	59,  // [59:97] is the sub-list for method input_type
+	59,  // [59:59] is the sub-list for extension type_name
+	59,  // [59:59] is the sub-list for extension extendee
+	0,   // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_veclogv1_veclog_proto_init() }
@@ -7258,18 +7353,18 @@ func file_api_veclogv1_veclog_proto_init() {
 		return
 	}
 	file_api_veclogv1_veclog_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[58].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[65].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[80].OneofWrappers = []any{}
-	file_api_veclogv1_veclog_proto_msgTypes[92].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[59].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[66].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[81].OneofWrappers = []any{}
+	file_api_veclogv1_veclog_proto_msgTypes[93].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_veclogv1_veclog_proto_rawDesc), len(file_api_veclogv1_veclog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   97,
+			NumMessages:   99,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

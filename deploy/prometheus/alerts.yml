@@ -131,6 +131,17 @@ groups:
         annotations:
           summary: "The key indexes of {{ $labels.instance }} are near their memory limit"
           runbook: docs/monitoring.md#veclogquerymemorylow
+      - alert: VeclogRecallLow
+        expr: >
+          (
+            sum by (job, collection, kind) (increase(veclog_gateway_recall_target_total[1h]))
+            - sum by (job, collection, kind) (increase(veclog_gateway_recall_measured_total[1h]))
+          ) / (sum by (job, collection, kind) (increase(veclog_gateway_recall_samples_total{kind!="stored_rows"}[1h])) >= 50) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} searches of collection {{ $labels.collection }} miss their target recall"
+          runbook: docs/monitoring.md#veclogrecalllow
       - alert: VeclogCertificateExpiring
         expr: veclog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -186,3 +186,21 @@ tests:
       - alertname: VeclogCertificateExpiring
         eval_time: 6m
         exp_alerts: [{exp_labels: {instance: n, severity: warning}, exp_annotations: {summary: "A certificate of n expires within 30 days", runbook: "docs/monitoring.md#veclogcertificateexpiring"}}]
+  - interval: 1m
+    input_series:
+      - {series: 'veclog_gateway_recall_samples_total{job="j",instance="n",collection="c",kind="filtered"}', values: 0+10x60}
+      - {series: 'veclog_gateway_recall_target_total{job="j",instance="n",collection="c",kind="filtered"}', values: 0+9.5x60}
+      - {series: 'veclog_gateway_recall_measured_total{job="j",instance="n",collection="c",kind="filtered"}', values: 0+8x60}
+      # These meet a target of their own.
+      - {series: 'veclog_gateway_recall_samples_total{job="j",instance="n",collection="c",kind="unfiltered"}', values: 0+10x60}
+      - {series: 'veclog_gateway_recall_target_total{job="j",instance="n",collection="c",kind="unfiltered"}', values: 0+8x60}
+      - {series: 'veclog_gateway_recall_measured_total{job="j",instance="n",collection="c",kind="unfiltered"}', values: 0+8x60}
+      # These are too few.
+      - {series: 'veclog_gateway_recall_samples_total{job="j",instance="n",collection="c",kind="grouped"}', values: 0+1x60}
+      - {series: 'veclog_gateway_recall_target_total{job="j",instance="n",collection="c",kind="grouped"}', values: 0+0.95x60}
+      - {series: 'veclog_gateway_recall_measured_total{job="j",instance="n",collection="c",kind="grouped"}', values: 0+0.5x60}
+    alert_rule_test:
+      - {alertname: VeclogRecallLow, eval_time: 10m}
+      - alertname: VeclogRecallLow
+        eval_time: 30m
+        exp_alerts: [{exp_labels: {job: j, collection: c, kind: filtered, severity: warning}, exp_annotations: {summary: "The filtered searches of collection c miss their target recall", runbook: "docs/monitoring.md#veclogrecalllow"}}]

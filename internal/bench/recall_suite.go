@@ -26,6 +26,8 @@ const (
 	poorRecall          = 0.5
 	maxPoorShare        = 0.01
 	maxMeasurementError = 0.02
+	// measuredSampleCount samples have a standard error of a quarter of that, at a typical spread of the recall.
+	measuredSampleCount = 250
 )
 
 // RecallCell is the result of one kind of search.
@@ -98,7 +100,7 @@ func runRecallSuite(ctx context.Context, config Config, progress io.Writer) (*Re
 			continue
 		}
 		_, err = useTarget(ctx, config, progress, func(t *target) (*Report, error) {
-			return nil, (&suiteRunner{t, config, report}).measureDataset(ctx, spec.Build(size), pattern)
+			return nil, (&suiteRunner{target: t, config: config, report: report}).measureDataset(ctx, spec.Build(size), pattern)
 		})
 		if err != nil {
 			break
@@ -119,8 +121,9 @@ func runRecallSuite(ctx context.Context, config Config, progress io.Writer) (*Re
 // suiteRunner measures one data set in an empty collection.
 type suiteRunner struct {
 	*target
-	config Config
-	report *Report
+	config       Config
+	report       *Report
+	targetRecall float64
 }
 
 func (r *suiteRunner) measureDataset(ctx context.Context, dataset *recallsuite.Dataset, pattern *regexp.Regexp) error {
@@ -177,6 +180,9 @@ func (r *suiteRunner) measureCell(ctx context.Context, cell *recallsuite.Cell) (
 	if err := sendQueries(min(queryCount, 4*concurrency)); err != nil {
 		return result, err
 	}
+	if err := r.discardSamples(ctx); err != nil {
+		return result, err
+	}
 	usage, searchCount := newMonitor(ctx, r.cluster), 0
 	for start := time.Now(); searchCount == 0 || time.Since(start) < r.config.CellDuration; searchCount += queryCount {
 		if err := sendQueries(queryCount); err != nil {
@@ -205,9 +211,40 @@ func (r *suiteRunner) measureCell(ctx context.Context, cell *recallsuite.Cell) (
 	}
 	result.PoorShare, result.ExactShare = float64(poorCount)/float64(queryCount), float64(exactCount)/float64(queryCount)
 	if r.config.MeasurementTimeout > 0 {
-		index, err := r.client.DescribeIndex(ctx, r.collection)
-		result.MeasuredRecall = &index.MeasuredRecall
-		return result, err
+		result.MeasuredRecall, err = r.waitForMeasuredRecall(ctx, cell.Queries[0], min(searchCount, measuredSampleCount))
 	}
-	return result, nil
+	return result, err
+}
+
+// discardSamples makes the cluster's measurement start again, by the smallest change of the index's target.
+func (r *suiteRunner) discardSamples(ctx context.Context) error {
+	r.targetRecall = math.Nextafter(max(r.targetRecall, suiteTargetRecall), 1)
+	_, err := r.client.CreateIndex(ctx, r.collection, client.IndexOptions{TargetRecall: r.targetRecall})
+	return err
+}
+
+// waitForMeasuredRecall returns the figure for the kind of query once it has sampleCount samples, or after
+// MeasurementTimeout. A release that reports no kinds has one figure for all.
+func (r *suiteRunner) waitForMeasuredRecall(ctx context.Context, query client.Query, sampleCount int) (*float64, error) {
+	const pollInterval = 50 * time.Millisecond
+	for deadline := time.Now().Add(r.config.MeasurementTimeout); ; {
+		index, err := r.client.DescribeIndex(ctx, r.collection)
+		if err != nil {
+			return nil, err
+		}
+		measured := index.RecallByKind.Unfiltered
+		if query.GroupBy != "" {
+			measured = index.RecallByKind.Grouped
+		} else if query.Filter != "" {
+			measured = index.RecallByKind.Filtered
+		}
+		if isLate := time.Now().After(deadline); isLate && measured.SampleCount == 0 {
+			return &index.MeasuredRecall, nil
+		} else if isLate || measured.SampleCount >= sampleCount {
+			return &measured.Recall, nil
+		}
+		if err := sleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -79,7 +79,7 @@ func ListWorkloads() []Workload {
 	recall := peak
 	recall.Dimension, recall.ShardCount, recall.PreloadRowCount, recall.RequestTimeout = 384, 16, trainedRowCount, setupTimeout
 	recall.CellQueryCount, recall.CellDuration, recall.MeasurementTimeout = 500, time.Second, setupTimeout
-	recall.Cluster.QueryNodeCount = 4
+	recall.Cluster.QueryNodeCount, recall.Cluster.NodeFlags = 4, []string{"gateway=--recall-cpu-share=1"}
 
 	return []Workload{
 		{"peak", "40,000 rows/s at 64 dimensions, with searches and findability probes", peak, (*Config).registerLoadFlags, runFixedRate},

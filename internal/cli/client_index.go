@@ -71,6 +71,14 @@ func dropIndex(ctx context.Context, c *client.Client, output *printer, arguments
 func printIndex(output *printer, index client.Index) error {
 	header := []any{"STATE", "TARGET RECALL", "MEASURED RECALL", "PROGRESS", "LISTS"}
 	values := []any{index.State, index.TargetRecall, fmt.Sprintf("%.3f", index.MeasuredRecall), fmt.Sprintf("%.0f%%", 100*index.Progress), index.ListCount}
+	addRecall := func(heading string, measured client.RecallMeasurement) {
+		if measured.SampleCount > 0 {
+			header, values = append(header, heading), append(values, fmt.Sprintf("%.3f (%d samples)", measured.Recall, measured.SampleCount))
+		}
+	}
+	addRecall("UNFILTERED", index.RecallByKind.Unfiltered)
+	addRecall("FILTERED", index.RecallByKind.Filtered)
+	addRecall("GROUPED", index.RecallByKind.Grouped)
 	if index.Error != "" {
 		header, values = append(header, "ERROR"), append(values, index.Error)
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/grpcapi"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/httpapi"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/service"
 )
 
@@ -38,6 +39,7 @@ const (
 	// Several classes of requests, each of which may occupy a few times its bytes once decoded, share the memory limit.
 	inFlightMemoryDivisor   = 16
 	defaultMaxInFlightBytes = 512 << 20
+	minRecallCPUShare       = 0.001
 	// shutdownTimeout lets a request with the default timeout finish.
 	shutdownTimeout = service.DefaultTimeout + time.Second
 )
@@ -50,11 +52,12 @@ type Config struct {
 	// MaxInFlightBytes applies to each class of requests. Zero derives it from the memory limit.
 	MaxInFlightBytes node.ByteSize
 	DropRetention    time.Duration
+	RecallCPUShare   float64
 }
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401", DropRetention: 24 * time.Hour}
+	return Config{HTTPAddress: "127.0.0.1:7400", GRPCAddress: "127.0.0.1:7401", DropRetention: 24 * time.Hour, RecallCPUShare: 0.1}
 }
 
 // RegisterFlags binds every field to a flag.
@@ -64,6 +67,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.HTTPAllowedHosts, "http-allowed-hosts", c.HTTPAllowedHosts,
 		"public DNS names to accept in the Host header without TLS; others are refused to prevent DNS rebinding")
 	flags.DurationVar(&c.DropRetention, "drop-retention", c.DropRetention, "time for which a collection that is dropped through this gateway can be brought back")
+	flags.Float64Var(&c.RecallCPUShare, "recall-cpu-share", c.RecallCPUShare, "share of one core of each query node that all gateways together spend on measuring recall (0: do not measure)")
 	flags.Var(&c.MaxInFlightBytes, "max-in-flight-bytes",
 		"limit on the bytes in flight for each class of requests, such as inserts or searches, besides one oversized request (default: 1/16 of --memory-limit, at most 512MiB)")
 }
@@ -72,6 +76,9 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if config.DropRetention <= 0 {
 		return fmt.Errorf("--drop-retention is %s, expected a positive duration", config.DropRetention)
+	}
+	if !(config.RecallCPUShare == 0 || config.RecallCPUShare >= minRecallCPUShare && config.RecallCPUShare <= 1) {
+		return fmt.Errorf("--recall-cpu-share is %v, expected 0, or %v to 1", config.RecallCPUShare, minRecallCPUShare)
 	}
 	grpcListener, err := runtime.Security.ListenPublic(config.GRPCAddress, "h2")
 	if err != nil {
@@ -94,6 +101,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		NodeName: runtime.Name, Catalog: runtime.Catalog, Store: runtime.Meta, Log: log, Logger: runtime.Logger,
 		Collections: backend.NewCollectionCache(runtime.Catalog), Metrics: backend.NewMetrics(runtime.Registry, runtime.Catalog),
 		Recovery: metastore.Recovery{Catalog: runtime.Catalog}, DropRetention: config.DropRetention,
+		RecallMeter: recallmeter.New(runtime.Catalog, config.RecallCPUShare, runtime.Metrics),
 		Connect: func(nodeName string) (grpc.ClientConnInterface, error) {
 			connection, err := runtime.Connect(nodeName)
 			return searchStreams.WrapConnection(connection), err
@@ -107,10 +115,11 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	runtime.AddHealthReporter(api.ReportOutcomes)
 	runtime.ReportUnreachableNodes(metapb.RoleLog, metapb.RoleQuery, metapb.RoleFlush)
-	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{catalog: runtime.Catalog, calls: cluster.Metrics.Calls})
+	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{catalog: runtime.Catalog, calls: cluster.Metrics.Calls, recallMeter: cluster.RecallMeter})
 	if err := runtime.Serve(); err != nil {
 		return err
 	}
+	go cluster.RecallMeter.Run(ctx, api.RecallSearcher)
 	go monitorIsolation(ctx, cluster, servers.health)
 	runtime.Logger.Info("serving the public API", "grpc_address", grpcListener.Addr(), "http_address", httpListener.Addr())
 	defer context.AfterFunc(ctx, func() { runtime.SetReady(false) })()

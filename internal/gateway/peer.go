@@ -8,13 +8,15 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/callstats"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 )
 
 // peerService answers other gateways on the internal listener.
 type peerService struct {
 	gatewaypb.UnimplementedGatewayServer
-	catalog backend.Catalog
-	calls   *callstats.Table
+	catalog     backend.Catalog
+	calls       *callstats.Table
+	recallMeter *recallmeter.Meter
 }
 
 func (p *peerService) SyncCatalog(ctx context.Context, _ *gatewaypb.SyncCatalogRequest) (*gatewaypb.SyncCatalogResponse, error) {
@@ -24,4 +26,8 @@ func (p *peerService) SyncCatalog(ctx context.Context, _ *gatewaypb.SyncCatalogR
 
 func (p *peerService) GetCounters(context.Context, *gatewaypb.GetCountersRequest) (*veclogv1.GatewayCounters, error) {
 	return p.calls.BuildReport(time.Now()), nil
+}
+
+func (p *peerService) ListRecallTallies(_ context.Context, request *gatewaypb.ListRecallTalliesRequest) (*gatewaypb.ListRecallTalliesResponse, error) {
+	return &gatewaypb.ListRecallTalliesResponse{Tallies: p.recallMeter.ListTallies(request.CollectionId)}, nil
 }

@@ -41,6 +41,9 @@ func (q *searchQuery) fillHit(message *querypb.Hit, hit replica.Hit, scratch *[]
 		*scratch = q.grouping.appendGroup((*scratch)[len(*scratch):], hit.GetAttributes())
 		message.Group = *scratch
 	}
+	if q.isBackground {
+		message.Position = hit.GetPosition()
+	}
 	if q.output.includesVector {
 		message.Vector = hit.GetStoredVector()
 	}

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 )
 
@@ -44,7 +44,7 @@ type Collection struct {
 	Name     string
 	IsFrozen bool
 	// Index is nil if the collection has none.
-	Index  *metapb.Index
+	Index  *veclogv1.Index
 	Shards []Shard
 }
 

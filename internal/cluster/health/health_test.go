@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/nodepb"
 )
@@ -98,11 +99,9 @@ func TestEachStoppedNodeIsOneProblem(t *testing.T) {
 }
 
 func TestSingleProblems(t *testing.T) {
-	setRecall := func(target, measured float64, recalls ...float64) func(*testCluster) {
+	setRecall := func(measured *veclogv1.RecallMeasurement) func(*testCluster) {
 		return func(c *testCluster) {
-			c.Collections[0].Index = &metapb.Index{
-				TargetRecall: target, Codebook: &metapb.Codebook{Id: 1}, Calibration: &metapb.Calibration{CodebookId: 1, MeasuredRecall: measured, Recalls: recalls},
-			}
+			c.Collections[0].Index = &veclogv1.Index{TargetRecall: 0.99, MeasuredRecall: measured.Recall, RecallByKind: map[string]*veclogv1.RecallMeasurement{"filtered": measured}}
 		}
 	}
 	for _, test := range []struct {
@@ -164,12 +163,11 @@ func TestSingleProblems(t *testing.T) {
 		}},
 		{"no placement", "^collection a has no placement", Critical, func(c *testCluster) { c.Collections[0].Shards = []Shard{{}} }},
 		{"index error", "^node query-1 cannot build the index of collection b: no memory", Warning, func(c *testCluster) {
-			c.Collections[1].Index, c.getNode("query-1").IndexErrors = &metapb.Index{}, map[string]string{"a": "", "b": "no memory"}
+			c.Collections[1].Index, c.getNode("query-1").IndexErrors = &veclogv1.Index{}, map[string]string{"a": "", "b": "no memory"}
 		}},
-		{"low recall", "recall of 0.9000, below its target_recall of 0.95.*miss more", Warning, setRecall(0.95, 0.9, 0.99)},
-		{"unreachable recall", "recall of 0.8000.*searches are exact", Warning, setRecall(0.95, 1, 0.5, 0.8)},
-		{"sufficient recall", "", Warning, setRecall(0.95, 0.96, 0.99)},
-		{"exact target", "", Warning, setRecall(1, 1, 0.99)},
+		{"low recall", "^filtered searches of collection a have a recall of 0.900, below their target_recall of 0.99.*miss more", Warning,
+			setRecall(&veclogv1.RecallMeasurement{Recall: 0.9, TargetRecall: 0.99, IsBelowTarget: true})},
+		{"searches with a lower target", "", Warning, setRecall(&veclogv1.RecallMeasurement{Recall: 0.9, TargetRecall: 0.85})},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newTestCluster()

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -16,18 +17,10 @@ func (d *diagnosis) addIndexImpacts(collection Collection) {
 				addImpact(impact{description: "its searches of collection " + collection.Name + " are exact or use an outdated index, and are slower"})
 		}
 	}
-	calibration, target := index.Calibration, index.TargetRecall
-	if len(calibration.GetRecalls()) == 0 || calibration.CodebookId != index.GetCodebook().GetId() {
-		return
-	}
-	addRecallImpact := func(recall float64, description string) {
-		cause := fmt.Sprintf("the index of collection %s has a recall of %.4f, below its target_recall of %g", collection.Name, recall, target)
-		addImpact(d.explainBy(nil, cause), impact{description: description})
-	}
-	// A target of 1 asks for exact searches.
-	if bestRecall := slices.Max(calibration.Recalls); bestRecall < target && target < 1 {
-		addRecallImpact(bestRecall, "searches are exact, and slower; lower the target")
-	} else if calibration.MeasuredRecall < target {
-		addRecallImpact(calibration.MeasuredRecall, "searches miss more neighbors than requested until the next calibration")
+	for _, kind := range slices.Sorted(maps.Keys(index.RecallByKind)) {
+		if measured := index.RecallByKind[kind]; measured.IsBelowTarget {
+			cause := fmt.Sprintf("%s searches of collection %s have a recall of %.3f, below their target_recall of %.4g", kind, collection.Name, measured.Recall, measured.TargetRecall)
+			addImpact(d.explainBy(nil, cause), impact{description: "they miss more neighbors than requested; raise target_recall, or set exact"})
+		}
 	}
 }

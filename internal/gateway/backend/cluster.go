@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 )
 
 // Catalog is the watched copy of the metadata, and the changes that are checked against it.
@@ -58,5 +59,7 @@ type Cluster struct {
 	Connect       func(nodeName string) (grpc.ClientConnInterface, error)
 	Collections   *CollectionCache
 	Metrics       Metrics
-	Logger        *slog.Logger
+	// RecallMeter is nil if recall is not measured.
+	RecallMeter *recallmeter.Meter
+	Logger      *slog.Logger
 }

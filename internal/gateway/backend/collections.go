@@ -84,7 +84,7 @@ func NewCollectionCache(catalog Catalog) *CollectionCache { return &CollectionCa
 // FindCached returns nil if the local catalog does not have name.
 func (c *CollectionCache) FindCached(name string) *Collection {
 	if schema := c.catalog.Snapshot().ResolveName(name); schema != nil {
-		return c.getState(schema)
+		return c.GetState(schema)
 	}
 	return nil
 }
@@ -102,7 +102,7 @@ func (c *CollectionCache) ResolveName(ctx context.Context, name string) (*Collec
 		return nil, err
 	}
 	if schema := snapshot.ResolveName(name); schema != nil {
-		return c.getState(schema), nil
+		return c.GetState(schema), nil
 	}
 	return nil, apierror.NewCollectionNotFound(name)
 }
@@ -130,7 +130,7 @@ func (c *CollectionCache) ResolveExpectedID(ctx context.Context, name, expectedI
 		}
 	}
 	if schema := findSchema(snapshot); schema != nil {
-		return c.getState(schema), nil
+		return c.GetState(schema), nil
 	}
 	return nil, apierror.NewCollectionIDNotFound(name, id)
 }
@@ -159,7 +159,8 @@ func (c *CollectionCache) GetLatestSnapshot(ctx context.Context) *metastore.Snap
 	return c.catalog.Snapshot()
 }
 
-func (c *CollectionCache) getState(schema *metapb.Collection) *Collection {
+// GetState returns the state of a collection that the catalog has or had.
+func (c *CollectionCache) GetState(schema *metapb.Collection) *Collection {
 	state, exists := c.byID.Load(schema.Id)
 	if !exists {
 		c.evictDropped()

@@ -13,10 +13,12 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/querypb"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/status"
 )
 
@@ -24,6 +26,8 @@ const (
 	defaultTargetRecall = 0.95
 	// indexStatusTimeout bounds the wait for a query node that is paused or unreachable.
 	indexStatusTimeout = time.Second
+	// firstRecallTimeout bounds the wait for the first measurement of a ready index.
+	firstRecallTimeout = 2 * time.Second
 )
 
 func validateTargetRecall(targetRecall *float64) error {
@@ -74,7 +78,16 @@ func (a *administrator) describeIndex(ctx context.Context, request *veclogv1.Des
 	if snapshot.Indexes[target.Schema.Id] == nil {
 		return nil, apierror.New(codes.NotFound, "collection %q has no index", request.Collection)
 	}
-	return a.inspectIndex(ctx, snapshot, target.Schema.Id), nil
+	description := a.inspectIndex(ctx, snapshot, target.Schema.Id)
+	if done := status.RequestFirstRecall(a.RecallMeter, description, target.Schema.Id); done != nil {
+		select {
+		case <-done:
+		case <-time.After(firstRecallTimeout):
+		case <-ctx.Done():
+		}
+		recallmeter.SetRecall(description, target.Schema.Id, snapshot.Indexes[target.Schema.Id], a.RecallMeter.ListTallies(target.Schema.Id))
+	}
+	return description, nil
 }
 
 func (a *administrator) dropIndex(ctx context.Context, request *veclogv1.DropIndexRequest) (*veclogv1.DropIndexResponse, error) {
@@ -93,10 +106,16 @@ func (a *administrator) dropIndex(ctx context.Context, request *veclogv1.DropInd
 func (a *administrator) inspectIndex(ctx context.Context, snapshot *metastore.Snapshot, collectionID uint64) *veclogv1.Index {
 	index := snapshot.Indexes[collectionID]
 	var statuses []*querypb.IndexStatus
+	var tallies []*gatewaypb.RecallTally
 	if index.GetCodebook() != nil {
-		statuses = a.readIndexStatuses(ctx, collectionID, snapshot.Placements[collectionID])
+		var calls sync.WaitGroup
+		calls.Go(func() { statuses = a.readIndexStatuses(ctx, collectionID, snapshot.Placements[collectionID]) })
+		tallies = status.ReadRecallTallies(ctx, a.Cluster, snapshot, collectionID)
+		calls.Wait()
 	}
-	return status.SummarizeIndex(index, statuses)
+	description := status.SummarizeIndex(index, statuses)
+	recallmeter.SetRecall(description, collectionID, index, tallies)
+	return description
 }
 
 // readIndexStatuses returns one status for each serving query node that answers.

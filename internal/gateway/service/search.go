@@ -105,6 +105,9 @@ func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *vecl
 		return nil, "", err
 	}
 	gate.FinishSearch(time.Now(), queueLength, &admission.SearchOutcome{QueueWait: best.queueWait, IsExact: !best.isApproximate, LacksLists: best.lacksLists})
+	if r.usesIndex(plan, request.Exact) {
+		r.RecallMeter.RecordSearch(plan.Schema.Id, query, best.buildAnswer(offset+topK))
+	}
 	hits := encode.ConvertHits(ctx, selectPage(best.ranking, offset, topK), plan.Space.Type)
 	response, err := reservation.HoldRows(encode.NewRows(&veclogv1.SearchResponse{Position: best.position, Exact: !best.isApproximate}, "hits", hits))
 	return response, best.position, err

@@ -17,15 +17,17 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/conditional"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/fanout"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/status"
 )
 
 // Service is the public API of one gateway.
 type Service struct {
 	// Methods is keyed by the names in veclog.proto.
-	Methods  map[string]*Method
-	Writer   *Writer
-	Recovery *Recovery
+	Methods        map[string]*Method
+	Writer         *Writer
+	Recovery       *Recovery
+	RecallSearcher recallmeter.Searcher
 }
 
 // New returns a service. Its table is all that the gRPC and HTTP adapters know of a unary call, besides http.yaml.
@@ -90,7 +92,7 @@ func New(cluster *backend.Cluster, fanOut *fanout.Reader, factory promauto.Facto
 		method.name, method.logger, method.calls = name, cluster.Logger, cluster.Metrics.Calls.GetMethod(name)
 	}
 	writer.insertCalls, writer.updateCalls, writer.deleteCalls = methods["Insert"].calls, methods["Update"].calls, methods["Delete"].calls
-	return &Service{methods, writer, recovery}
+	return &Service{methods, writer, recovery, recallSearcher{reader, admission.NewPool(factory, "recall", maxInFlightBytes)}}
 }
 
 // ReportOutcomes is a node.HealthReporter.

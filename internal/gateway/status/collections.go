@@ -23,6 +23,8 @@ const (
 // collectionReport holds all that is known about one collection.
 type collectionReport struct {
 	schema *metapb.Collection
+	// index is nil if the collection has none.
+	index *veclogv1.Index
 	// shards and verdicts are indexed by shard.
 	shards   []shardReport
 	verdicts []health.ShardVerdict
@@ -35,10 +37,7 @@ func (r *collectionReport) describe(snapshot *metastore.Snapshot, selection *vec
 	for index := range r.shards {
 		shards[index] = r.shards[index].describe()
 	}
-	result := &veclogv1.CollectionStatus{Collection: backend.DescribeSchema(r.schema), Summary: summarizeShards(shards, r.verdicts)}
-	if index := snapshot.Indexes[r.schema.Id]; index != nil {
-		result.Index = SummarizeIndex(index, r.listIndexStatuses())
-	}
+	result := &veclogv1.CollectionStatus{Collection: backend.DescribeSchema(r.schema), Summary: summarizeShards(shards, r.verdicts), Index: r.index}
 	for name, alias := range snapshot.Aliases {
 		if alias.Collection == r.schema.Name {
 			result.Aliases = append(result.Aliases, name)
@@ -58,11 +57,11 @@ func (r *collectionReport) describe(snapshot *metastore.Snapshot, selection *vec
 }
 
 // listIndexStatuses returns one status for each serving query node that has answered.
-func (r *collectionReport) listIndexStatuses() (statuses []*querypb.IndexStatus) {
-	for _, node := range r.nodes {
+func listIndexStatuses(collectionID uint64, shards []shardReport, nodes []nodeReport) (statuses []*querypb.IndexStatus) {
+	for _, node := range nodes {
 		isOnNode := func(shard shardReport) bool { return slices.Contains(shard.status.QueryNodes, node.Name) }
-		if node.query != nil && slices.ContainsFunc(r.shards, isOnNode) {
-			statuses = append(statuses, FindIndexStatus(node.query, r.schema.Id))
+		if node.query != nil && slices.ContainsFunc(shards, isOnNode) {
+			statuses = append(statuses, FindIndexStatus(node.query, collectionID))
 		}
 	}
 	return statuses

@@ -28,13 +28,12 @@ func FindIndexStatus(response *querypb.GetStatusResponse, collectionID uint64) *
 	return &querypb.IndexStatus{}
 }
 
-// SummarizeIndex derives the public state of index, which may be nil, from the statuses of the query nodes.
+// SummarizeIndex derives the public state of index, which may be nil, without its recall, from the statuses of the query nodes.
 func SummarizeIndex(index *metapb.Index, statuses []*querypb.IndexStatus) *veclogv1.Index {
 	description := &veclogv1.Index{
-		State:          indexStateBuilding,
-		TargetRecall:   index.GetTargetRecall(),
-		MeasuredRecall: index.GetCalibration().GetMeasuredRecall(),
-		ListCount:      index.GetCodebook().GetListCount(),
+		State:        indexStateBuilding,
+		TargetRecall: index.GetTargetRecall(),
+		ListCount:    index.GetCodebook().GetListCount(),
 	}
 	var builtNodeCount int
 	var listProgress float64

@@ -13,6 +13,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/metastore"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/placement"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/recallmeter"
 )
 
 // inspectionTimeout is how long status and explain wait for a node before they report it as failed.
@@ -31,7 +32,11 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 		snapshot = latest
 	}
 	// Replicas are read after the heads, so writes in between do not count as lag.
-	nodes := i.inspectNodes(ctx, snapshot.Nodes)
+	var nodes []nodeReport
+	var calls sync.WaitGroup
+	calls.Go(func() { nodes = i.inspectNodes(ctx, snapshot.Nodes) })
+	tallies := ReadRecallTallies(ctx, i.Cluster, snapshot, 0)
+	calls.Wait()
 
 	response := &veclogv1.GetStatusResponse{ClusterId: snapshot.ClusterID, FeatureVersion: uint32(snapshot.FeatureVersion)}
 	assignmentCounts := placement.CountAssignments(snapshot.Placements)
@@ -45,7 +50,12 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 	}
 	for _, name := range slices.Sorted(maps.Keys(snapshot.CollectionsByName)) {
 		id := snapshot.CollectionsByName[name].Id
-		observed := health.Collection{Name: name, IsFrozen: snapshot.Frozen[id], Index: snapshot.Indexes[id]}
+		observed := health.Collection{Name: name, IsFrozen: snapshot.Frozen[id]}
+		if index := snapshot.Indexes[id]; index != nil {
+			observed.Index = SummarizeIndex(index, listIndexStatuses(id, shardsByCollection[id], nodes))
+			recallmeter.SetRecall(observed.Index, id, index, tallies)
+			RequestFirstRecall(i.RecallMeter, observed.Index, id)
+		}
 		for _, report := range shardsByCollection[id] {
 			observed.Shards = append(observed.Shards, report.observation)
 		}
@@ -54,7 +64,7 @@ func (i *Inspector) GetStatus(ctx context.Context, request *veclogv1.GetStatusRe
 	problems, verdicts := health.Diagnose(observations)
 	for _, observed := range observations.Collections {
 		schema := snapshot.CollectionsByName[observed.Name]
-		report := collectionReport{schema: schema, shards: shardsByCollection[schema.Id], verdicts: verdicts[schema.Name], nodes: nodes}
+		report := collectionReport{schema: schema, index: observed.Index, shards: shardsByCollection[schema.Id], verdicts: verdicts[schema.Name], nodes: nodes}
 		response.Collections = append(response.Collections, report.describe(snapshot, request.Selection))
 	}
 	for _, problem := range problems {

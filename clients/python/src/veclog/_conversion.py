@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import veclog_pb2 as api
 from ._attributes import encode_attributes
 from ._errors import InvalidArgumentError
-from ._types import Collection, Index, IndexState, Metric, Snapshot, SnapshotKind, VectorType
+from ._types import Collection, Index, IndexState, Metric, RecallMeasurement, Snapshot, SnapshotKind, VectorType
 from ._vectors import WIRE_FLOAT
 
 
@@ -145,4 +145,8 @@ def decode_index(message: api.Index) -> Index:
         progress=message.progress,
         list_count=message.list_count,
         error=message.error,
+        recall_by_kind={
+            kind: RecallMeasurement(value.recall, value.target_recall, value.sample_count, value.is_below_target)
+            for kind, value in message.recall_by_kind.items()
+        },
     )

@@ -33,6 +33,16 @@ class Collection:
 
 
 @dataclass(frozen=True)
+class RecallMeasurement:
+    """The recent searches of one kind. `is_below_target` allows for the sampling error."""
+
+    recall: float
+    target_recall: float
+    sample_count: int
+    is_below_target: bool
+
+
+@dataclass(frozen=True)
 class Index:
     """The approximate index of a collection. `measured_recall` and `list_count` are 0 before the first training."""
 
@@ -42,6 +52,8 @@ class Index:
     progress: float
     list_count: int
     error: str
+    # The keys are those of "unfiltered", "filtered" and "grouped" that have samples.
+    recall_by_kind: Mapping[str, RecallMeasurement] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)

@@ -317,20 +317,41 @@ class DropCollectionResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Index(_message.Message):
-    __slots__ = ("state", "target_recall", "measured_recall", "progress", "list_count", "error")
+    __slots__ = ("state", "target_recall", "measured_recall", "progress", "list_count", "error", "recall_by_kind")
+    class RecallByKindEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: RecallMeasurement
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[RecallMeasurement, _Mapping]] = ...) -> None: ...
     STATE_FIELD_NUMBER: _ClassVar[int]
     TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
     MEASURED_RECALL_FIELD_NUMBER: _ClassVar[int]
     PROGRESS_FIELD_NUMBER: _ClassVar[int]
     LIST_COUNT_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
+    RECALL_BY_KIND_FIELD_NUMBER: _ClassVar[int]
     state: str
     target_recall: float
     measured_recall: float
     progress: float
     list_count: int
     error: str
-    def __init__(self, state: _Optional[str] = ..., target_recall: _Optional[float] = ..., measured_recall: _Optional[float] = ..., progress: _Optional[float] = ..., list_count: _Optional[int] = ..., error: _Optional[str] = ...) -> None: ...
+    recall_by_kind: _containers.MessageMap[str, RecallMeasurement]
+    def __init__(self, state: _Optional[str] = ..., target_recall: _Optional[float] = ..., measured_recall: _Optional[float] = ..., progress: _Optional[float] = ..., list_count: _Optional[int] = ..., error: _Optional[str] = ..., recall_by_kind: _Optional[_Mapping[str, RecallMeasurement]] = ...) -> None: ...
+
+class RecallMeasurement(_message.Message):
+    __slots__ = ("recall", "target_recall", "sample_count", "is_below_target")
+    RECALL_FIELD_NUMBER: _ClassVar[int]
+    TARGET_RECALL_FIELD_NUMBER: _ClassVar[int]
+    SAMPLE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    IS_BELOW_TARGET_FIELD_NUMBER: _ClassVar[int]
+    recall: float
+    target_recall: float
+    sample_count: int
+    is_below_target: bool
+    def __init__(self, recall: _Optional[float] = ..., target_recall: _Optional[float] = ..., sample_count: _Optional[int] = ..., is_below_target: bool = ...) -> None: ...
 
 class CreateIndexRequest(_message.Message):
     __slots__ = ("collection", "target_recall", "expected_id")

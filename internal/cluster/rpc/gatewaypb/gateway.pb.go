@@ -130,6 +130,205 @@ func (*GetCountersRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescGZIP(), []int{2}
 }
 
+type ListRecallTalliesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero selects all collections.
+	CollectionId  uint64 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecallTalliesRequest) Reset() {
+	*x = ListRecallTalliesRequest{}
+	mi := &file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecallTalliesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecallTalliesRequest) ProtoMessage() {}
+
+func (x *ListRecallTalliesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecallTalliesRequest.ProtoReflect.Descriptor instead.
+func (*ListRecallTalliesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListRecallTalliesRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+type ListRecallTalliesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tallies       []*RecallTally         `protobuf:"bytes,1,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecallTalliesResponse) Reset() {
+	*x = ListRecallTalliesResponse{}
+	mi := &file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecallTalliesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecallTalliesResponse) ProtoMessage() {}
+
+func (x *ListRecallTalliesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecallTalliesResponse.ProtoReflect.Descriptor instead.
+func (*ListRecallTalliesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListRecallTalliesResponse) GetTallies() []*RecallTally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+// RecallTally sums one gateway's recent samples of one kind of search. It has at least one.
+type RecallTally struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	CollectionId      uint64                 `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	IndexId           uint64                 `protobuf:"fixed64,2,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
+	IndexTargetRecall float64                `protobuf:"fixed64,3,opt,name=index_target_recall,json=indexTargetRecall,proto3" json:"index_target_recall,omitempty"`
+	Kind              string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The searches that the samples stand for. Each counts less with its age.
+	SearchCount      float64 `protobuf:"fixed64,5,opt,name=search_count,json=searchCount,proto3" json:"search_count,omitempty"`
+	SampleCount      uint32  `protobuf:"varint,6,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	RecallSum        float64 `protobuf:"fixed64,7,opt,name=recall_sum,json=recallSum,proto3" json:"recall_sum,omitempty"`
+	SquaredRecallSum float64 `protobuf:"fixed64,8,opt,name=squared_recall_sum,json=squaredRecallSum,proto3" json:"squared_recall_sum,omitempty"`
+	TargetRecallSum  float64 `protobuf:"fixed64,9,opt,name=target_recall_sum,json=targetRecallSum,proto3" json:"target_recall_sum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecallTally) Reset() {
+	*x = RecallTally{}
+	mi := &file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallTally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallTally) ProtoMessage() {}
+
+func (x *RecallTally) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallTally.ProtoReflect.Descriptor instead.
+func (*RecallTally) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecallTally) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *RecallTally) GetIndexId() uint64 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
+func (x *RecallTally) GetIndexTargetRecall() float64 {
+	if x != nil {
+		return x.IndexTargetRecall
+	}
+	return 0
+}
+
+func (x *RecallTally) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *RecallTally) GetSearchCount() float64 {
+	if x != nil {
+		return x.SearchCount
+	}
+	return 0
+}
+
+func (x *RecallTally) GetSampleCount() uint32 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
+func (x *RecallTally) GetRecallSum() float64 {
+	if x != nil {
+		return x.RecallSum
+	}
+	return 0
+}
+
+func (x *RecallTally) GetSquaredRecallSum() float64 {
+	if x != nil {
+		return x.SquaredRecallSum
+	}
+	return 0
+}
+
+func (x *RecallTally) GetTargetRecallSum() float64 {
+	if x != nil {
+		return x.TargetRecallSum
+	}
+	return 0
+}
+
 var File_internal_cluster_rpc_gatewaypb_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDesc = "" +
@@ -137,10 +336,26 @@ const file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDesc = "" +
 	",internal/cluster/rpc/gatewaypb/gateway.proto\x12\x0eveclog.gateway\x1a\x19api/veclogv1/veclog.proto\"\x14\n" +
 	"\x12SyncCatalogRequest\"\x15\n" +
 	"\x13SyncCatalogResponse\"\x14\n" +
-	"\x12GetCountersRequest2\xb0\x01\n" +
+	"\x12GetCountersRequest\"?\n" +
+	"\x18ListRecallTalliesRequest\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\"R\n" +
+	"\x19ListRecallTalliesResponse\x125\n" +
+	"\atallies\x18\x01 \x03(\v2\x1b.veclog.gateway.RecallTallyR\atallies\"\xd0\x02\n" +
+	"\vRecallTally\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12\x19\n" +
+	"\bindex_id\x18\x02 \x01(\x06R\aindexId\x12.\n" +
+	"\x13index_target_recall\x18\x03 \x01(\x01R\x11indexTargetRecall\x12\x12\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind\x12!\n" +
+	"\fsearch_count\x18\x05 \x01(\x01R\vsearchCount\x12!\n" +
+	"\fsample_count\x18\x06 \x01(\rR\vsampleCount\x12\x1d\n" +
+	"\n" +
+	"recall_sum\x18\a \x01(\x01R\trecallSum\x12,\n" +
+	"\x12squared_recall_sum\x18\b \x01(\x01R\x10squaredRecallSum\x12*\n" +
+	"\x11target_recall_sum\x18\t \x01(\x01R\x0ftargetRecallSum2\x9a\x02\n" +
 	"\aGateway\x12V\n" +
 	"\vSyncCatalog\x12\".veclog.gateway.SyncCatalogRequest\x1a#.veclog.gateway.SyncCatalogResponse\x12M\n" +
-	"\vGetCounters\x12\".veclog.gateway.GetCountersRequest\x1a\x1a.veclog.v1.GatewayCountersBCZAgithub.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypbb\x06proto3"
+	"\vGetCounters\x12\".veclog.gateway.GetCountersRequest\x1a\x1a.veclog.v1.GatewayCounters\x12h\n" +
+	"\x11ListRecallTallies\x12(.veclog.gateway.ListRecallTalliesRequest\x1a).veclog.gateway.ListRecallTalliesResponseBCZAgithub.com/gunnarsen-visual/veclog/internal/cluster/rpc/gatewaypbb\x06proto3"
 
 var (
 	file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescOnce sync.Once
@@ -154,23 +369,29 @@ func file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_cluster_rpc_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_rpc_gatewaypb_gateway_proto_goTypes = []any{
-	(*SyncCatalogRequest)(nil),       // 0: veclog.gateway.SyncCatalogRequest
-	(*SyncCatalogResponse)(nil),      // 1: veclog.gateway.SyncCatalogResponse
-	(*GetCountersRequest)(nil),       // 2: veclog.gateway.GetCountersRequest
-	(*veclogv1.GatewayCounters)(nil), // 3: veclog.v1.GatewayCounters
+	(*SyncCatalogRequest)(nil),        // 0: veclog.gateway.SyncCatalogRequest
+	(*SyncCatalogResponse)(nil),       // 1: veclog.gateway.SyncCatalogResponse
+	(*GetCountersRequest)(nil),        // 2: veclog.gateway.GetCountersRequest
+	(*ListRecallTalliesRequest)(nil),  // 3: veclog.gateway.ListRecallTalliesRequest
+	(*ListRecallTalliesResponse)(nil), // 4: veclog.gateway.ListRecallTalliesResponse
+	(*RecallTally)(nil),               // 5: veclog.gateway.RecallTally
+	(*veclogv1.GatewayCounters)(nil),  // 6: veclog.v1.GatewayCounters
 }
 var file_internal_cluster_rpc_gatewaypb_gateway_proto_depIdxs = []int32{
-	0, // 0: veclog.gateway.Gateway.SyncCatalog:input_type -> veclog.gateway.SyncCatalogRequest
-	2, // 1: veclog.gateway.Gateway.GetCounters:input_type -> veclog.gateway.GetCountersRequest
-	1, // 2: veclog.gateway.Gateway.SyncCatalog:output_type -> veclog.gateway.SyncCatalogResponse
-	3, // 3: veclog.gateway.Gateway.GetCounters:output_type -> veclog.v1.GatewayCounters
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: veclog.gateway.ListRecallTalliesResponse.tallies:type_name -> veclog.gateway.RecallTally
+	0, // 1: veclog.gateway.Gateway.SyncCatalog:input_type -> veclog.gateway.SyncCatalogRequest
+	2, // 2: veclog.gateway.Gateway.GetCounters:input_type -> veclog.gateway.GetCountersRequest
+	3, // 3: veclog.gateway.Gateway.ListRecallTallies:input_type -> veclog.gateway.ListRecallTalliesRequest
+	1, // 4: veclog.gateway.Gateway.SyncCatalog:output_type -> veclog.gateway.SyncCatalogResponse
+	6, // 5: veclog.gateway.Gateway.GetCounters:output_type -> veclog.v1.GatewayCounters
+	4, // 6: veclog.gateway.Gateway.ListRecallTallies:output_type -> veclog.gateway.ListRecallTalliesResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rpc_gatewaypb_gateway_proto_init() }
@@ -184,7 +405,7 @@ func file_internal_cluster_rpc_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDesc), len(file_internal_cluster_rpc_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

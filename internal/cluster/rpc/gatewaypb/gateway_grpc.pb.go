@@ -20,8 +20,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Gateway_SyncCatalog_FullMethodName = "/veclog.gateway.Gateway/SyncCatalog"
-	Gateway_GetCounters_FullMethodName = "/veclog.gateway.Gateway/GetCounters"
+	Gateway_SyncCatalog_FullMethodName       = "/veclog.gateway.Gateway/SyncCatalog"
+	Gateway_GetCounters_FullMethodName       = "/veclog.gateway.Gateway/GetCounters"
+	Gateway_ListRecallTallies_FullMethodName = "/veclog.gateway.Gateway/ListRecallTallies"
 )
 
 // GatewayClient is the client API for Gateway service.
@@ -33,6 +34,8 @@ type GatewayClient interface {
 	// Returns once the gateway's catalog includes every metadata change committed before the call.
 	SyncCatalog(ctx context.Context, in *SyncCatalogRequest, opts ...grpc.CallOption) (*SyncCatalogResponse, error)
 	GetCounters(ctx context.Context, in *GetCountersRequest, opts ...grpc.CallOption) (*veclogv1.GatewayCounters, error)
+	// A gateway of an earlier release lacks this call.
+	ListRecallTallies(ctx context.Context, in *ListRecallTalliesRequest, opts ...grpc.CallOption) (*ListRecallTalliesResponse, error)
 }
 
 type gatewayClient struct {
@@ -63,6 +66,16 @@ func (c *gatewayClient) GetCounters(ctx context.Context, in *GetCountersRequest,
 	return out, nil
 }
 
+func (c *gatewayClient) ListRecallTallies(ctx context.Context, in *ListRecallTalliesRequest, opts ...grpc.CallOption) (*ListRecallTalliesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRecallTalliesResponse)
+	err := c.cc.Invoke(ctx, Gateway_ListRecallTallies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // GatewayServer is the server API for Gateway service.
 // All implementations must embed UnimplementedGatewayServer
 // for forward compatibility.
@@ -72,6 +85,8 @@ type GatewayServer interface {
 	// Returns once the gateway's catalog includes every metadata change committed before the call.
 	SyncCatalog(context.Context, *SyncCatalogRequest) (*SyncCatalogResponse, error)
 	GetCounters(context.Context, *GetCountersRequest) (*veclogv1.GatewayCounters, error)
+	// A gateway of an earlier release lacks this call.
+	ListRecallTallies(context.Context, *ListRecallTalliesRequest) (*ListRecallTalliesResponse, error)
 	mustEmbedUnimplementedGatewayServer()
 }
 
@@ -87,6 +102,9 @@ func (UnimplementedGatewayServer) SyncCatalog(context.Context, *SyncCatalogReque
 }
 func (UnimplementedGatewayServer) GetCounters(context.Context, *GetCountersRequest) (*veclogv1.GatewayCounters, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCounters not implemented")
+}
+func (UnimplementedGatewayServer) ListRecallTallies(context.Context, *ListRecallTalliesRequest) (*ListRecallTalliesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRecallTallies not implemented")
 }
 func (UnimplementedGatewayServer) mustEmbedUnimplementedGatewayServer() {}
 func (UnimplementedGatewayServer) testEmbeddedByValue()                 {}
@@ -145,6 +163,24 @@ func _Gateway_GetCounters_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Gateway_ListRecallTallies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRecallTalliesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).ListRecallTallies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_ListRecallTallies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).ListRecallTallies(ctx, req.(*ListRecallTalliesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Gateway_ServiceDesc is the grpc.ServiceDesc for Gateway service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -159,6 +195,10 @@ var Gateway_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetCounters",
 			Handler:    _Gateway_GetCounters_Handler,
+		},
+		{
+			MethodName: "ListRecallTallies",
+			Handler:    _Gateway_ListRecallTallies_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

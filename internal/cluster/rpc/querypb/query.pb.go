@@ -357,7 +357,9 @@ type Hit struct {
 	// With group_by: the attributeindex.Term of the row's value, or empty if the row belongs to no group.
 	Group []byte `protobuf:"bytes,5,opt,name=group,proto3" json:"group,omitempty"`
 	// With earlier_top_ks: bit i is set if the result of stage i has this hit.
-	Stages        uint32 `protobuf:"varint,6,opt,name=stages,proto3" json:"stages,omitempty"`
+	Stages uint32 `protobuf:"varint,6,opt,name=stages,proto3" json:"stages,omitempty"`
+	// With is_background: the row's position in its shard.
+	Position      uint64 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *Hit) GetGroup() []byte {
 func (x *Hit) GetStages() uint32 {
 	if x != nil {
 		return x.Stages
+	}
+	return 0
+}
+
+func (x *Hit) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
 	}
 	return 0
 }
@@ -1851,7 +1860,7 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"\x0fomit_attributes\x18\f \x01(\bR\x0eomitAttributes\x12$\n" +
 	"\x0eearlier_top_ks\x18\r \x03(\rR\fearlierTopKs\x12#\n" +
 	"\ris_background\x18\x14 \x01(\bR\fisBackgroundB\x0f\n" +
-	"\r_max_distance\"\x99\x01\n" +
+	"\r_max_distance\"\xb5\x01\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bdistance\x18\x02 \x01(\x02R\bdistance\x12\x1e\n" +
@@ -1860,7 +1869,8 @@ const file_internal_cluster_rpc_querypb_query_proto_rawDesc = "" +
 	"attributes\x12\x16\n" +
 	"\x06vector\x18\x04 \x01(\fR\x06vector\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\fR\x05group\x12\x16\n" +
-	"\x06stages\x18\x06 \x01(\rR\x06stages\"\xb6\x01\n" +
+	"\x06stages\x18\x06 \x01(\rR\x06stages\x12\x1a\n" +
+	"\bposition\x18\a \x01(\x04R\bposition\"\xb6\x01\n" +
 	"\x0eSearchResponse\x122\n" +
 	"\bcoverage\x18\x01 \x01(\v2\x16.veclog.query.CoverageR\bcoverage\x12%\n" +
 	"\x04hits\x18\x02 \x03(\v2\x11.veclog.query.HitR\x04hits\x12%\n" +

@@ -134,6 +134,7 @@ func (m *Hit) CloneVT() *Hit {
 	r.Key = m.Key
 	r.Distance = m.Distance
 	r.Stages = m.Stages
+	r.Position = m.Position
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -849,6 +850,9 @@ func (this *Hit) EqualVT(that *Hit) bool {
 		return false
 	}
 	if this.Stages != that.Stages {
+		return false
+	}
+	if this.Position != that.Position {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1952,6 +1956,11 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Position != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Stages != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stages))
@@ -3437,6 +3446,9 @@ func (m *Hit) SizeVT() (n int) {
 	}
 	if m.Stages != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stages))
+	}
+	if m.Position != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5117,6 +5129,25 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Position", wireType)
+			}
+			m.Position = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Position |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9353,6 +9384,25 @@ func (m *Hit) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stages |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Position", wireType)
+			}
+			m.Position = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Position |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

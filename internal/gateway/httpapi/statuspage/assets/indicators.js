@@ -14,7 +14,9 @@ const MAX_LISTED_COLLECTION_COUNT = 3;
 
 export const getMaxCheckpointAge = (collection) => parseFloat(collection.seal_interval) + CHECKPOINT_GRACE_SECONDS;
 export const isCheckpointOverdue = ({ collection, summary }) => summary.checkpoint_age_seconds > getMaxCheckpointAge(collection);
-export const isRecallLow = (index) => index.measured_recall > 0 && index.measured_recall < index.target_recall;
+export const isRecallLow = (index) => Object.values(index.recall_by_kind).some((measured) => measured.is_below_target);
+export const describeRecallByKind = (index) =>
+  Object.entries(index.recall_by_kind).toSorted(([a], [b]) => b.localeCompare(a)).map(([kind, measured]) => `${kind} ${measured.recall.toFixed(3)}`).join(", ");
 
 const createIndicator = (id, title, [severity, label], value, ...lines) =>
   createElement("section", { class: "panel", id },
@@ -79,7 +81,7 @@ function createIndexIndicator(collections) {
   const indexed = collections.filter(({ index }) => index);
   if (indexed.length === 0) return createIndicator("indexes", "Indexes", ["idle", "None"], "–", "All searches are exact");
   const countState = (state) => indexed.filter(({ index }) => index.state === state).length;
-  const getMargin = ({ index }) => index.measured_recall - index.target_recall;
+  const getMargin = ({ index }) => index.measured_recall - index.target_recall - (isRecallLow(index) ? 1 : 0);
   const lowest = indexed.filter(({ index }) => index.measured_recall > 0).toSorted((a, b) => getMargin(a) - getMargin(b))[0];
   const [, ...verdict] = [
     [indexed.some(({ index }) => index.error), "warning", "Build fails"],
@@ -90,6 +92,7 @@ function createIndexIndicator(collections) {
   ].find(([applies]) => applies);
   return createIndicator("indexes", "Indexes", verdict, lowest ? [lowest.index.measured_recall.toFixed(3), createText("unit", " recall")] : "–",
     lowest && [`Target ${lowest.index.target_recall}, `, createSelectionLink(lowest.collection.name, lowest.collection.name)],
+    lowest && (describeRecallByKind(lowest.index) || "Measured on stored rows"),
     `${countState("ready")} of ${indexed.length} ready`);
 }
 

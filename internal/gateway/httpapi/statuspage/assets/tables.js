@@ -2,7 +2,7 @@
 
 import { createBadge, createParagraph, createTable, createText } from "./dom.js";
 import { STATE_LABELS, formatAggregate, formatBytes, formatCount, formatRate, formatSeconds } from "./format.js";
-import { MAX_STALENESS_SECONDS, isCheckpointOverdue, isRecallLow } from "./indicators.js";
+import { MAX_STALENESS_SECONDS, describeRecallByKind, isCheckpointOverdue, isRecallLow } from "./indicators.js";
 import { SEARCH_METHODS, sumValues } from "./rates.js";
 import { createSelectionLink } from "./selection.js";
 
@@ -28,7 +28,7 @@ function describeIndex(index) {
   if (!index) return "none";
   const state = index.error ? "build fails" : index.state === "building" ? `building, ${Math.floor(100 * index.progress)}%` : index.state;
   const recall = index.measured_recall > 0 ? `, recall ${index.measured_recall.toFixed(3)} (target ${index.target_recall})` : "";
-  return createWarningIf(index.error || isRecallLow(index), state + recall);
+  return createWarningIf(index.error || isRecallLow(index), [state + recall, describeRecallByKind(index)].filter(Boolean).join(": "));
 }
 
 export function createCollectionTable(collections, rates, selectedName) {

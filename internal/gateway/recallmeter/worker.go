@@ -1,0 +1,172 @@
+package recallmeter
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+)
+
+const (
+	// maxBurstDuration is the search time that the meter can save up while it is idle.
+	maxBurstDuration = 5 * time.Second
+	// searchTimeout also limits for how long a search keeps the query nodes' views.
+	searchTimeout = 30 * time.Second
+	// cleanupInterval is how often an idle meter looks for dropped collections.
+	cleanupInterval = 10 * time.Second
+)
+
+type metrics struct {
+	samples, recallSums, targetSums, failures *prometheus.CounterVec
+	// collectionNames has each collection that may have series. Only Run uses it.
+	collectionNames map[uint64]string
+}
+
+func newMetrics(factory promauto.Factory) metrics {
+	newCounters := func(name, help string) *prometheus.CounterVec {
+		counters := factory.NewCounterVec(prometheus.CounterOpts{Name: "veclog_gateway_recall_" + name, Help: help}, []string{"collection", "kind"})
+		// This series stays 0. It exports the family before the first sample.
+		counters.WithLabelValues("", "")
+		return counters
+	}
+	return metrics{
+		samples:         newCounters("samples_total", "Sampled searches that were compared with exact ones."),
+		recallSums:      newCounters("measured_total", "Sum of the recalls of those searches."),
+		targetSums:      newCounters("target_total", "Sum of the target recalls of those searches."),
+		failures:        newCounters("failures_total", "Comparisons that failed or timed out."),
+		collectionNames: map[uint64]string{},
+	}
+}
+
+type task struct {
+	measurement *measurement
+	kind        int
+}
+
+// Run compares one sample at a time until ctx ends. Every stratum of every collection gets a turn in each round.
+func (m *Meter) Run(ctx context.Context, searcher Searcher) {
+	if m == nil {
+		return
+	}
+	// The budget is a token bucket, which is empty at exhaustedAt.
+	var exhaustedAt time.Time
+	for ctx.Err() == nil {
+		tasks := m.listTasks()
+		for _, t := range tasks {
+			start, share := time.Now(), m.cpuShare/float64(m.countGateways())
+			if earliest := start.Add(-time.Duration(float64(maxBurstDuration) / m.cpuShare)); exhaustedAt.Before(earliest) {
+				exhaustedAt = earliest
+			}
+			m.runTask(ctx, searcher, t)
+			exhaustedAt = exhaustedAt.Add(time.Duration(float64(time.Since(start)) / share))
+			if wait.Sleep(ctx, time.Until(exhaustedAt)) != nil {
+				return
+			}
+		}
+		if len(tasks) == 0 {
+			select {
+			case <-m.wakeup:
+			case <-time.After(cleanupInterval):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (m *Meter) countGateways() (count int) {
+	snapshot := m.catalog.Snapshot()
+	for name, registration := range snapshot.Nodes {
+		if registration.Role == metapb.RoleGateway && snapshot.LiveNodes[name] {
+			count++
+		}
+	}
+	return max(1, count)
+}
+
+// listTasks also removes the state and the series of dropped indexes and collections.
+func (m *Meter) listTasks() (tasks []task) {
+	snapshot := m.catalog.Snapshot()
+	for id, name := range m.metrics.collectionNames {
+		if snapshot.CollectionsByName[name].GetId() != id {
+			for _, counters := range []*prometheus.CounterVec{m.metrics.samples, m.metrics.recallSums, m.metrics.targetSums, m.metrics.failures} {
+				counters.DeletePartialMatch(prometheus.Labels{"collection": name})
+			}
+			delete(m.metrics.collectionNames, id)
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, current := range m.measurements {
+		if !current.matchesIndex(m.catalog.Snapshot().Indexes[id]) {
+			m.removeMeasurementLocked(current)
+			continue
+		}
+		for kind := range current.strata {
+			if len(current.strata[kind].pending) > 0 || kind == storedRows && current.storedRowsDone != nil {
+				tasks = append(tasks, task{current, kind})
+			}
+		}
+	}
+	return tasks
+}
+
+// updateMeasurement calls update with the mutex held, unless current has been replaced or removed.
+func (m *Meter) updateMeasurement(current *measurement, update func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.measurements[current.schema.Id] == current {
+		update()
+	}
+}
+
+func (m *Meter) runTask(ctx context.Context, searcher Searcher, t task) {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	current, s := t.measurement, &t.measurement.strata[t.kind]
+	var next *sample
+	var needsStoredRows bool
+	m.updateMeasurement(current, func() {
+		for next == nil && len(s.pending) > 0 {
+			if removed := m.removeSampleLocked(s); time.Since(removed.takenAt) < maxSampleAge {
+				next = removed
+			}
+		}
+		if next == nil && t.kind == storedRows {
+			if needsStoredRows, current.needsStoredRows = current.needsStoredRows, false; !needsStoredRows {
+				current.finishStoredRows()
+			}
+		}
+	})
+	var err error
+	if needsStoredRows {
+		err = m.sampleStoredRows(ctx, searcher, current)
+	} else if next != nil {
+		err = m.compareSample(ctx, searcher, t, next)
+	}
+	if m.metrics.collectionNames[current.schema.Id] = current.schema.Name; err != nil {
+		m.metrics.failures.WithLabelValues(current.schema.Name, kindNames[t.kind]).Inc()
+	}
+}
+
+func (m *Meter) compareSample(ctx context.Context, searcher Searcher, t task, compared *sample) error {
+	schema, recall := t.measurement.schema, 1.0
+	if compared.exactQuery != nil {
+		exact, err := searcher.FindHits(ctx, schema, compared.exactQuery)
+		if err != nil {
+			return err
+		}
+		var hasNeighbors bool
+		if recall, hasNeighbors, err = compared.computeRecall(exact.Hits, schema.ShardCount); err != nil || !hasNeighbors {
+			return err
+		}
+	}
+	m.updateMeasurement(t.measurement, func() { t.measurement.strata[t.kind].addResult(recall, compared.targetRecall) })
+	m.metrics.samples.WithLabelValues(schema.Name, kindNames[t.kind]).Inc()
+	m.metrics.recallSums.WithLabelValues(schema.Name, kindNames[t.kind]).Add(recall)
+	m.metrics.targetSums.WithLabelValues(schema.Name, kindNames[t.kind]).Add(compared.targetRecall)
+	return nil
+}

@@ -1,0 +1,63 @@
+package test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+func TestMeasuredRecallDescribesTheSearchesOfAllGateways(t *testing.T) {
+	const queryCount = 100
+	config := buildIndexConfig(4)
+	config.GatewayCount, config.ExtraFlags["gateway"] = 2, []string{"--recall-cpu-share=1"}
+	c := startSyntheticCollection(t, config, client.Collection{})
+	c.writeRows(0, 4*trainingRowCount, c.generator.FillRow)
+	c.waitForNewCodebook(nil)
+	var clients []*client.Client
+	for _, address := range c.cluster.GetGRPCAddresses() {
+		single, err := client.New(client.Config{Addresses: []string{address}})
+		require.NoError(t, err)
+		defer single.Close()
+		clients = append(clients, single)
+	}
+	waitForIndex := func(isExpected func(client.Index) bool) (index client.Index) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			var err error
+			index, err = clients[1].DescribeIndex(t.Context(), c.Name)
+			require.NoError(collect, err)
+			require.True(collect, isExpected(index), "%+v", index)
+		}, 2*time.Minute, 50*time.Millisecond)
+		return index
+	}
+	index := waitForIndex(func(index client.Index) bool { return index.MeasuredRecall > 0 })
+	require.Zero(t, index.RecallByKind, "only stored rows have been searched for")
+
+	// A low target makes the searches miss enough neighbors to tell a measurement from a constant.
+	c.cluster.Client = clients[0]
+	unfilteredRecall := c.compareWithExact(client.Query{TopK: 10, TargetRecall: 0.5}, queryCount, c.generator.FillQuery)
+	require.Less(t, unfilteredRecall, 0.99)
+	filteredRecall := c.compareWithExact(client.Query{TopK: 20, Filter: "attributes.group < 500"}, queryCount, c.generator.FillQuery)
+	index = waitForIndex(func(index client.Index) bool {
+		return index.RecallByKind.Unfiltered.SampleCount == queryCount && index.RecallByKind.Filtered.SampleCount == queryCount
+	})
+	require.InDelta(t, unfilteredRecall, index.RecallByKind.Unfiltered.Recall, 1e-5)
+	require.Equal(t, 0.5, index.RecallByKind.Unfiltered.TargetRecall)
+	require.InDelta(t, filteredRecall, index.RecallByKind.Filtered.Recall, 1e-5)
+	require.Zero(t, index.RecallByKind.Grouped)
+	output, err := harness.RunCommand(t, "index", "describe", c.Name, "--address", c.cluster.GetGRPCAddresses()[1])
+	require.NoError(t, err)
+	require.Contains(t, output, fmt.Sprintf("%.3f (100 samples)", index.RecallByKind.Filtered.Recall))
+
+	_, err = clients[1].CreateIndex(t.Context(), c.Name, client.IndexOptions{TargetRecall: 0.999})
+	require.NoError(t, err)
+	status, err := clients[1].GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, status.Collections[0].Index.RecallByKind)
+	require.NotContains(t, fmt.Sprint(status.Problems), "recall")
+}
