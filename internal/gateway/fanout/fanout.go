@@ -269,18 +269,27 @@ func (f *fanOut[Response]) handleResult(ctx context.Context, result callResult[R
 }
 
 // updateLatency passes the outcome of call to the estimate by which searches of the index choose their mirrors.
-func (f *fanOut[Response]) updateLatency(call *replicaCall, earlierDuration time.Duration, err error) {
+// reference is the longest duration of the earlier calls, which have the same cost.
+func (f *fanOut[Response]) updateLatency(call *replicaCall, reference time.Duration, err error) {
 	if !f.query.UsesIndex {
 		return
 	}
-	switch load, now := f.reader.loads.getLoad(call.nodeName), time.Now(); {
-	case err == nil:
-		load.recordLatency(now, now.Sub(call.startTime), earlierDuration)
-	case call.isTentative && errors.Is(err, errShardOmitted):
-		load.recordFailure(now, redirectFactor)
-	default:
-		load.recordFailure(now, failureFactor)
+	var factor time.Duration
+	if call.isTentative && errors.Is(err, errShardOmitted) {
+		factor = redirectFactor
+	} else if err != nil {
+		factor = failureFactor
 	}
+	if sets := f.reader.getRoutes(f.plan.Collection).mirrorSets; len(sets) == 1 {
+		// The search has no other call to compare with.
+		for _, node := range sets[0].nodes {
+			if node.name != call.nodeName {
+				reference = max(reference, f.reader.loads.getLoad(node.name).getMeasuredLatency())
+			}
+		}
+	}
+	now := time.Now()
+	f.reader.loads.getLoad(call.nodeName).recordCall(now, now.Sub(call.startTime), reference, factor)
 }
 
 func (f *fanOut[Response]) acceptResponse(call *replicaCall, response Response) error {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// localCostFactor favors a node on the gateway's machine, whose calls cost both of them less.
-	localCostFactor = 0.5
+	localCostFactor = 0.75
 	// A node with this many unanswered calls beyond twice those of a mirror is impaired.
 	maxExcessCallCount = 8
 )
@@ -87,8 +87,8 @@ func chooseMirrors(sets []*mirrorSet, suspects []string, loads *nodeLoads, query
 		candidates = candidates[:0]
 		for _, node := range set.nodes {
 			load := loads.getLoad(node.name)
-			candidate := mirrorCandidate{mirrorNode: node, cost: load.computeCost(), callCount: load.callCount.Load(), isLate: load.isLate(now), splitHash: queryHash}
-			if slices.Contains(suspects, node.name) {
+			candidate := mirrorCandidate{mirrorNode: node, callCount: load.callCount.Load(), splitHash: queryHash}
+			if candidate.cost, candidate.isLate = load.computeCost(now); slices.Contains(suspects, node.name) {
 				candidate.cost = math.Inf(1)
 			} else if node.isLocal {
 				candidate.cost *= localCostFactor
@@ -106,7 +106,7 @@ func chooseMirrors(sets []*mirrorSet, suspects []string, loads *nodeLoads, query
 		best := chooseCandidate(candidates)
 		for _, node := range set.nodes {
 			if node != best.mirrorNode {
-				loads.getLoad(node.name).recordSkip()
+				loads.getLoad(node.name).recordSkip(now)
 			}
 		}
 		chosen[setIndex] = best.mirrorNode
@@ -120,14 +120,13 @@ func chooseMirrors(sets []*mirrorSet, suspects []string, loads *nodeLoads, query
 }
 
 func chooseCandidate(candidates []mirrorCandidate) mirrorCandidate {
-	minCallCount := slices.MinFunc(candidates, func(left, right mirrorCandidate) int { return cmp.Compare(left.callCount, right.callCount) }).callCount
 	getImpairment := func(c mirrorCandidate) int {
 		switch {
 		case math.IsInf(c.cost, 1):
 			return 3
-		case c.callCount > 2*minCallCount+maxExcessCallCount:
-			return 2
 		case c.isLate:
+			return 2
+		case slices.ContainsFunc(candidates, func(other mirrorCandidate) bool { return c.callCount > 2*other.callCount+maxExcessCallCount }):
 			return 1
 		default:
 			return 0

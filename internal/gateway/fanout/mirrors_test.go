@@ -69,7 +69,7 @@ func TestChosenMirrorHoldsShardAndIsNotSuspected(t *testing.T) {
 
 func TestLocalMirrorIsChosenUntilItIsBusier(t *testing.T) {
 	sets, loads := buildMirrorSets([][]string{{"a", "b"}}, func(nodeName string) bool { return nodeName == "b" }), &nodeLoads{}
-	for callCount, expected := range map[int32]string{0: "b", 3: "a"} {
+	for callCount, expected := range map[int32]string{0: "b", 4: "a"} {
 		loads.getLoad("b").callCount.Store(callCount)
 		for queryHash := range uint64(100) {
 			require.Equal(t, expected, chooseMirrors(sets, nil, loads, queryHash, time.Time{})[0].name)
