@@ -21,9 +21,12 @@ const (
 	maxSuspension         = 30 * time.Second
 	// An unused rate decays, because the spare capacity that it measured may no longer exist.
 	unusedRateDecay = 0.99
-	// minReplayRate is in bytes per second. It makes a backlog shrink unless replay is suspended.
-	minReplayRate    = 8 << 20
-	replayBurstBytes = 2 << 20
+	// The rate has a floor, which makes a backlog shrink unless replay is suspended. It is 1/floorDivisor of the node's
+	// commit rate, within these bounds in bytes per second, because a small cluster's links may be as small.
+	minRateFloor, maxRateFloor = 1 << 20, 8 << 20
+	floorDivisor               = 4
+	// The bucket holds the tokens of burstDuration, at a rate of at most maxRateFloor.
+	burstDuration = 250 * time.Millisecond
 	// baseLatencyWeight is the number of intervals over which the base latency is averaged.
 	baseLatencyWeight = 40
 	// Replay is not limited after idleTimeout without a commit.
@@ -31,7 +34,7 @@ const (
 	// Subscribers are refused for followerPrecedence after a follower was, which spans the pauses between its reads.
 	followerPrecedence = time.Second
 	// A follower may overdraw the bucket further than a subscriber's read does, so only followers make it wait.
-	followerOverdraftBytes = 2 << 20
+	followerOverdraftBytes = 1 << 20
 )
 
 // Reader is the kind of recipient of a backlog.
@@ -41,6 +44,8 @@ type Reader uint8
 const (
 	Follower Reader = iota
 	Subscriber
+	// A Successor is a Follower that will take over the group. That relieves the node, so no overload suspends it.
+	Successor
 )
 
 // ReplayPacer gives readers of a backlog the capacity that live writes leave, whether the bottleneck is
@@ -60,25 +65,29 @@ type ReplayPacer struct {
 	followerWaitEnd time.Time
 	// baseLatency estimates the mean commit latency without replay. It is 0 before the first commit.
 	baseLatency time.Duration
-	interval    replayInterval
+	// commitRate is in bytes per second, averaged like baseLatency.
+	commitRate float64
+	interval   replayInterval
 }
 
 // replayInterval holds the observations since the last change of the rate.
 type replayInterval struct {
 	start                                time.Time
 	latencySum                           time.Duration
-	commitCount                          int
+	commitCount, committedBytes          int
 	hasReplay, hasFollower, wasThrottled bool
 }
 
-// RecordCommit reports the time from a write's admission to its acknowledgement.
-func (p *ReplayPacer) RecordCommit(now time.Time, latency time.Duration) {
+// RecordCommit reports the time from the admission of size bytes to their acknowledgement.
+func (p *ReplayPacer) RecordCommit(now time.Time, latency time.Duration, size int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastCommitTime = now
 	p.interval.latencySum += latency
 	p.interval.commitCount++
-	if now.Sub(p.interval.start) >= replayControlInterval {
+	p.interval.committedBytes += size
+	if elapsed := now.Sub(p.interval.start); elapsed >= replayControlInterval {
+		p.commitRate += (float64(p.interval.committedBytes)/elapsed.Seconds() - p.commitRate) / baseLatencyWeight
 		p.adjustRate(now, p.interval.latencySum/time.Duration(p.interval.commitCount))
 		p.interval = replayInterval{start: now}
 	}
@@ -107,7 +116,11 @@ func (p *ReplayPacer) adjustRate(now time.Time, latency time.Duration) {
 	} else {
 		p.rate *= unusedRateDecay
 	}
-	p.rate = max(p.rate, minReplayRate)
+	p.rate = max(p.rate, p.getRateFloor())
+}
+
+func (p *ReplayPacer) getRateFloor() float64 {
+	return min(max(p.commitRate/floorDivisor, minRateFloor), maxRateFloor)
 }
 
 func (p *ReplayPacer) isSuspended() bool { return !p.suspensionStart.IsZero() }
@@ -127,18 +140,20 @@ func (p *ReplayPacer) AdmitRead(now time.Time, reader Reader, appendedBytes int6
 	if reader == Subscriber && now.Before(p.followerWaitEnd) {
 		return false
 	}
-	p.interval.hasFollower = p.interval.hasFollower || reader == Follower
+	p.interval.hasFollower = p.interval.hasFollower || reader != Subscriber
+	burstBytes := min(p.rate, maxRateFloor) * burstDuration.Seconds()
 	if now.Sub(p.lastCommitTime) >= idleTimeout {
-		p.tokens, p.suspensionStart = replayBurstBytes, time.Time{}
+		burstBytes = maxRateFloor
+		p.tokens, p.suspensionStart = burstBytes, time.Time{}
 	}
 	if elapsed := now.Sub(p.refillTime); elapsed > 0 {
 		p.tokens, p.refillTime = p.tokens+p.rate*elapsed.Seconds(), now
 	}
-	p.tokens = min(p.tokens+float64(appendedBytes), replayBurstBytes)
-	isAdmitted := !p.isSuspended() && (p.tokens > 0 || reader == Follower && p.tokens > -followerOverdraftBytes)
+	p.tokens = min(p.tokens+float64(appendedBytes), burstBytes)
+	isAdmitted := (!p.isSuspended() || reader == Successor) && (p.tokens > 0 || reader != Subscriber && p.tokens > -followerOverdraftBytes)
 	if isAdmitted {
 		p.lastReadTime = now
-	} else if p.interval.wasThrottled = true; reader == Follower {
+	} else if p.interval.wasThrottled = true; reader != Subscriber {
 		p.followerWaitEnd = now.Add(followerPrecedence)
 	}
 	return isAdmitted

@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// commitBytes per millisecond give the pacer its highest floor.
+const commitBytes = 64 << 10
+
 // simulatedLink is a FIFO bottleneck that live traffic and one replay share. Rates are in bytes per second.
 type simulatedLink struct {
 	capacity, liveTrafficRate, appendRate float64
@@ -29,10 +32,10 @@ func (l simulatedLink) replayBacklog(backlogBytes float64) (duration, maxQueueDe
 		maxQueueDelay = max(maxQueueDelay, queueDelay)
 		latency := l.baseLatency/2 + time.Duration(random.Int64N(int64(l.baseLatency))) + queueDelay
 		if duration < 0 {
-			pacer.RecordCommit(now, latency)
+			pacer.RecordCommit(now, latency, commitBytes)
 			continue
 		}
-		pacer.RecordCommit(now, latency+l.unrelatedDelay)
+		pacer.RecordCommit(now, latency+l.unrelatedDelay, commitBytes)
 		appendedBytes := l.appendRate * step.Seconds()
 		backlogBytes += appendedBytes
 		if pacer.AdmitRead(now, Subscriber, int64(appendedBytes)) {
@@ -60,8 +63,8 @@ func TestReplayUsesSpareCapacityWithShortQueues(t *testing.T) {
 }
 
 func TestReplayGainsOnTheHeadUnderPermanentCongestion(t *testing.T) {
-	link := simulatedLink{capacity: 1e9, appendRate: 10 * minReplayRate, baseLatency: time.Millisecond, unrelatedDelay: time.Second}
-	duration, _ := link.replayBacklog(20 * minReplayRate)
+	link := simulatedLink{capacity: 1e9, appendRate: 10 * maxRateFloor, baseLatency: time.Millisecond, unrelatedDelay: time.Second}
+	duration, _ := link.replayBacklog(20 * maxRateFloor)
 	require.Less(t, duration, maxSuspension+20*time.Second)
 }
 
@@ -75,7 +78,7 @@ func TestReplayDoesNotOverloadALinkWithoutSpareCapacity(t *testing.T) {
 func TestReplayIsUnlimitedWithoutWrites(t *testing.T) {
 	var pacer ReplayPacer
 	now := time.Unix(1000, 0)
-	pacer.RecordCommit(now, time.Millisecond)
+	pacer.RecordCommit(now, time.Millisecond, commitBytes)
 	require.True(t, pacer.AdmitRead(now, Subscriber, 0))
 	pacer.RecordRead(1 << 30)
 	require.False(t, pacer.AdmitRead(now.Add(idleTimeout/2), Subscriber, 0))
@@ -86,11 +89,11 @@ func TestSubscribersWaitForFollowersAndLoseTheirCredit(t *testing.T) {
 	const readSize, step = 1 << 19, time.Millisecond
 	var pacer ReplayPacer
 	now := time.Unix(1000, 0)
-	pacer.RecordCommit(now, time.Millisecond)
+	pacer.RecordCommit(now, time.Millisecond, commitBytes)
 	readForOneSecond := func(readers ...Reader) (readBytes [2]int) {
 		for range time.Second / step {
 			now = now.Add(step)
-			pacer.RecordCommit(now, time.Millisecond+minTargetDelay*3/2)
+			pacer.RecordCommit(now, time.Millisecond+minTargetDelay*3/2, commitBytes)
 			for _, reader := range readers {
 				// Only the subscriber's log grows.
 				for credit := int64(reader) * readSize; pacer.AdmitRead(now, reader, credit); credit = 0 {
@@ -104,7 +107,7 @@ func TestSubscribersWaitForFollowersAndLoseTheirCredit(t *testing.T) {
 	readForOneSecond(Follower)
 	readBytes := readForOneSecond(Subscriber, Follower)
 	require.Zero(t, readBytes[Subscriber])
-	require.InDelta(t, minReplayRate, readBytes[Follower], readSize)
+	require.InDelta(t, maxRateFloor, readBytes[Follower], readSize)
 	readForOneSecond(Subscriber)
 	require.Greater(t, readForOneSecond(Subscriber)[Subscriber], int(time.Second/step)*readSize)
 }
@@ -113,10 +116,10 @@ func TestSlowFollowerDoesNotStarveSubscribers(t *testing.T) {
 	const readSize = 1 << 20
 	var pacer ReplayPacer
 	subscriberBytes, start := 0, time.Unix(1000, 0)
-	pacer.RecordCommit(start, time.Millisecond)
+	pacer.RecordCommit(start, time.Millisecond, commitBytes)
 	for elapsed := time.Millisecond; elapsed <= 10*time.Second; elapsed += time.Millisecond {
 		now := start.Add(elapsed)
-		pacer.RecordCommit(now, time.Millisecond+minTargetDelay*3/2)
+		pacer.RecordCommit(now, time.Millisecond+minTargetDelay*3/2, commitBytes)
 		if pacer.AdmitRead(now, Subscriber, 0) {
 			pacer.RecordRead(readSize)
 			subscriberBytes += readSize
@@ -126,5 +129,5 @@ func TestSlowFollowerDoesNotStarveSubscribers(t *testing.T) {
 			pacer.RecordRead(readSize)
 		}
 	}
-	require.Greater(t, subscriberBytes, 10*minReplayRate*3/4)
+	require.Greater(t, subscriberBytes, 10*maxRateFloor*3/4)
 }

@@ -146,7 +146,11 @@ func (c *catchUp) isNeededForQuorum() bool {
 func (c *catchUp) admitRead() bool {
 	g := c.group
 	appendedBytes := c.creditedBytes.TakeCredit(g.state.appliedBytes)
-	return c.peer.catchUps.getFirst() == c && g.host.ReplayPacer.AdmitRead(g.worker.now, admission.Follower, appendedBytes)
+	reader := admission.Follower
+	if c.isPreferredLeader && !c.peer.leaderLoad.Load().GetDelaysReturn() {
+		reader = admission.Successor
+	}
+	return c.peer.catchUps.getFirst() == c && g.host.ReplayPacer.AdmitRead(g.worker.now, reader, appendedBytes)
 }
 
 // stepResponse passes the oldest response to Raft, unless it must wait.

@@ -47,6 +47,9 @@ func (s *inSyncSet) update(commitIndex uint64, followers []followerMatch) (isCha
 	return isChanged
 }
 
+// getPreviousCommit returns the commit index at the update before the last.
+func (s *inSyncSet) getPreviousCommit() uint64 { return s.commitIndexes[maxInSyncLagTicks-2] }
+
 // listFollowerMatches describes the other voters on available nodes, in the order of their replica IDs.
 func (l *leader) listFollowerMatches() (followers []followerMatch) {
 	g := l.group

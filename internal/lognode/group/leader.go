@@ -44,7 +44,7 @@ func (g *Group) isServing() bool { return g.leader != nil }
 
 // beginLeadership runs when a leader applies the first entry of its term, which is then its last entry.
 func (g *Group) beginLeadership() {
-	g.leader = &leader{group: g, transfer: transferState{backoffTicks: initialBackoffTicks}, trackers: map[*shardLog]*conflict.Tracker{}}
+	g.leader = &leader{group: g, trackers: map[*shardLog]*conflict.Tracker{}}
 	g.leader.proposals.lastIndex, g.election.expectedMatch = g.state.appliedIndex, g.state.appliedIndex
 	for _, s := range g.state.shards {
 		s.committedHead.Store(s.head)
@@ -97,7 +97,7 @@ func (l *leader) tick() error {
 		l.publishLeadership()
 	}
 	l.sampleFollowers()
-	l.transfer.backoffTicks = max(l.transfer.backoffTicks-1, 0)
+	l.transfer.backoffTicks, l.transfer.ageTicks = max(l.transfer.backoffTicks-1, 0), min(l.transfer.ageTicks+1, initialBackoffTicks)
 	if l.transfer.remainingTicks > 0 {
 		if l.transfer.remainingTicks--; l.transfer.remainingTicks == 0 {
 			l.transferLeadership(g.replicaID) // This cancels the transfer.
@@ -105,7 +105,8 @@ func (l *leader) tick() error {
 		}
 		return nil
 	}
-	members := l.listMembers(g.election.expectedMatch)
+	// Under overload no follower is within a tick of the last entry, but a transfer is what relieves the node.
+	members := l.listMembers(min(g.election.expectedMatch, l.inSync.getPreviousCommit()))
 	if !membership.IsPlacementReached(members, g.GetPlacement().Nodes) {
 		g.activate()
 	}

@@ -268,7 +268,7 @@ func (l *leader) acknowledgeBatch() {
 	g.host.slowness.AddLoad(leadership.Load{MaxLatency: g.worker.now.Sub(applied.openedAt), CommittedBytes: int64(applied.size)})
 	l.timeAppliedEntry(applied.openedAt)
 	g.host.metrics.CommittedWrites.Add(float64(len(applied.waiters)))
-	g.host.ReplayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.openedAt))
+	g.host.ReplayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.openedAt), applied.size)
 	*applied = batch{records: resetSlice(applied.records), waiters: resetSlice(applied.waiters)}
 	q.spare = applied
 }

@@ -21,7 +21,7 @@ var resignationContext = []byte("resignation")
 
 // detectSlowness runs once per tick.
 func (h *Host) detectSlowness() {
-	if !h.slowness.CloseSample(h.GetUptime(), TickInterval, h.Peers.closeSamples()) {
+	if !h.slowness.CloseSample(h.GetUptime(), TickInterval, h.ReplayPacer.IsReplaying(h.Now()), h.Peers.closeSamples()) {
 		return
 	}
 	switch load, phase := h.slowness.GetState(); phase {
@@ -48,12 +48,14 @@ func (h *Host) IsResigned() bool {
 // describeLoad returns the report for the peer that has sent a probe.
 func (h *Host) describeLoad(sender *Peer) *peerpb.LeaderLoad {
 	load, phase := h.slowness.GetState()
-	follower, claimant := sender.followerSamples.getLast(), h.config.Name
-	if phase == leadership.Leading {
-		claimant = h.Peers.findClaimant()
+	follower := sender.followerSamples.getLast()
+	claimant, hasOtherBacklog := h.Peers.describeOthers(sender)
+	if phase != leadership.Leading {
+		claimant = h.config.Name
 	}
 	return &peerpb.LeaderLoad{
-		MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes, DelaysReturn: phase == leadership.Resigned, Claimant: claimant,
+		MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes, DelaysReturn: phase == leadership.Resigned,
+		Claimant: claimant, HasOtherBacklog: hasOtherBacklog,
 		Follower: &peerpb.FollowerSample{MaxLatencyNs: int64(follower.MaxLatency), HasBacklog: follower.HasBacklog},
 	}
 }
@@ -68,24 +70,25 @@ func (s *PeerSet) closeSamples() (reports []leadership.PeerReport) {
 			reports = append(reports, leadership.PeerReport{
 				Load:     leadership.Load{MaxLatency: time.Duration(load.GetMaxLatencyNs()), CommittedBytes: load.GetCommittedBytes()},
 				Follower: leadership.FollowerSample{MaxLatency: time.Duration(load.GetFollower().GetMaxLatencyNs()), HasBacklog: load.GetFollower().GetHasBacklog()},
-				Claimant: load.GetClaimant(),
+				Claimant: load.GetClaimant(), HasOtherBacklog: load.GetHasOtherBacklog(),
 			})
 		}
 	}
 	return reports
 }
 
-// findClaimant returns the first name of a peer that itself claims the right to resign, or "". Passing it on reaches
-// the nodes that share no group with the claimant, but share its successors.
-func (s *PeerSet) findClaimant() (name string) {
+// describeOthers returns the first name of a peer that itself claims the right to resign, or "", and whether a follower
+// other than excluded lags. Passing these on reaches the nodes that share no group with that peer, but share its successors.
+func (s *PeerSet) describeOthers(excluded *Peer) (claimant string, hasBacklog bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range s.peers {
-		if p.IsAvailable() && p.leaderLoad.Load().GetClaimant() == p.name && (name == "" || p.name < name) {
-			name = p.name
+		if p.IsAvailable() && p.leaderLoad.Load().GetClaimant() == p.name && (claimant == "" || p.name < claimant) {
+			claimant = p.name
 		}
+		hasBacklog = hasBacklog || p != excluded && p.followerSamples.getLast().HasBacklog
 	}
-	return name
+	return claimant, hasBacklog
 }
 
 // hasSuccessor reports whether the other voters that would act on a resignation are a majority.

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// transferTimeoutTicks bounds the time for which a transfer holds back proposals.
+	// A transfer holds back proposals for at most transferTimeoutTicks more than twice the commit latency, up to maxTransferTicks.
+	maxTransferTicks     = 30
 	transferTimeoutTicks = 3
 	// transferBackoffTicks follows a transfer to the preferred leader that timed out.
 	transferBackoffTicks = 50
@@ -33,7 +34,9 @@ type transferState struct {
 	// remainingTicks is positive during a transfer.
 	remainingTicks int
 	backoffTicks   int
-	slowDiskScore  int
+	// ageTicks counts the ticks of the leadership, up to initialBackoffTicks.
+	ageTicks      int
+	slowDiskScore int
 	// previousCommit is the commit index at the previous tick.
 	previousCommit uint64
 }
@@ -67,7 +70,8 @@ func (l *leader) startTransfer(members []membership.Status) bool {
 	getEligibleDuration := func(node string) time.Duration {
 		p := g.host.Peers.Get(node)
 		eligibleDuration := p.getEligibleDuration()
-		if (isIneligible && !g.host.isStopping.Load() && eligibleDuration < minSuccessorEligibleDuration) || (!mustLeave && p.leaderLoad.Load().GetDelaysReturn()) {
+		isReturnDelayed := p.leaderLoad.Load().GetDelaysReturn() || node == desiredNodes[0] && l.transfer.ageTicks < initialBackoffTicks
+		if (isIneligible && !g.host.isStopping.Load() && eligibleDuration < minSuccessorEligibleDuration) || (!mustLeave && isReturnDelayed) {
 			return 0
 		}
 		return eligibleDuration
@@ -82,6 +86,9 @@ func (l *leader) startTransfer(members []membership.Status) bool {
 		return false
 	}
 	l.transfer.remainingTicks = transferTimeoutTicks
+	if !mustLeave {
+		l.transfer.remainingTicks = min(transferTimeoutTicks+int(2*g.host.GetCommitLatency()/TickInterval), maxTransferTicks)
+	}
 	l.transferLeadership(successor)
 	return true
 }

@@ -23,16 +23,18 @@ const (
 	// backlogLatency stands for the latency of a resigned node that lags. While its peers are as slow, a lag does not
 	// prolong the resignation, whose load may be the cause.
 	backlogLatency = 500 * time.Millisecond
-	// quietDuration is the time without a slow sample that ends a resignation, and without an overload that ends a rollback.
+	// quietDuration is the time without a slow sample that ends a resignation, and without a high latency that ends an overload.
 	quietDuration = 3 * time.Second
 	// relapseInterval is the time after the return of its groups in which a node's slowness is attributed to their load.
 	relapseInterval = 10 * time.Second
 
-	// A resignation is rolled back once it has lowered the throughput and overloaded a peer for rollbackDelay.
-	rollbackDelay   = time.Second
-	overloadLatency = 100 * time.Millisecond
-	// maxRollbackDuration lets a node try again under a lasting overload.
-	maxRollbackDuration = time.Minute
+	// overloadLatency is the latency of most peers at which an overload begins, and the most that a paced replay explains.
+	overloadLatency = 250 * time.Millisecond
+	// A resignation is rolled back once a peer has been no faster than this node for rollbackDelay.
+	rollbackDelay = time.Second
+	// These limit an overload that began with the peers' latency or with a rollback, in case this node is its cause.
+	maxOverloadDuration = 30 * time.Second
+	maxRollbackDuration = 5 * time.Minute
 )
 
 // minResignationDurations is indexed by the number of consecutive relapses.
@@ -66,6 +68,8 @@ type PeerReport struct {
 	Follower FollowerSample
 	// Claimant is the node, among the peer and its own peers, that has the sole right to resign, or "".
 	Claimant string
+	// HasOtherBacklog is set if a follower of the peer, other than the receiver of the report, is not in sync.
+	HasOtherBacklog bool
 }
 
 // Phase is the state of a SlownessDetector.
@@ -76,7 +80,7 @@ const (
 	Leading Phase = iota
 	// A Resigned node leads no group that another can lead, and serves no subscriber.
 	Resigned
-	// A RolledBack node leads again, because it had been busy and not slow.
+	// A RolledBack node leads again, because its peers did no better. The phase ends with the overload.
 	RolledBack
 )
 
@@ -93,15 +97,38 @@ type SlownessDetector struct {
 	window       [windowSampleCount]Load
 
 	phase Phase
-	// phaseStart is 0 before the first resignation. The phase ends at phaseEnd, unless that is Leading.
-	phaseStart, phaseEnd time.Duration
+	// resignationEnd is in the future while the phase is Resigned. It is 0 before the first resignation.
+	resignationEnd time.Duration
 	// firstSlowTime and lastSlowTime bound the latest series of slow samples.
 	firstSlowTime, lastSlowTime time.Duration
 	relapseCount                int
-	// resignationLoad holds this node's latency, and the bytes of it and its peers, when it resigned.
-	resignationLoad Load
-	// harmDuration is the time for which the resignation has been worse than resignationLoad, less the time for which it has not.
+	// resignationLatency is the node's latency when it resigned.
+	resignationLatency time.Duration
+	// harmDuration is the time for which a peer has since been no faster, less the time for which all have been.
 	harmDuration time.Duration
+	overload     overload
+}
+
+// overload is the memory of a latency that several nodes have had. While a saturated cluster works off its backlog,
+// one leader after the other holds the whole queue, so its latency alone would make each of them look slow.
+type overload struct {
+	// peakLatency is 0 without an overload.
+	peakLatency        time.Duration
+	quietEnd, deadline time.Duration
+}
+
+func (o *overload) extend(now, latency, maxDuration time.Duration) {
+	*o = overload{peakLatency: max(o.peakLatency, latency), quietEnd: now + quietDuration, deadline: max(o.deadline, now+maxDuration)}
+}
+
+// endIfQuiet takes the highest latency of all nodes.
+func (o *overload) endIfQuiet(now, latency time.Duration) {
+	if latency > min(o.peakLatency/latencyRatio, overloadLatency) {
+		o.quietEnd = now + quietDuration
+	}
+	if now >= min(o.quietEnd, o.deadline) {
+		*o = overload{}
+	}
 }
 
 // AddLoad adds the work of one group to the current sample.
@@ -133,17 +160,24 @@ func (d *SlownessDetector) sumWindow() (load Load) {
 }
 
 // CloseSample must be called once per interval. It reports whether the phase has changed.
-func (d *SlownessDetector) CloseSample(now, interval time.Duration, peers []PeerReport) (isChanged bool) {
+func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying bool, peers []PeerReport) (isChanged bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// While the whole process stalls, writes wait in its sockets, where only a late call reveals them.
 	d.sample.Add(Load{MaxLatency: now - d.sampleTime - interval})
 	copy(d.window[:], d.window[1:])
 	d.window[windowSampleCount-1] = d.sample
-	latency := max(d.sample.MaxLatency, d.getFollowerLatency(peers))
-	isSlow, total := d.isSlow(latency, peers), d.sumWindow()
-	for _, peer := range peers {
-		total.Add(peer.Load)
+	followerLatency := d.getFollowerLatency(peers)
+	latency := max(d.sample.MaxLatency, followerLatency)
+	peerLatency, worstPeerLatency := d.getPeerLatencies(peers)
+	if peerLatency > overloadLatency {
+		d.overload.extend(now, peerLatency, maxOverloadDuration)
+	}
+	d.overload.endIfQuiet(now, max(d.sample.MaxLatency, worstPeerLatency))
+	// One sample is compared with the peers' whole windows, so a stall that they share does not count.
+	isSlow := peerLatency > 0 && latency > max(latencyRatio*peerLatency, peerLatency+latencyMargin)
+	if d.phase != Resigned && (latency <= latencyRatio*d.overload.peakLatency || isReplaying && latency <= overloadLatency) {
+		isSlow = false
 	}
 	if isSlow {
 		if now-d.lastSlowTime > maxSlowGap || d.lastSlowTime == 0 {
@@ -152,27 +186,21 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, peers []Peer
 		d.lastSlowTime = now
 	}
 	previousPhase := d.phase
-	switch d.phase {
-	case Leading:
-		isUnclaimed := !slices.ContainsFunc(peers, func(peer PeerReport) bool { return peer.Claimant != "" && peer.Claimant != d.Name })
-		if isSlow && now-d.firstSlowTime >= minSlowDuration && d.hasSuccessor && isUnclaimed {
-			d.resign(now, Load{MaxLatency: latency, CommittedBytes: total.CommittedBytes})
-		}
-	case Resigned:
-		d.phaseEnd = max(d.phaseEnd, d.lastSlowTime+quietDuration)
-		d.rollBackIfHarmful(now, interval, total)
-	case RolledBack:
-		if isSlow || total.MaxLatency > overloadLatency {
-			d.phaseEnd = min(now+quietDuration, d.phaseStart+maxRollbackDuration)
-		}
-	}
-	// Of two nodes that have resigned within one probe interval, the first by name keeps the claim.
-	isOutranked := slices.ContainsFunc(peers, func(peer PeerReport) bool { return peer.Claimant != "" && peer.Claimant < d.Name })
-	if d.phase != Leading && (now >= d.phaseEnd || isOutranked) {
-		d.phase, d.phaseStart = Leading, now
+	switch {
+	case d.phase == Resigned:
+		d.continueResignation(now, interval, followerLatency, worstPeerLatency, peers)
+	case isSlow && now-d.firstSlowTime >= minSlowDuration && d.hasSuccessor && !slices.ContainsFunc(peers, d.reportsOtherFault):
+		d.resign(now, latency)
+	case d.overload.peakLatency == 0:
+		d.phase = Leading
 	}
 	d.sample, d.hasSuccessor, d.sampleTime = Load{}, false, now
 	return d.phase != previousPhase
+}
+
+// reportsOtherFault is true if the peers already carry the work of another node, and so have no known spare capacity.
+func (d *SlownessDetector) reportsOtherFault(peer PeerReport) bool {
+	return peer.HasOtherBacklog || peer.Claimant != "" && peer.Claimant != d.Name
 }
 
 // getFollowerLatency returns the latency that most of the peers with writes observe of this node. Unlike the commit
@@ -197,40 +225,50 @@ func (d *SlownessDetector) getFollowerLatency(peers []PeerReport) time.Duration 
 	return latencies[(len(latencies)-1)/2]
 }
 
-// isSlow reports whether most busy peers are far faster than latency. It compares one sample with the peers' whole
-// windows, so a stall that they share does not count.
-func (d *SlownessDetector) isSlow(latency time.Duration, peers []PeerReport) bool {
-	fasterCount, busyCount, minBytes := 0, 0, d.sumWindow().CommittedBytes/throughputRatio
+// getPeerLatencies returns the latency that most of the busy peers do not exceed, and the highest. Both are 0 without a busy peer.
+func (d *SlownessDetector) getPeerLatencies(peers []PeerReport) (majority, worst time.Duration) {
+	var latencies []time.Duration
+	minBytes := d.sumWindow().CommittedBytes / throughputRatio
 	for _, peer := range peers {
 		if peer.Load.CommittedBytes > minBytes {
-			busyCount++
-			if latency > max(latencyRatio*peer.Load.MaxLatency, peer.Load.MaxLatency+latencyMargin) {
-				fasterCount++
-			}
+			latencies = append(latencies, peer.Load.MaxLatency)
 		}
 	}
-	return 2*fasterCount > busyCount
+	if len(latencies) == 0 {
+		return 0, 0
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2], latencies[len(latencies)-1]
 }
 
-func (d *SlownessDetector) resign(now time.Duration, load Load) {
-	if d.phaseStart > 0 && now-d.phaseStart < relapseInterval {
+func (d *SlownessDetector) resign(now, latency time.Duration) {
+	if d.resignationEnd > 0 && now-d.resignationEnd < relapseInterval {
 		d.relapseCount = min(d.relapseCount+1, len(minResignationDurations)-1)
 	} else {
 		d.relapseCount = 0
 	}
-	d.phase, d.phaseStart, d.phaseEnd = Resigned, now, now+minResignationDurations[d.relapseCount]
-	d.resignationLoad, d.harmDuration = load, 0
+	d.phase, d.resignationEnd = Resigned, now+minResignationDurations[d.relapseCount]
+	d.resignationLatency, d.harmDuration = latency, 0
 }
 
-// rollBackIfHarmful tells a busy node from a slow one, which its latency alone cannot: in a saturated cluster, one
-// leader holds the queue of all.
-func (d *SlownessDetector) rollBackIfHarmful(now, interval time.Duration, total Load) {
-	if total.MaxLatency > max(d.resignationLoad.MaxLatency/2, overloadLatency) && total.CommittedBytes < d.resignationLoad.CommittedBytes {
+func (d *SlownessDetector) continueResignation(now, interval, followerLatency, worstPeerLatency time.Duration, peers []PeerReport) {
+	d.resignationEnd = max(d.resignationEnd, d.lastSlowTime+quietDuration)
+	// A node that keeps up as a follower may only have been busy. Its successors must then do much better.
+	tolerableLatency := d.resignationLatency / latencyRatio
+	if now-d.lastSlowTime <= maxSlowGap {
+		tolerableLatency = max(d.resignationLatency, followerLatency)
+	}
+	if worstPeerLatency > tolerableLatency {
 		d.harmDuration += interval
 	} else {
 		d.harmDuration = max(d.harmDuration-interval, 0)
 	}
+	// Of two nodes that have resigned within one probe interval, the first by name keeps the claim.
+	isOutranked := slices.ContainsFunc(peers, func(peer PeerReport) bool { return peer.Claimant != "" && peer.Claimant < d.Name })
 	if d.harmDuration >= rollbackDelay {
-		d.phase, d.phaseStart, d.phaseEnd = RolledBack, now, now+quietDuration
+		d.phase, d.resignationEnd = RolledBack, now
+		d.overload.extend(now, worstPeerLatency, maxRollbackDuration)
+	} else if now >= d.resignationEnd || isOutranked {
+		d.phase, d.resignationEnd = Leading, now
 	}
 }

@@ -29,10 +29,9 @@ type modelCluster struct {
 // nodeState is what a node would show in one sample.
 type nodeState struct {
 	// leaderLatency applies while the node leads.
-	leaderLatency time.Duration
-	follower      FollowerSample
-	// throughput is the cluster's, relative to the normal one. It is 1 if unset.
-	throughput float64
+	leaderLatency                time.Duration
+	follower                     FollowerSample
+	isReplaying, hasOtherBacklog bool
 }
 
 func buildState(latency time.Duration) nodeState {
@@ -65,16 +64,12 @@ func runModel(t *testing.T, duration time.Duration, getState func(c *modelCluste
 			d := &c.detectors[index]
 			if d.phase != Resigned {
 				latency := time.Duration(float64(state.leaderLatency) * math.Exp(0.3*random.NormFloat64()))
-				bytes := 3 * nodeBytes / float64(3-c.countResigned())
-				if state.throughput > 0 {
-					bytes *= state.throughput
-				}
-				d.AddLoad(Load{MaxLatency: latency, CommittedBytes: int64(bytes)})
+				d.AddLoad(Load{MaxLatency: latency, CommittedBytes: nodeBytes})
 				d.ReportSuccessor()
 			}
 			var peers []PeerReport
 			for _, peer := range []*SlownessDetector{&c.detectors[(index+1)%3], &c.detectors[(index+2)%3]} {
-				report := PeerReport{Load: peer.sumWindow()}
+				report := PeerReport{Load: peer.sumWindow(), HasOtherBacklog: state.hasOtherBacklog}
 				if peer.phase != Leading {
 					report.Claimant = peer.Name
 				}
@@ -83,7 +78,7 @@ func runModel(t *testing.T, duration time.Duration, getState func(c *modelCluste
 				}
 				peers = append(peers, report)
 			}
-			if d.CloseSample(c.now, sampleInterval, peers) && d.phase == Resigned {
+			if d.CloseSample(c.now, sampleInterval, state.isReplaying, peers) && d.phase == Resigned {
 				c.resignationTimes[index] = append(c.resignationTimes[index], c.now-onsetTime)
 			}
 		}
@@ -138,6 +133,18 @@ func TestNoNodeResignsWithoutBeingTheSlowOne(t *testing.T) {
 		"rare stalls": func(c *modelCluster, index int) nodeState {
 			return buildSlowIf(index == 0 && c.now%(5*time.Second) < 2*sampleInterval)
 		},
+		"replaying": func(_ *modelCluster, index int) nodeState {
+			return nodeState{leaderLatency: normalLatency + time.Duration(index/2)*80*time.Millisecond, isReplaying: true}
+		},
+		"another node is out": func(_ *modelCluster, index int) nodeState {
+			return nodeState{leaderLatency: buildSlowIf(index == 0).leaderLatency, hasOtherBacklog: true}
+		},
+		"last to work off a shared backlog": func(c *modelCluster, index int) nodeState {
+			if c.now%time.Minute < time.Second || index == 0 && c.now%time.Minute < 20*time.Second {
+				return buildState(time.Second)
+			}
+			return buildState(normalLatency)
+		},
 		"catching up": func(_ *modelCluster, index int) nodeState {
 			return nodeState{leaderLatency: normalLatency, follower: FollowerSample{MaxLatency: time.Second, HasBacklog: true}}
 		},
@@ -157,7 +164,7 @@ func TestNodeThatIsSlowOnlyAsALeaderIsTriedLessAndLessOften(t *testing.T) {
 	require.Len(t, c.resignationTimes[2], 4)
 }
 
-// In a saturated cluster one leader holds the queue. Without it another does, and the throughput is lower.
+// In a saturated cluster one leader holds the queue. Without it another does.
 func TestSaturatedClusterRollsBackAndDoesNotChaseItsQueue(t *testing.T) {
 	const duration = 10 * time.Minute
 	c := runModel(t, duration, func(c *modelCluster, index int) nodeState {
@@ -168,9 +175,6 @@ func TestSaturatedClusterRollsBackAndDoesNotChaseItsQueue(t *testing.T) {
 		if index == queueIndex {
 			state.leaderLatency = time.Second
 		}
-		if c.countResigned() > 0 {
-			state.throughput = 0.8
-		}
 		return state
 	})
 	require.Positive(t, c.resignedDuration)
@@ -180,8 +184,8 @@ func TestSaturatedClusterRollsBackAndDoesNotChaseItsQueue(t *testing.T) {
 func TestOnlyTheFirstOfTwoSimultaneousClaimsStands(t *testing.T) {
 	for claimant, expected := range map[string]Phase{"a": Leading, "b": Resigned, "c": Resigned} {
 		d := &SlownessDetector{Name: "b"}
-		d.resign(sampleInterval, Load{})
-		d.CloseSample(sampleInterval, sampleInterval, []PeerReport{{Claimant: claimant}})
+		d.resign(sampleInterval, time.Second)
+		d.CloseSample(sampleInterval, sampleInterval, false, []PeerReport{{Claimant: claimant}})
 		require.Equal(t, expected, d.phase, claimant)
 	}
 }
@@ -189,6 +193,7 @@ func TestOnlyTheFirstOfTwoSimultaneousClaimsStands(t *testing.T) {
 func TestIdlePeerIsNoEvidence(t *testing.T) {
 	d := &SlownessDetector{window: [windowSampleCount]Load{{CommittedBytes: 100 * nodeBytes}}}
 	for peerBytes, expected := range map[int64]bool{0: false, nodeBytes: false, 50 * nodeBytes: true} {
-		require.Equal(t, expected, d.isSlow(time.Second, []PeerReport{{Load: Load{MaxLatency: time.Millisecond, CommittedBytes: peerBytes}}}))
+		latency, _ := d.getPeerLatencies([]PeerReport{{Load: Load{MaxLatency: time.Millisecond, CommittedBytes: peerBytes}}})
+		require.Equal(t, expected, latency > 0)
 	}
 }

@@ -516,9 +516,11 @@ type LeaderLoad struct {
 	// The responder or one of its peers, if that node has the sole right to resign.
 	Claimant string `protobuf:"bytes,4,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	// Set by every node that acts on a resignation notice.
-	Follower      *FollowerSample `protobuf:"bytes,5,opt,name=follower,proto3" json:"follower,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Follower *FollowerSample `protobuf:"bytes,5,opt,name=follower,proto3" json:"follower,omitempty"`
+	// A follower of the responder, other than the probe's sender, is not in sync.
+	HasOtherBacklog bool `protobuf:"varint,6,opt,name=has_other_backlog,json=hasOtherBacklog,proto3" json:"has_other_backlog,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaderLoad) Reset() {
@@ -584,6 +586,13 @@ func (x *LeaderLoad) GetFollower() *FollowerSample {
 		return x.Follower
 	}
 	return nil
+}
+
+func (x *LeaderLoad) GetHasOtherBacklog() bool {
+	if x != nil {
+		return x.HasOtherBacklog
+	}
+	return false
 }
 
 // FollowerSample is what the responder's leaders observed of the probe's sender in the last 100 ms.
@@ -1204,14 +1213,15 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x13disk_headroom_bytes\x18\n" +
 	" \x01(\x12R\x11diskHeadroomBytes\x12;\n" +
 	"\vleader_load\x18\f \x01(\v2\x1a.veclog.logpeer.LeaderLoadR\n" +
-	"leaderLoad\"\xd8\x01\n" +
+	"leaderLoad\"\x84\x02\n" +
 	"\n" +
 	"LeaderLoad\x12$\n" +
 	"\x0emax_latency_ns\x18\x01 \x01(\x03R\fmaxLatencyNs\x12'\n" +
 	"\x0fcommitted_bytes\x18\x02 \x01(\x03R\x0ecommittedBytes\x12#\n" +
 	"\rdelays_return\x18\x03 \x01(\bR\fdelaysReturn\x12\x1a\n" +
 	"\bclaimant\x18\x04 \x01(\tR\bclaimant\x12:\n" +
-	"\bfollower\x18\x05 \x01(\v2\x1e.veclog.logpeer.FollowerSampleR\bfollower\"W\n" +
+	"\bfollower\x18\x05 \x01(\v2\x1e.veclog.logpeer.FollowerSampleR\bfollower\x12*\n" +
+	"\x11has_other_backlog\x18\x06 \x01(\bR\x0fhasOtherBacklog\"W\n" +
 	"\x0eFollowerSample\x12$\n" +
 	"\x0emax_latency_ns\x18\x01 \x01(\x03R\fmaxLatencyNs\x12\x1f\n" +
 	"\vhas_backlog\x18\x02 \x01(\bR\n" +

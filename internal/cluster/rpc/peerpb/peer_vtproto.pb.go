@@ -210,6 +210,7 @@ func (m *LeaderLoad) CloneVT() *LeaderLoad {
 	r.DelaysReturn = m.DelaysReturn
 	r.Claimant = m.Claimant
 	r.Follower = m.Follower.CloneVT()
+	r.HasOtherBacklog = m.HasOtherBacklog
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -707,6 +708,9 @@ func (this *LeaderLoad) EqualVT(that *LeaderLoad) bool {
 		return false
 	}
 	if !this.Follower.EqualVT(that.Follower) {
+		return false
+	}
+	if this.HasOtherBacklog != that.HasOtherBacklog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1511,6 +1515,16 @@ func (m *LeaderLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOtherBacklog {
+		i--
+		if m.HasOtherBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Follower != nil {
 		size, err := m.Follower.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2299,6 +2313,9 @@ func (m *LeaderLoad) SizeVT() (n int) {
 	if m.Follower != nil {
 		l = m.Follower.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasOtherBacklog {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3930,6 +3947,26 @@ func (m *LeaderLoad) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6607,6 +6644,26 @@ func (m *LeaderLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
