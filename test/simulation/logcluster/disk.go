@@ -1,6 +1,8 @@
 package logcluster
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logstore"
@@ -13,6 +15,9 @@ type volume struct {
 	storeID   uint64
 	clusterID string
 	data      []byte
+	// pageEnds is nil unless data omits the pages of zeros, so that the volume can hold gigabytes of zero vectors.
+	// Its elements are the ends of the pages in data, or 0.
+	pageEnds []int32
 	// frameEnds[i] is the end in data of the frame with sync counter i+1.
 	frameEnds []int
 	// announcedCounter is the highest sync counter that has accompanied a message.
@@ -26,7 +31,42 @@ func (c *cluster) createVolume() *volume {
 	return &volume{storeID: c.lastStoreID}
 }
 
+const (
+	pageBytes = 512
+	// A sparse volume has a file for each sparseFileBytes, which a frame can overrun.
+	sparseFileBytes = 1 << 30
+)
+
+func (v *volume) addSparseFrame(payload []byte) wal.Location {
+	start := len(v.pageEnds) * pageBytes
+	var zeros [pageBytes]byte
+	for page := range slices.Chunk(payload, pageBytes) {
+		if bytes.Equal(page, zeros[:len(page)]) {
+			v.pageEnds = append(v.pageEnds, 0)
+		} else {
+			v.data = append(append(v.data, page...), zeros[len(page):]...)
+			v.pageEnds = append(v.pageEnds, int32(len(v.data)))
+		}
+	}
+	v.frameEnds = append(v.frameEnds, len(v.data))
+	return wal.Location{File: uint32(1 + start/sparseFileBytes), Offset: uint32(start % sparseFileBytes)}
+}
+
+func (v *volume) readSparseSpan(span wal.Span) []byte {
+	start := int(span.File-1)*sparseFileBytes + int(span.Offset)
+	data := make([]byte, start%pageBytes+int(span.Size))
+	for offset := 0; offset < len(data); offset += pageBytes {
+		if end := v.pageEnds[(start+offset)/pageBytes]; end > 0 {
+			copy(data[offset:], v.data[end-pageBytes:end])
+		}
+	}
+	return data[start%pageBytes:]
+}
+
 func (v *volume) addFrame(payload []byte) wal.Location {
+	if v.pageEnds != nil {
+		return v.addSparseFrame(payload)
+	}
 	start := wal.Location{File: 1, Offset: uint32(len(v.data))}
 	v.data = append(v.data, payload...)
 	v.frameEnds = append(v.frameEnds, len(v.data))
@@ -58,6 +98,8 @@ type simulatedWAL struct {
 	syncing   *batch
 	syncStart time.Duration
 	next      batch
+	// spareBuffer is the payload of the last completed batch.
+	spareBuffer []byte
 }
 
 func (w *simulatedWAL) replay(apply wal.ApplyFunc) (logstore.Log, error) {
@@ -73,7 +115,7 @@ func (w *simulatedWAL) replay(apply wal.ApplyFunc) (logstore.Log, error) {
 }
 
 func (w *simulatedWAL) Append(_ int, encode func([]byte) []byte, done func(error)) {
-	w.next.payload = append(w.next.payload, encode(nil)...)
+	w.next.payload = encode(w.next.payload)
 	if done != nil {
 		w.next.callbacks = append(w.next.callbacks, done)
 	}
@@ -85,7 +127,7 @@ func (w *simulatedWAL) startSync() {
 		return
 	}
 	p, duration := w.process, time.Duration(0)
-	w.syncing, w.syncStart, w.next = new(w.next), p.Now, batch{}
+	w.syncing, w.syncStart, w.next = new(w.next), p.Now, batch{payload: w.spareBuffer}
 	if len(w.syncing.payload) > 0 {
 		if duration = p.DrawDuration(p.parameters.maxSyncDuration); p.DrawFault(p.parameters.slowSyncRate) {
 			duration = p.DrawDuration(maxFaultDuration)
@@ -101,7 +143,7 @@ func (w *simulatedWAL) finishSync() {
 	for _, done := range w.syncing.callbacks {
 		done(nil)
 	}
-	w.syncing = nil
+	w.syncing, w.spareBuffer = nil, w.syncing.payload[:0]
 	w.startSync()
 }
 
@@ -118,6 +160,9 @@ func (w *simulatedWAL) crash() {
 }
 
 func (w *simulatedWAL) Read(span wal.Span) ([]byte, error) {
+	if w.volume.pageEnds != nil {
+		return w.volume.readSparseSpan(span), nil
+	}
 	end := span.Offset + span.Size
 	return w.volume.data[span.Offset:end:end], nil
 }

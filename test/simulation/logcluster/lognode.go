@@ -28,8 +28,12 @@ type logNode struct {
 	// tasks is parallel to host.Workers.
 	tasks            [][]func()
 	isRoundScheduled bool
-	output           group.Output
-	links            []*link
+	// unprocessedBytes has arrived since the last round began.
+	unprocessedBytes int
+	// busyUntil is the end of the CPU time of the last round.
+	busyUntil time.Duration
+	output    group.Output
+	links     []*link
 	// connections holds the incoming connections, and calls the clients' calls on them.
 	connections []*connection
 	calls       []call
@@ -96,7 +100,7 @@ func (e environment) QueueTask(w *group.Worker, task func()) {
 func (e environment) StartRounds() {
 	if n := e.node; !n.isRoundScheduled {
 		n.isRoundScheduled = true
-		n.scheduleHandler(n.DrawDuration(n.parameters.maxSyncDuration/4), n.runRound)
+		n.scheduleHandler(max(n.DrawDuration(n.parameters.maxSyncDuration/4), n.busyUntil-n.Now), n.runRound)
 	}
 }
 
@@ -107,7 +111,10 @@ func (e environment) Connect(p *group.Peer) group.Link {
 }
 
 func (n *logNode) runRound() {
-	n.isRoundScheduled = false
+	if rate := n.parameters.processedBytesPerSecond; rate > 0 {
+		n.busyUntil = n.Now + time.Duration(float64(n.unprocessedBytes)/rate*float64(time.Second))
+	}
+	n.isRoundScheduled, n.unprocessedBytes = false, 0
 	for index, w := range n.host.Workers {
 		if tasks := n.tasks[index]; len(tasks) > 0 {
 			n.tasks[index] = nil
@@ -146,7 +153,7 @@ func (n *logNode) receiveMessages(senderName string, counter *peerpb.SyncCounter
 	sender := n.host.Peers.Get(senderName)
 	n.counters.Record(senderName, counter)
 	for _, message := range messages {
-		if m := message.Raft; n.IsTracing() {
+		if m := message.Raft; n.IsTracing() && n.bandwidth == nil {
 			n.TraceEvent("%s > %s: group %d: %s", senderName, n.machine.name, message.GroupID.Index, raft.DescribeMessage(m, func([]byte) string { return "" }))
 		}
 		n.RecordBranchIf(message.Raft.GetType() == raftpb.MsgSnap, branchSnapshot)

@@ -80,9 +80,8 @@ func (c *cluster) drawLatency() time.Duration {
 type connection struct {
 	client *process
 	// server is nil if its machine was down.
-	server *logNode
-	// requestTime and responseTime are when the last message in each direction arrives.
-	requestTime, responseTime time.Duration
+	server              *logNode
+	requests, responses flow
 	// isClosed means that the client handles nothing more, and isBroken that nothing more is sent.
 	isClosed, isBroken bool
 	// onBreak runs on the client, unless that has closed the connection.
@@ -95,6 +94,10 @@ func (p *process) connect(m *machine, onBreak func()) *connection {
 		c.breakAfter(p.DrawDuration(maxBreakDelay))
 	} else {
 		m.node.connections = append(m.node.connections, c)
+	}
+	if b := p.bandwidth; b != nil {
+		c.requests = flow{source: &b.egress[p.endpoint], destination: &b.ingress[m.endpoint], weight: 1 + p.Random.Float64()/2}
+		c.responses = flow{source: &b.egress[m.endpoint], destination: &b.ingress[p.endpoint], weight: 1 + p.Random.Float64()/2}
 	}
 	return c
 }
@@ -114,34 +117,47 @@ func (c *connection) breakAfter(delay time.Duration) {
 
 func (c *connection) close() { c.isClosed, c.isBroken = true, true }
 
-// transmit reports whether a message is delivered, and then advances arrivalTime.
-func (c *connection) transmit(arrivalTime *time.Duration) bool {
+// transmit runs handle on recipient once a message of size bytes has arrived, unless it is lost.
+func (c *connection) transmit(f *flow, recipient *process, size int, handle func()) {
 	p := c.client
 	if !c.isBroken && (p.isCrashed || p.isCut(p.endpoint, c.server.endpoint) || p.DrawFault(p.parameters.lossRate)) {
 		c.breakAfter(p.DrawDuration(maxBreakDelay))
 	}
-	if !c.isBroken {
-		*arrivalTime = max(*arrivalTime, p.Now+p.drawLatency())
+	send := func(delay time.Duration) {
+		f.arrivalTime = max(f.arrivalTime, p.Now+delay+p.drawLatency())
+		recipient.scheduleHandler(f.arrivalTime-p.Now, handle)
 	}
-	return !c.isBroken
+	switch {
+	case c.isBroken:
+	case p.bandwidth == nil:
+		send(0)
+	default:
+		p.bandwidth.queueMessage(f, size, send)
+	}
 }
 
 // sendRequest runs handle on the server.
-func (c *connection) sendRequest(handle func(*logNode)) {
-	if c.transmit(&c.requestTime) {
-		c.server.scheduleHandler(c.requestTime-c.client.Now, func() { handle(c.server) })
+func (c *connection) sendRequest(handle func(*logNode)) { c.sendPayloadRequest(0, handle) }
+
+func (c *connection) sendPayloadRequest(size int, handle func(*logNode)) {
+	if c.server == nil {
+		return
 	}
+	c.transmit(&c.requests, &c.server.process, size, func() {
+		c.server.unprocessedBytes += size
+		handle(c.server)
+	})
 }
 
 // sendResponse runs handle on the client.
-func (c *connection) sendResponse(handle func()) {
-	if c.transmit(&c.responseTime) {
-		c.client.scheduleHandler(c.responseTime-c.client.Now, func() {
-			if !c.isClosed {
-				handle()
-			}
-		})
-	}
+func (c *connection) sendResponse(handle func()) { c.sendPayloadResponse(0, handle) }
+
+func (c *connection) sendPayloadResponse(size int, handle func()) {
+	c.transmit(&c.responses, c.client, size, func() {
+		if !c.isClosed {
+			handle()
+		}
+	})
 }
 
 // link implements group.Link as package peer does, with one connection each for appends, other messages and probes.
@@ -175,12 +191,14 @@ func (l *link) sendOnConnection(c **connection, messages []group.Message) {
 	}
 	counter, v := diskcheck.GetOwnCounter(n.store), n.wal.volume
 	v.announcedCounter = max(v.announcedCounter, counter.Value)
+	size := 0
 	for _, message := range messages {
+		size += group.GetPayloadSize(message.Raft)
 		// The recipient's Raft may keep and extend the slice.
 		message.Raft.Entries = slices.Clone(message.Raft.Entries)
 		v.hasLed = v.hasLed || len(message.Raft.Entries) > 0
 	}
-	(*c).sendRequest(func(recipient *logNode) { recipient.receiveMessages(n.machine.name, counter, messages) })
+	(*c).sendPayloadRequest(size, func(recipient *logNode) { recipient.receiveMessages(n.machine.name, counter, messages) })
 }
 
 func (l *link) ResetReplication() {

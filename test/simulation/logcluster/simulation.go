@@ -75,6 +75,8 @@ type parameters struct {
 	maxLatency, maxSyncDuration             time.Duration
 	conditionRate                           float64
 	lossRate, slowMessageRate, slowSyncRate float64
+	// processedBytesPerSecond limits what the rounds of one node receive, unless it is 0.
+	processedBytesPerSecond float64
 }
 
 // cluster is the whole state of a run.
@@ -91,6 +93,8 @@ type cluster struct {
 	endpointCount int
 	// cutUntil[client][server] is the time until which the connections from client to server carry nothing.
 	cutUntil [maxEndpointCount][maxEndpointCount]time.Duration
+	// bandwidth is nil if the links are unlimited.
+	bandwidth *bandwidthModel
 	// hasLostDisk is set from a disk's loss until the groups are seen to be repaired, and isDiskDetached while a
 	// volume that will return is not mounted. No other disk is lost meanwhile.
 	hasLostDisk, isDiskDetached bool
