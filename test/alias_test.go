@@ -90,6 +90,27 @@ func TestAliasSwitchesUnderLoad(t *testing.T) {
 	require.Equal(t, rowCount, positionCount, "no write is applied twice")
 }
 
+func TestGatewayWithoutMetaNodesDoesNotServeAnEarlierTarget(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, devcluster.Config{MetaNodeCount: 1, GatewayCount: 2})
+	connected, partitioned := c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[:1]}), c.NewClient(client.Config{Addresses: c.GetGRPCAddresses()[1:]})
+	createSmallCollection(t, connected, "v1", 1)
+	createSmallCollection(t, connected, "v2", 1)
+	insertRows(t, connected, "v2", client.Row{Key: "new", Vector: []float32{1}})
+	setAlias(t, connected, "live", "v1")
+	_, catalog := c.OpenMetadata()
+	c.PartitionNodes("gateway-1", "meta")
+	harness.WaitUntil(t, "the gateway has lost its lease", func() bool { return !catalog.Snapshot().LiveNodes["gateway-1"] })
+	require.Empty(t, getRows(t, partitioned, "live", "new"))
+
+	setAlias(t, connected, "live", "v2")
+	_, err := partitioned.Get(harness.NewContext(t), "live", []string{"new"}, client.WithoutRetries())
+	requireRetryable(t, err)
+	require.Empty(t, getRows(t, partitioned, "v1", "new"))
+	c.ClearFaults("gateway", "meta")
+	require.Len(t, getRows(t, partitioned, "live", "new"), 1)
+}
+
 func TestAliasRules(t *testing.T) {
 	t.Parallel()
 	c := harness.StartCluster(t, devcluster.Config{})
@@ -183,6 +204,8 @@ func (c *secureCluster) testScopedKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, aliases, 1)
 
+	c.testEarlierTargetIsOutOfScope(t, config)
+
 	scopedCluster := secureCluster{tlsConfig: c.tlsConfig, keys: map[security.Permission]string{security.Admin: config.APIKey}}
 	gateway := c.SelectNodes("gateway-0")[0]
 	require.Equal(t, http.StatusForbidden, scopedCluster.getHTTPStatus(t, security.Admin, "", "POST", c.GetHTTPAddresses()[0]+"/v1/collections/owner/count", "{}"))
@@ -191,6 +214,86 @@ func (c *secureCluster) testScopedKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `administrative call.*DropCollection.*key_id\W+[0-9a-f]{12}.*PermissionDenied.*owner`, string(log))
 	require.NotContains(t, string(log), config.APIKey)
+}
+
+// testEarlierTargetIsOutOfScope needs a key that covers the alias "own" and the collection "team-a", its target.
+func (c *secureCluster) testEarlierTargetIsOutOfScope(t *testing.T, config client.Config) {
+	ctx, scoped := harness.NewContext(t), c.NewClient(config)
+	inScope, err := scoped.DescribeCollection(ctx, "own")
+	require.NoError(t, err)
+	earlier := createSmallCollection(t, c.Client, "earlier", 1)
+	pinned, rows := client.WithExpectedID(earlier.ID), []client.Row{{Key: "a", Vector: []float32{1}}, {Key: "b", Vector: []float32{2}}}
+	setAlias(t, c.Client, "own", "earlier")
+	recordedWrites := []func() (client.WriteResult, error){
+		func() (client.WriteResult, error) {
+			return scoped.Insert(ctx, "own", rows, pinned, client.WithRequestID("insert"))
+		},
+		func() (client.WriteResult, error) {
+			return scoped.Delete(ctx, "own", []string{"a"}, pinned, client.WithRequestID("delete"), client.WithCondition("false"))
+		},
+	}
+	var outcomes []client.WriteResult
+	for _, write := range recordedWrites {
+		outcome, err := write()
+		require.NoError(t, err)
+		outcomes = append(outcomes, outcome)
+	}
+	page, err := scoped.Scan(ctx, "own", client.ScanQuery{Limit: 1})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "rows.jsonl")
+	for _, command := range []string{"export", "import"} {
+		output, err := c.RunCommand(command, "own", path, "--tls-ca", filepath.Join(string(c.bundle), "client", "ca.crt"), "--api-key", config.APIKey)
+		require.NoError(t, err)
+		require.Contains(t, output, "2 rows")
+	}
+	setAlias(t, c.Client, "own", "team-a")
+	shardsBefore, err := c.Client.ListShards(ctx, "earlier")
+	require.NoError(t, err)
+
+	for index, write := range recordedWrites {
+		outcome, err := write()
+		require.NoError(t, err)
+		require.Equal(t, outcomes[index].SkippedKeys, outcome.SkippedKeys)
+	}
+	getError := func(_ any, err error) error { return err }
+	for name, err := range map[string]error{
+		"get":              getError(scoped.Get(ctx, "own", []string{"a"}, pinned)),
+		"search":           getError(scoped.Search(ctx, "own", client.Query{Vector: []float32{0}}, pinned)),
+		"scan by cursor":   getError(scoped.Scan(ctx, "own", client.ScanQuery{Cursor: page.NextCursor})),
+		"export":           scoped.ExportShard(ctx, "own", 0, func([]client.Row) error { return nil }, pinned),
+		"delete by filter": getError(scoped.DeleteByFilter(ctx, "own", "true", pinned)),
+		"delete":           getError(scoped.Delete(ctx, "own", []string{"a"}, pinned, client.WithRequestID("new"))),
+		"reused ID":        getError(scoped.Delete(ctx, "own", []string{"b"}, pinned, client.WithRequestID("insert"))),
+		"skipped delete":   getError(scoped.Delete(ctx, "own", []string{"a"}, pinned, client.WithRequestID("new"), client.WithCondition("false"))),
+	} {
+		require.Equal(t, codes.PermissionDenied, status.Code(err), "%s: %v", name, err)
+	}
+	require.ErrorIs(t, getError(scoped.Insert(ctx, "own", rows, pinned)), client.ErrNotFound)
+	shardsAfter, err := c.Client.ListShards(ctx, "earlier")
+	require.NoError(t, err)
+	for index, shard := range shardsAfter {
+		require.Equal(t, shardsBefore[index].Head, shard.Head)
+	}
+
+	// Writers follow a switch, although an attempt can arrive after its target has left the scope.
+	setAlias(t, c.Client, "own", "earlier")
+	var writers errgroup.Group
+	var isStopped atomic.Bool
+	for range 4 {
+		writers.Go(func() (err error) {
+			for isLast := false; err == nil && !isLast; {
+				isLast = isStopped.Load()
+				_, err = scoped.Insert(ctx, "own", rows[:1])
+			}
+			return err
+		})
+	}
+	setAlias(t, c.Client, "own", "team-a")
+	isStopped.Store(true)
+	require.NoError(t, writers.Wait())
+	require.Len(t, getRows(t, scoped, "team-a", "a"), 1)
+	setAlias(t, c.Client, "own", "earlier")
+	require.NoError(t, getError(scoped.Count(ctx, "own", client.WithExpectedID(inScope.ID))), "the key covers this earlier target")
 }
 
 // streamDelete returns the code of one delete on a write stream.

@@ -48,7 +48,7 @@ func newImportCommand() *cobra.Command {
 		if cacheDirectory, err := os.UserCacheDir(); err == nil {
 			options.CheckpointDirectory = filepath.Join(cacheDirectory, "veclog", "imports")
 		}
-		collection, err := c.DescribeCollection(ctx, arguments[0])
+		collection, err := describeTransferTarget(ctx, c, arguments[0])
 		if err != nil {
 			return err
 		}
@@ -60,6 +60,13 @@ func newImportCommand() *cobra.Command {
 		rowCount, err := bulk.Import(ctx, c, collection, arguments[1:], options)
 		return display.showResult(output, "Imported", rowCount, err)
 	})
+}
+
+// describeTransferTarget keeps name, because an API key may cover an alias and not its target. The ID selects the target in each call.
+func describeTransferTarget(ctx context.Context, c *client.Client, name string) (client.Collection, error) {
+	collection, err := c.DescribeCollection(ctx, name)
+	collection.Name = name
+	return collection, err
 }
 
 func newExportCommand() *cobra.Command {
@@ -79,7 +86,7 @@ func newExportCommand() *cobra.Command {
 		if err != nil || partSize == 0 {
 			return fmt.Errorf("--part-size is %q, expected a positive size such as 256MiB", *partSizeText)
 		}
-		collection, err := c.DescribeCollection(ctx, arguments[0])
+		collection, err := describeTransferTarget(ctx, c, arguments[0])
 		if err != nil {
 			return err
 		}

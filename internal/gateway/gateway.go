@@ -115,7 +115,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	}
 	runtime.AddHealthReporter(api.ReportOutcomes)
 	runtime.ReportUnreachableNodes(metapb.RoleLog, metapb.RoleQuery, metapb.RoleFlush)
-	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{catalog: runtime.Catalog, calls: cluster.Metrics.Calls, recallMeter: cluster.RecallMeter})
+	gatewaypb.RegisterGatewayServer(runtime.Server, &peerService{collections: cluster.Collections, calls: cluster.Metrics.Calls, recallMeter: cluster.RecallMeter})
 	if err := runtime.Serve(); err != nil {
 		return err
 	}

@@ -14,14 +14,13 @@ import (
 // peerService answers other gateways on the internal listener.
 type peerService struct {
 	gatewaypb.UnimplementedGatewayServer
-	catalog     backend.Catalog
+	collections *backend.CollectionCache
 	calls       *callstats.Table
 	recallMeter *recallmeter.Meter
 }
 
 func (p *peerService) SyncCatalog(ctx context.Context, _ *gatewaypb.SyncCatalogRequest) (*gatewaypb.SyncCatalogResponse, error) {
-	_, err := p.catalog.Sync(ctx)
-	return &gatewaypb.SyncCatalogResponse{}, err
+	return &gatewaypb.SyncCatalogResponse{}, p.collections.RefreshCatalog(ctx)
 }
 
 func (p *peerService) GetCounters(context.Context, *gatewaypb.GetCountersRequest) (*veclogv1.GatewayCounters, error) {

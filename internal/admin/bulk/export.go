@@ -50,8 +50,8 @@ func Export(ctx context.Context, source ShardExporter, collection client.Collect
 	if _, err := output.newWriter(io.Discard, output.path); err != nil {
 		return 0, fmt.Errorf("%w; for part files, end the destination with a slash and select their format with --format", err)
 	}
-	// The position also holds the collection ID, so the export fails if the name passes to a new collection.
-	start, err := source.CountByFilter(ctx, collection.Name, options.Filter, client.WithStrongConsistency())
+	// With the ID, the export stays on its collection or fails if the name passes to another one.
+	start, err := source.CountByFilter(ctx, collection.Name, options.Filter, client.WithStrongConsistency(), client.WithExpectedID(collection.ID))
 	if err != nil {
 		return 0, err
 	}
@@ -83,7 +83,7 @@ type shardReader struct {
 }
 
 func (r shardReader) scanRows(ctx context.Context, filter string, handleRows rowsHandler) error {
-	for page, err := range r.source.ScanPages(ctx, r.collection.Name, client.ScanQuery{Filter: filter, IncludeVector: true}, client.WithPositions(r.position)) {
+	for page, err := range r.source.ScanPages(ctx, r.collection.Name, client.ScanQuery{Filter: filter, IncludeVector: true}, client.WithPositions(r.position), client.WithExpectedID(r.collection.ID)) {
 		if err == nil && len(page.Rows) > 0 {
 			err = handleRows(page.Rows)
 		}
@@ -141,7 +141,7 @@ func (r shardReader) startShard(ctx context.Context, shardIndex int) *pendingSha
 // readShard leaves the rows of the first complete view in output.
 func (r shardReader) readShard(ctx context.Context, shardIndex int, output *spool) error {
 	for attemptCount := 1; ; attemptCount++ {
-		err := r.source.ExportShard(ctx, r.collection.Name, shardIndex, output.appendRows, client.WithPositions(r.position))
+		err := r.source.ExportShard(ctx, r.collection.Name, shardIndex, output.appendRows, client.WithPositions(r.position), client.WithExpectedID(r.collection.ID))
 		failure, isClientError := errors.AsType[*client.Error](err)
 		if !isClientError || !failure.Retryable || attemptCount == maxShardAttemptCount {
 			return err

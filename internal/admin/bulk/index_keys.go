@@ -37,7 +37,7 @@ type indexKeyChecker struct {
 
 // checkKeys fails if the import would change a stored row. An equal row is from an earlier attempt of the same import.
 func (c indexKeyChecker) checkKeys(ctx context.Context) error {
-	stored, err := c.target.Count(ctx, c.collection.Name, client.WithStrongConsistency())
+	stored, err := c.target.Count(ctx, c.collection.Name, client.WithStrongConsistency(), client.WithExpectedID(c.collection.ID))
 	if err != nil || stored.RowCount == 0 {
 		return err
 	}
@@ -67,7 +67,7 @@ func (c indexKeyChecker) hasStoredKey(ctx context.Context, rowCount int64) (bool
 			keys = append(keys, rowfile.FormatIndexKey(c.keyPrefix, rowIndex))
 		}
 		lookups.Go(func() error {
-			stored, err := c.target.Get(ctx, c.collection.Name, keys, client.WithPositions(c.position))
+			stored, err := c.target.Get(ctx, c.collection.Name, keys, client.WithPositions(c.position), client.WithExpectedID(c.collection.ID))
 			if len(stored.Rows) > 0 {
 				isFound.Store(true)
 			}
@@ -103,7 +103,7 @@ func (c indexKeyChecker) compareRows(ctx context.Context) error {
 }
 
 func (c indexKeyChecker) compareBatch(ctx context.Context, rowsByKey map[string]client.Row) error {
-	stored, err := c.target.Get(ctx, c.collection.Name, slices.Sorted(maps.Keys(rowsByKey)), client.WithPositions(c.position))
+	stored, err := c.target.Get(ctx, c.collection.Name, slices.Sorted(maps.Keys(rowsByKey)), client.WithPositions(c.position), client.WithExpectedID(c.collection.ID))
 	for _, row := range stored.Rows {
 		if !areRowsEqual(row, rowsByKey[row.Key], c.vectorType) {
 			return fmt.Errorf("the file has no keys, and collection %q already has another row under the row index %q; "+

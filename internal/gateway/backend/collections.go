@@ -34,7 +34,9 @@ var CollectionNamePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,63}$`)
 type Collection struct {
 	Schema      *metapb.Collection
 	formattedID string
-	Space       vector.Space
+	// ScopeError is set if the caller may only learn the outcome of a write that the log has already recorded.
+	ScopeError error
+	Space      vector.Space
 	// Attributes is nil unless the collection declares its attributes.
 	Attributes *attributeschema.Schema
 	// AllShards holds 0 to ShardCount-1 and is never modified.
@@ -76,14 +78,17 @@ func (c *Collection) AdvanceServedPosition(shardIndex uint32, position uint64) {
 type CollectionCache struct {
 	catalog Catalog
 	byID    sync.Map // uint64 to *Collection
+	// pendingRefreshCount is positive while a peer has announced a change that the catalog may lack.
+	pendingRefreshCount atomic.Int64
 }
 
 // NewCollectionCache returns an empty cache of the collections in catalog.
 func NewCollectionCache(catalog Catalog) *CollectionCache { return &CollectionCache{catalog: catalog} }
 
-// FindCached returns nil if the local catalog does not have name.
+// FindCached returns nil if the local catalog does not have name, or if that is an alias whose target may be outdated.
 func (c *CollectionCache) FindCached(name string) *Collection {
-	if schema := c.catalog.Snapshot().ResolveName(name); schema != nil {
+	isOutdated := c.pendingRefreshCount.Load() > 0
+	if schema := c.catalog.Snapshot().ResolveName(name); schema != nil && (!isOutdated || schema.Name == name) {
 		return c.GetState(schema)
 	}
 	return nil
@@ -107,9 +112,9 @@ func (c *CollectionCache) ResolveName(ctx context.Context, name string) (*Collec
 	return nil, apierror.NewCollectionNotFound(name)
 }
 
-// ResolveExpectedID is ResolveName, but fails unless the collection has expectedID or that is empty.
+// findExpectedID is ResolveName, but fails unless the collection has expectedID or that is empty.
 // Through an alias, expectedID can also select an earlier target.
-func (c *CollectionCache) ResolveExpectedID(ctx context.Context, name, expectedID string) (*Collection, error) {
+func (c *CollectionCache) findExpectedID(ctx context.Context, name, expectedID string) (*Collection, error) {
 	id, err := ParseExpectedID(expectedID)
 	if err != nil {
 		return nil, err
@@ -149,6 +154,24 @@ func (c *CollectionCache) SyncCatalog(ctx context.Context) (*metastore.Snapshot,
 		return nil, apierror.New(codes.Unavailable, "the meta nodes are unavailable: %v", err)
 	}
 	return snapshot, nil
+}
+
+// RefreshCatalog reads the catalog after a peer has changed it. Until that has succeeded, also after ctx has ended, an alias
+// resolves only through the meta nodes, so a gateway that is cut off from them does not serve an earlier target.
+func (c *CollectionCache) RefreshCatalog(ctx context.Context) error {
+	c.pendingRefreshCount.Add(1)
+	result := make(chan error, 1)
+	go func() {
+		defer c.pendingRefreshCount.Add(-1)
+		_, err := c.catalog.Sync(context.WithoutCancel(ctx))
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // GetLatestSnapshot returns a linearizable snapshot, or the cached one while the meta nodes are unavailable.

@@ -3,8 +3,9 @@ package service
 import (
 	"context"
 	"errors"
-	"sync"
-	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -14,6 +15,9 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 )
+
+// notificationTimeout lets a call reach a gateway without a lease, which probably cannot answer it.
+const notificationTimeout = 500 * time.Millisecond
 
 func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.DropCollectionRequest) (*veclogv1.DropCollectionResponse, error) {
 	if !backend.CollectionNamePattern.MatchString(request.Name) {
@@ -59,32 +63,30 @@ func (a *administrator) dropCollection(ctx context.Context, request *veclogv1.Dr
 	return &veclogv1.DropCollectionResponse{}, nil
 }
 
-// syncGateways makes every live gateway read the catalog, and reports whether all registered ones have. An unreachable
-// gateway learns of a drop from its watch, or from the log and query nodes, which stop serving the collection ID.
+// syncGateways makes every gateway read the catalog, and reports whether all have. An unreachable gateway learns of a drop
+// from its watch, or from the log and query nodes, which stop serving the collection ID.
 func (a *administrator) syncGateways(ctx context.Context, snapshot *metastore.Snapshot) (areAllSynced bool) {
-	ctx, cancel := context.WithTimeout(ctx, backend.CatalogSyncTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	var unsyncedCount atomic.Int64
+	var calls errgroup.Group
 	for name, registration := range snapshot.Nodes {
 		if registration.Role != metapb.RoleGateway {
 			continue
 		}
-		if unsyncedCount.Add(1); !snapshot.LiveNodes[name] {
-			continue
-		}
-		calls.Go(func() {
+		calls.Go(func() error {
+			timeout := backend.CatalogSyncTimeout
+			if !snapshot.LiveNodes[name] {
+				timeout = notificationTimeout
+			}
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
 			connection, err := a.Connect(name)
 			if err == nil {
 				_, err = gatewaypb.NewGatewayClient(connection).SyncCatalog(ctx, &gatewaypb.SyncCatalogRequest{})
 			}
 			if err != nil {
 				a.Logger.Warn("gateway did not confirm a catalog change", "gateway", name, "error", err)
-				return
 			}
-			unsyncedCount.Add(-1)
+			return err
 		})
 	}
-	calls.Wait()
-	return unsyncedCount.Load() == 0
+	return calls.Wait() == nil
 }

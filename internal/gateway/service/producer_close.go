@@ -17,12 +17,13 @@ func (w *Writer) closeProducer(ctx context.Context, request *veclogv1.CloseProdu
 	if record.ProducerID(request.ProducerId) == record.AllProducers {
 		return nil, apierror.NewInvalid("producer_id: value %q is reserved", request.ProducerId)
 	}
-	target, err := w.Collections.ResolveExpectedID(ctx, request.Collection, request.ExpectedId)
+	target, err := w.Collections.ResolveWriteTarget(ctx, request.Collection, request.ExpectedId)
 	if err != nil {
 		return nil, err
 	}
 	// An earlier log node would accept a late attempt of the producer, so the entries are left to expire.
-	if w.Catalog.Snapshot().FeatureVersion < feature.Version2 {
+	// The same goes for a collection that the caller may no longer write to.
+	if w.Catalog.Snapshot().FeatureVersion < feature.Version2 || target.ScopeError != nil {
 		return &veclogv1.CloseProducerResponse{}, nil
 	}
 	writes := logclient.BuildProducerClose(target.Schema, record.ProducerID(request.ProducerId))

@@ -23,6 +23,10 @@ func hashRequestID(requestID string) record.ProducerID {
 // claimRequestID commits the request's ID and payload hash in the shard to which the ID itself routes. Every use of
 // the ID meets there, so a reuse with other rows fails before any row is sent (journal/write-identity.md).
 func (w *Writer) claimRequestID(ctx context.Context, prepared *preparedWrite, requestID string) error {
+	if prepared.target.ScopeError != nil {
+		// No row is written, and a claim would be.
+		return nil
+	}
 	schema := prepared.target.Schema
 	claim := logclient.Write{Shard: shard.RouteKey(requestID, schema.ShardCount)}
 	claim.WriteHeader = record.NewClaim(hashRequestID(claimPrefix+requestID), prepared.writes[0].PayloadHash, !prepared.rows[0].Deleted)

@@ -11,6 +11,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
+	"github.com/gunnarsen-visual/veclog/internal/gateway/backend"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/decode"
 )
 
@@ -57,6 +58,28 @@ func CheckScope(ctx context.Context, request decode.Request) error {
 		}
 	}
 	return nil
+}
+
+// findRecordedOutcome serves a write to an earlier target of an alias that is outside the caller's scope. It writes nothing, but
+// succeeds if an earlier attempt has committed.
+func (w *Writer) findRecordedOutcome(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
+	deletion, _ := request.(*veclogv1.DeleteRequest)
+	if request.GetRequestId() == "" && request.GetProducer() == nil || deletion.GetFilter() != "" {
+		return nil, target.ScopeError
+	}
+	response, err := w.writeToTarget(ctx, target, request)
+	if err == nil {
+		return response, nil
+	}
+	failure := apierror.Convert(err)
+	if failure.Code == codes.FailedPrecondition {
+		failure.Code, failure.Message = codes.PermissionDenied, target.ScopeError.Error()
+		if request.GetProducer() != nil {
+			// A client library then resolves the alias again, unless it has written a row.
+			failure.Code = codes.NotFound
+		}
+	}
+	return nil, failure
 }
 
 // logAdministrativeCall records who made a call, with its scalar fields, and how it ended.

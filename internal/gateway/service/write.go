@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/base/limits"
 	"github.com/gunnarsen-visual/veclog/internal/base/producer"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/logclient"
@@ -74,10 +75,17 @@ func (w *Writer) deleteRows(ctx context.Context, request *veclogv1.DeleteRequest
 
 // WriteRows serves a write, and blocks until it has a result.
 func (w *Writer) WriteRows(ctx context.Context, request WriteRequest) (*veclogv1.WriteResponse, error) {
-	target, err := w.Collections.ResolveExpectedID(ctx, request.GetCollection(), request.GetExpectedId())
+	target, err := w.Collections.ResolveWriteTarget(ctx, request.GetCollection(), request.GetExpectedId())
 	if err != nil {
 		return nil, apierror.RefuseAllRows(err, countWrittenRows(request))
 	}
+	if target.ScopeError != nil {
+		return w.findRecordedOutcome(ctx, target, request)
+	}
+	return w.writeToTarget(ctx, target, request)
+}
+
+func (w *Writer) writeToTarget(ctx context.Context, target *backend.Collection, request WriteRequest) (*veclogv1.WriteResponse, error) {
 	if dependsOnStoredRows(request) {
 		return w.writeConditionally(ctx, target, request)
 	}
@@ -165,6 +173,10 @@ func (w *Writer) buildWriteHeader(prepared *preparedWrite, requestID string, cli
 	default:
 		prepared.ownSequence = w.producer.BeginWrite()
 		header = record.WriteHeader{Producer: w.producer.ID, Sequence: prepared.ownSequence, LowestPendingSequence: w.producer.GetLowestPendingSequence()}
+	}
+	if prepared.target.ScopeError != nil {
+		// The log answers a write of this age only from its retry table.
+		header.RetryAgeMillis = uint32(limits.MaxRetryAge.Milliseconds())
 	}
 	header.PayloadHash = payloadHash
 	return header, nil
