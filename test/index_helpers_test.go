@@ -25,7 +25,7 @@ const (
 func buildIndexConfig(queryNodeCount int, queryFlags ...string) devcluster.Config {
 	config := buildEagerCompactionConfig()
 	config.LogNodeCount, config.QueryNodeCount = 1, queryNodeCount
-	config.ExtraFlags["query"] = append(queryFlags, fmt.Sprint("--index-training-rows=", trainingRowCount))
+	config.ExtraFlags["query"] = append([]string{fmt.Sprint("--index-training-rows=", trainingRowCount)}, queryFlags...)
 	return config
 }
 

@@ -169,7 +169,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	n.cores = scheduler.New(processors.GetComputeWorkerCount())
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.indexes = liveindex.NewNode(liveindex.Config{
-		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, Logger: shared.logger, Metrics: factory,
+		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, GetFeatureVersion: shared.getFeatureVersion, Logger: shared.logger, Metrics: factory,
 		GetMemoryLimit: shared.memory.getListLimit, SummaryMemoryLimit: shared.memory.summaryLimit, TrainingRowCount: config.IndexTrainingRowCount,
 	})
 	n.releaseSlots = make(chan struct{}, maxPendingReleases)

@@ -83,7 +83,7 @@ func (c *Collection) deleteUnusedCodebooks(ctx context.Context, basis *metapb.In
 		return err
 	}
 	index := snapshot.Indexes[c.schema.Id]
-	used := slices.Concat(listCodebooks(basis), listCodebooks(index))
+	used := slices.Concat(listCodebooks(basis), listCodebooks(index), basis.GetExtensions(), index.GetExtensions())
 	isUsed := func(id uint64) bool { return containsCodebook(used, id) }
 	for _, id := range slices.DeleteFunc(idsWithFiles, isUsed) {
 		if err := c.Store.DeleteAll(ctx, indexfile.GetFilesPrefix(c.schema.Id, id)); err != nil {

@@ -1,6 +1,7 @@
 package liveindex
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -35,8 +36,8 @@ func getReadTimeout(size int64) time.Duration {
 	return objectTimeout + time.Duration(size/minObjectRate)*time.Second
 }
 
-// Collection is the index of one collection on one node. It has lists for at most two codebooks: the one that
-// answers searches, and a newer one that is being built.
+// Collection is the index of one collection on one node. It has lists for at most two base codebooks: the one that
+// answers searches, and a newer one that is being built. Either has a second generation while its extensions change.
 type Collection struct {
 	*Node
 	schema *metapb.Collection
@@ -68,9 +69,8 @@ type Collection struct {
 
 	// Only the goroutine uses the fields below.
 	storedSummaryKeys []attributeindex.SummaryKey
-	// These keep a codebook while its lists do not fit.
-	waitingCodebook   *ivf.Codebook
-	waitingCodebookID uint64
+	// waiting keeps a codebook while its lists do not fit.
+	waiting loadedCodebook
 }
 
 // StartCollection returns an index that follows SetMetadata until Stop. metadata may be nil.
@@ -145,6 +145,7 @@ func (c *Collection) listGenerations() []*generation {
 	return c.generations
 }
 
+// findGeneration returns nil, or the oldest generation of a base.
 func (c *Collection) findGeneration(codebookID uint64) *generation {
 	for _, g := range c.listGenerations() {
 		if g.id == codebookID {
@@ -171,13 +172,14 @@ func (c *Collection) run(ctx context.Context) {
 	markStarted := sync.OnceFunc(func() { close(c.started) })
 	for ctx.Err() == nil {
 		metadata := c.metadata.Load()
-		err := c.reconcileGenerations(ctx, metadata.GetCodebook())
+		err := c.reconcileGenerations(ctx, metadata)
 		markStarted()
 		c.reportProblem(err)
 		var nextCheck <-chan time.Time
 		if metadata != nil {
 			c.requestTrainingIfNeeded(ctx, metadata, err)
 			c.storeSummaryKeys(ctx, metadata)
+			c.removeUnusedExtensions(ctx, metadata)
 			nextCheck = time.After(checkInterval)
 		} else {
 			c.storedSummaryKeys = nil
@@ -198,31 +200,78 @@ func (c *Collection) reportProblem(err error) {
 	}
 }
 
-// reconcileGenerations leaves lists for current, which may be nil, and for the serving codebook until those are complete.
-func (c *Collection) reconcileGenerations(ctx context.Context, current *metapb.Codebook) error {
-	c.closeGenerations(func(g *generation) bool { return current == nil || g.id != current.Id && g != c.serving.Load() })
+// reconcileGenerations leaves lists for the codebook of metadata, which may be nil, and for the serving one until those are complete.
+func (c *Collection) reconcileGenerations(ctx context.Context, metadata *metapb.Index) error {
+	current, serving := metadata.GetCodebook(), c.serving.Load()
+	c.closeGenerations(func(g *generation) bool {
+		return current == nil || g.id != current.Id && (serving == nil || g.id != serving.id)
+	})
 	// The lists are derived data, so they give way to the key indexes: no write is refused for them.
 	if generations := c.listGenerations(); len(generations) > 0 && c.getByteCount() > c.GetMemoryLimit() {
 		c.metrics.evictions.Inc()
 		c.closeGenerations(func(g *generation) bool { return g == generations[len(generations)-1] })
 	}
 	if current == nil {
-		c.waitingCodebook, c.waitingCodebookID = nil, 0
+		c.waiting = loadedCodebook{}
 		return nil
 	}
-	g := c.findGeneration(current.Id)
-	if g == nil {
-		var err error
-		if g, err = c.openGeneration(ctx, current); err != nil {
+	var servingErr error
+	if serving = c.serving.Load(); serving != nil && serving.id != current.Id {
+		// The leader removes the extensions of a base that it has replaced.
+		if len(listExtensions(metadata, serving.id)) > 0 {
+			servingErr = c.followExtensions(ctx, metadata, serving.id)
+		}
+		if metadata.TrainingRequest != nil && c.findGeneration(current.Id) == nil {
+			// The codebook is already outgrown.
+			return servingErr
+		}
+	}
+	if c.findGeneration(current.Id) == nil {
+		if c.waiting.id != current.Id {
+			codebook, err := c.loadCodebook(ctx, current)
+			if err != nil {
+				return fmt.Errorf("load codebook %016x: %w", current.Id, err)
+			}
+			c.waiting = loadedCodebook{id: current.Id, codebook: codebook}
+		}
+		if err := c.openGeneration(ctx, metadata, c.waiting); err != nil {
 			return err
 		}
 	}
-	if c.serving.Load() != g && g.isComplete() {
+	err := c.followExtensions(ctx, metadata, current.Id)
+	// Without its extensions, a new base could make searches much slower than the serving one, unless those cannot be built.
+	if g, serving := c.findGeneration(current.Id), c.serving.Load(); serving != g && g.isComplete() && (serving == nil || g.hasExtensionsOf(metadata) || err != nil) {
 		c.setServing(g)
 		c.logger.Info("searches use a new codebook", "list_count", g.codebook.ListCount())
-		c.closeGenerations(func(other *generation) bool { return other != g })
+		c.closeGenerations(func(other *generation) bool { return other.id != g.id })
 	}
-	return nil
+	return cmp.Or(err, servingErr)
+}
+
+// followExtensions replaces the generation of a base with a complete copy, and starts the next copy if the extensions have changed.
+func (c *Collection) followExtensions(ctx context.Context, metadata *metapb.Index, baseID uint64) error {
+	source := c.findGeneration(baseID)
+	for _, g := range c.listGenerations() {
+		if g.id != baseID || g == source {
+			continue
+		}
+		if !g.isComplete() {
+			return nil
+		}
+		if c.serving.Load() == source {
+			c.setServing(g)
+			c.logger.Info("searches use new extensions", "list_count", g.codebook.ListCount())
+		}
+		c.closeGenerations(func(other *generation) bool { return other == source })
+		source = g
+	}
+	if source.hasExtensionsOf(metadata) || source != c.serving.Load() && !source.isComplete() {
+		return nil
+	}
+	if c.waiting.id != baseID {
+		c.waiting = source.loadedCodebook
+	}
+	return c.openGeneration(ctx, metadata, c.waiting)
 }
 
 func (c *Collection) setServing(g *generation) {
@@ -233,33 +282,34 @@ func (c *Collection) setServing(g *generation) {
 	}
 }
 
-func (c *Collection) openGeneration(ctx context.Context, description *metapb.Codebook) (*generation, error) {
-	if c.waitingCodebookID != description.Id {
-		codebook, err := c.loadCodebook(ctx, description)
-		if err != nil {
-			return nil, fmt.Errorf("load codebook %016x: %w", description.Id, err)
-		}
-		c.waitingCodebook, c.waitingCodebookID = codebook, description.Id
+// openGeneration starts the lists of loaded's base with the extensions of metadata.
+func (c *Collection) openGeneration(ctx context.Context, metadata *metapb.Index, loaded loadedCodebook) (err error) {
+	if c.waiting, err = c.loadExtensions(ctx, metadata, loaded.id, loaded); err != nil {
+		return err
 	}
 	rowCount, _ := countLiveRows(c.listShards())
-	size := int64(memoryMargin * float64(postings.EstimateByteCount(c.waitingCodebook, rowCount)+c.waitingCodebook.GetByteCount()))
+	size := int64(memoryMargin * float64(postings.EstimateByteCount(c.waiting.codebook, rowCount)+c.waiting.codebook.GetByteCount()))
 	if available := c.GetMemoryLimit() - c.getByteCount(); size > available {
-		return nil, fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; raise --memory-limit or add query nodes", rowCount, size, max(available, 0))
+		return fmt.Errorf("the lists of %d rows need %d bytes, and %d are available; raise --memory-limit or add query nodes", rowCount, size, max(available, 0))
 	}
-	g := newGeneration(ctx, c, description.Id, c.waitingCodebook)
-	c.waitingCodebook, c.waitingCodebookID = nil, 0
+	g := newGeneration(ctx, c, c.waiting)
+	c.waiting = loadedCodebook{}
 	c.Node.generations.Store(g, nil)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.generations = append(slices.Clip(c.generations), g)
 	g.start()
-	return g, nil
+	return nil
+}
+
+func (c *Collection) readCodebook(ctx context.Context, description *metapb.Codebook) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(int64(description.Size)))
+	defer cancel()
+	return indexfile.LoadCodebook(ctx, c.Objects, c.schema.Id, description)
 }
 
 func (c *Collection) loadCodebook(ctx context.Context, description *metapb.Codebook) (*ivf.Codebook, error) {
-	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(int64(description.Size)))
-	defer cancel()
-	data, err := indexfile.LoadCodebook(ctx, c.Objects, c.schema.Id, description)
+	data, err := c.readCodebook(ctx, description)
 	if err != nil {
 		return nil, err
 	}

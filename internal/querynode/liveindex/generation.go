@@ -24,12 +24,22 @@ const (
 	sweepStepEntryCount = 50_000
 )
 
+// loadedCodebook is a base codebook with some of its extensions.
+type loadedCodebook struct {
+	// id is that of the base.
+	id           uint64
+	extensionIDs []uint64
+	codebook     *ivf.Codebook
+}
+
 // generation is the lists of one codebook, with the goroutines that complete, sweep and calibrate them.
 type generation struct {
+	loadedCodebook
 	collection *Collection
-	id         uint64
-	codebook   *ivf.Codebook
 	lists      *postings.Lists
+	detector   *driftDetector
+	// driftedRowCount is set on the leader. It counts the node's rows that have arrived unlike those of the base's training.
+	driftedRowCount atomic.Int64
 	// encoders holds *rowEncoder.
 	encoders  sync.Pool
 	searchers bufferStack[searcher]
@@ -46,15 +56,17 @@ type generation struct {
 	previousEntryCount int64
 }
 
-func newGeneration(ctx context.Context, c *Collection, id uint64, codebook *ivf.Codebook) *generation {
+func newGeneration(ctx context.Context, c *Collection, loaded loadedCodebook) *generation {
 	keys, version := c.summaries.listKeys()
-	g := &generation{collection: c, id: id, codebook: codebook, summaryKeys: keys, summariesRequested: wait.NewSignal()}
+	g := &generation{collection: c, loadedCodebook: loaded, summaryKeys: keys, summariesRequested: wait.NewSignal()}
 	g.summaryProgress.Store(&summaryProgress{version, make(chan struct{})})
-	g.lists = postings.New(codebook, g.summaryKeys)
-	g.encoders.New = func() any {
-		return &rowEncoder{encoder: codebook.NewEncoder(), entry: make([]byte, codebook.EntrySize())}
-	}
+	g.lists = postings.New(g.codebook, g.summaryKeys)
+	g.encoders.New = func() any { return newRowEncoder(g.codebook) }
 	g.searchers.newBuffer = func() *searcher { return &searcher{Searcher: g.lists.NewSearcher(c.computeDistances)} }
+	g.detector = &driftDetector{}
+	if source := c.findGeneration(g.id); source != nil {
+		g.detector = source.detector
+	}
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	return g
 }
@@ -62,6 +74,7 @@ func newGeneration(ctx context.Context, c *Collection, id uint64, codebook *ivf.
 func (g *generation) start() {
 	g.tasks.Go(g.addMissingShards)
 	g.tasks.Go(g.maintainLists)
+	g.tasks.Go(g.followDrift)
 	g.tasks.Go(g.calibratePeriodically)
 }
 
@@ -81,12 +94,12 @@ func (g *generation) isComplete() bool {
 	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findMember(serving) != nil })
 }
 
-// getBuildWorkers returns workers that take the idle cores. While searches are exact and may leave none, they also take
-// the node's buildSlots.
+// getBuildWorkers returns workers that take the idle cores. While searches are exact or wait for an extension, and so may
+// leave none, they also take the node's buildSlots.
 func (g *generation) getBuildWorkers() parallel.Workers {
 	c, workers := g.collection, processors.NewIdleWorkers(processors.GetComputeWorkerCount())
 	workers.Acquire = func(ctx context.Context) (release func(), err error) {
-		if serving := c.serving.Load(); (serving == nil || serving == g) && c.buildSlots.TryAcquire(1) {
+		if serving := c.serving.Load(); (serving == nil || serving.id == g.id) && c.buildSlots.TryAcquire(1) {
 			return func() { c.buildSlots.Release(1) }, nil
 		}
 		return processors.AcquireIdleCore(ctx)
@@ -100,6 +113,11 @@ func (g *generation) addMissingShards() {
 	for {
 		if missing := g.listMissingShards(c.listShards()); len(missing) > 0 {
 			workers := g.getBuildWorkers()
+			if source := g.findCopySource(); source != nil {
+				g.copyShards(source, missing, workers)
+				// The next pass copies a shard that has failed, which is cheaper than encoding it.
+				missing = slices.DeleteFunc(g.listMissingShards(missing), func(s *Shard) bool { return s.findMember(source).isComplete() })
+			}
 			// A worker waits for a turn inside a shard, so these workers take none for the shard itself.
 			err := processors.NewLowPriorityWorkers(workers.Count).RunEach(g.ctx, len(missing), func(index int) error {
 				build, err := missing[index].startBuild(g)

@@ -12,6 +12,7 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
+	"github.com/gunnarsen-visual/veclog/internal/format/vectortype"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -25,6 +26,15 @@ type rowEncoder struct {
 	encoder *ivf.Encoder
 	entry   []byte
 	values  []float32
+}
+
+func newRowEncoder(codebook *ivf.Codebook) *rowEncoder {
+	return &rowEncoder{encoder: codebook.NewEncoder(), entry: make([]byte, codebook.EntrySize())}
+}
+
+// encodeVector sets e.entry.
+func (e *rowEncoder) encodeVector(vectorType vectortype.Type, storedVector []byte) (list uint32) {
+	return e.encoder.EncodeRow(vectorType.Decode(storedVector, &e.values), e.entry)
 }
 
 // member is the entries of one shard in one generation. It has one writer of arriving rows at a time, and one of stored rows.
@@ -74,8 +84,13 @@ func (m *member) addRecord(firstPosition uint64, committed record.Record) {
 }
 
 func (m *member) encodeRow(encoder *rowEncoder, position uint64, storedVector, key, attributes []byte) {
-	list := encoder.encoder.EncodeRow(m.generation.collection.space.Type.Decode(storedVector, &encoder.values), encoder.entry)
+	list := encoder.encodeVector(m.generation.collection.space.Type, storedVector)
 	m.generation.lists.Add(m.slot, &postings.Row{Position: position, List: list, Entry: encoder.entry, Key: key, Attributes: attributes})
+}
+
+func (m *member) encodeStoredRow(encoder *rowEncoder, row replica.StoredRow) {
+	m.encodeRow(encoder, row.GetPosition(), row.GetStoredVector(), row.GetKey(), row.GetAttributes())
+	m.generation.collection.metrics.reassignedRows.Inc()
 }
 
 // backlog is the positions in (start, end] whose rows lack an entry.
@@ -101,12 +116,15 @@ func (m *member) loadNextFile(ctx context.Context, view *replica.View, rows *bac
 }
 
 func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment manifest.Segment, rows *backlog) error {
-	g := m.generation
+	// The files belong to the base, so the rows that an extension can move are encoded again.
+	g, base := m.generation, m.generation.codebook.ListLayers()[0]
 	files := indexfile.Shard{Store: g.collection.Objects, ID: m.shardID, Layout: indexfile.Layout{
-		CodebookID: g.id, ListCount: uint32(g.codebook.ListCount()), EntrySize: g.codebook.EntrySize(),
+		CodebookID: g.id, ListCount: uint32(base.ListCount()), EntrySize: g.codebook.EntrySize(),
 	}}
-	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(segment.RowCount*int64(g.codebook.EntrySize())))
+	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(segment.RowCount*int64(g.codebook.EntrySize()))*time.Duration(1+len(g.extensionIDs)))
 	defer cancel()
+	encoder := g.encoders.Get().(*rowEncoder)
+	defer g.encoders.Put(encoder)
 	defer func() {
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			g.collection.fileTimeoutTime.Store(new(time.Now()))
@@ -119,6 +137,14 @@ func (m *member) loadIndexFile(ctx context.Context, view *replica.View, segment 
 		for index, position := range block.Positions {
 			row, isLive := view.FindLiveRow(position)
 			if !isLive || position <= rows.start || position > rows.end {
+				continue
+			}
+			if !g.codebook.KeepsEntry(base, block.Lists[index], block.GetEntry(index)) {
+				if err := verifier.VerifyRow(row); err != nil {
+					return err
+				}
+				m.encodeStoredRow(encoder, row)
+				rows.start = position
 				continue
 			}
 			if err := verifier.VerifyFields(row); err != nil {
@@ -140,12 +166,11 @@ func (m *member) encodeNextRows(ctx context.Context, view *replica.View, rows *b
 	defer m.generation.encoders.Put(encoder)
 	var verifier replica.RowVerifier
 	rowCount := 0
-	defer func() { m.generation.collection.metrics.reassignedRows.Add(float64(rowCount)) }()
 	for row := range view.IterateLiveRows(rows.start, rows.fileEnd) {
 		if err := verifier.VerifyRow(row); err != nil {
 			return err
 		}
-		m.encodeRow(encoder, row.GetPosition(), row.GetStoredVector(), row.GetKey(), row.GetAttributes())
+		m.encodeStoredRow(encoder, row)
 		if rows.start, rowCount = row.GetPosition(), rowCount+1; rowCount == turnRowCount {
 			return ctx.Err()
 		}

@@ -13,6 +13,7 @@ type metrics struct {
 	probes, scannedRows, rescoredRows prometheus.Counter
 	loadedRows, reassignedRows        prometheus.Counter
 	sweeps, calibrations, evictions   prometheus.Counter
+	extensions                        prometheus.Counter
 }
 
 func newMetrics(n *Node) *metrics {
@@ -22,6 +23,9 @@ func newMetrics(n *Node) *metrics {
 	registerGauge("bytes", "Memory of the inverted lists and codebooks.", n.getByteCount)
 	registerGauge("summary_bytes", "Memory of the attribute summaries in the lists.", func() int64 { return n.sumLists((*postings.Lists).GetSummaryByteCount) })
 	registerGauge("entries", "Entries in the lists, including those of dead rows.", func() int64 { return n.sumLists((*postings.Lists).GetEntryCount) })
+	registerGauge("count", "Inverted lists, including those that are being built.", func() int64 {
+		return n.sumGenerations(func(g *generation) int64 { return int64(g.codebook.ListCount()) })
+	})
 	newCounter := func(name, help string) prometheus.Counter {
 		return n.Metrics.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
@@ -35,6 +39,7 @@ func newMetrics(n *Node) *metrics {
 		reassignedRows: newCounter("reassigned_rows_total", "Stored rows that were encoded because no index file had their entry."),
 		sweeps:         newCounter("sweeps_total", "Passes that removed dead entries."),
 		calibrations:   newCounter("calibrations_total", "Measurements of the recall."),
+		extensions:     newCounter("extensions_total", "Extensions of a codebook that this node has trained."),
 		evictions:      newCounter("evictions_total", "Times that the lists of a codebook were discarded for lack of memory."),
 	}
 }

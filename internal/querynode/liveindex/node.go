@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
@@ -30,7 +31,8 @@ type Config struct {
 	GetMemoryLimit     func() int64
 	SummaryMemoryLimit int64
 	// TrainingRowCount is the size of a collection at which its index is first trained.
-	TrainingRowCount int64
+	TrainingRowCount  int64
+	GetFeatureVersion func() feature.Version
 }
 
 // Node is the state that the indexes of all collections share.

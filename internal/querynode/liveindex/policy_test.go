@@ -78,10 +78,9 @@ func TestTrainingReasons(t *testing.T) {
 		"small":        {trainingInputs{metadata: &metapb.Index{}, liveRowCount: 99}, ""},
 		"first":        {trainingInputs{metadata: &metapb.Index{}, liveRowCount: 100}, "the collection has reached 100 rows"},
 		"requested":    {trainingInputs{metadata: &metapb.Index{TrainingRequest: &metapb.TrainingRequest{}}, liveRowCount: 100}, ""},
-		"steady":       {trainingInputs{metadata: trained, liveRowCount: 1999, imbalance: 1.9}, ""},
+		"steady":       {trainingInputs{metadata: trained, liveRowCount: 1999, driftedShare: 0.4}, ""},
 		"growth":       {trainingInputs{metadata: trained, liveRowCount: 2000}, "the collection has grown from 1000 to 2000 rows"},
-		"drift":        {trainingInputs{metadata: trained, liveRowCount: 1000, imbalance: 2}, "the imbalance of the lists has grown from 1.50 to 2.00"},
-		"uncalibrated": {trainingInputs{metadata: &metapb.Index{Codebook: codebook}, liveRowCount: 1000, imbalance: 9}, ""},
+		"drift":        {trainingInputs{metadata: trained, liveRowCount: 1000, driftedShare: 0.6}, "60% of the rows have drifted"},
 		"lost":         {trainingInputs{metadata: trained, liveRowCount: 5, isCodebookLost: true}, "the codebook is missing or corrupt"},
 	} {
 		test.inputs.trainingRowCount = 100

@@ -11,10 +11,10 @@ import (
 
 const (
 	// A codebook is replaced once the collection has grown retrainingGrowth times, when a search scans a sixth more than it need,
-	// or once drift has made the lists, and so a search, retrainingImbalance times as large as they were.
-	retrainingGrowth    = 2
-	retrainingImbalance = 1.3
-	metadataTimeout     = 5 * time.Second
+	// or once maxDriftedShare of the rows are in its extensions.
+	retrainingGrowth = 2
+	maxDriftedShare  = 0.5
+	metadataTimeout  = 5 * time.Second
 )
 
 // trainingInputs is what the decision to train depends on.
@@ -23,13 +23,8 @@ type trainingInputs struct {
 	// liveRowCount is an estimate for the whole collection.
 	liveRowCount, trainingRowCount int64
 	isCodebookLost                 bool
-	// imbalance is 0 unless the lists of the current codebook are complete.
-	imbalance float64
-}
-
-func (in trainingInputs) hasDrifted() bool {
-	calibration := in.metadata.Calibration
-	return calibration.GetCodebookId() == in.metadata.Codebook.GetId() && in.imbalance > retrainingImbalance*calibration.GetListImbalance()
+	// driftedShare is 0 unless the lists of the current codebook serve.
+	driftedShare float64
 }
 
 // estimateRowCount returns the live rows of the whole collection. Keys are hashed, so the loaded shards are a sample of it.
@@ -61,8 +56,8 @@ func findTrainingReason(in trainingInputs) string {
 		return fmt.Sprintf("the collection has reached %d rows", in.trainingRowCount)
 	case in.liveRowCount >= retrainingGrowth*int64(codebook.RowCount):
 		return fmt.Sprintf("the collection has grown from %d to %d rows", codebook.RowCount, in.liveRowCount)
-	case in.hasDrifted():
-		return fmt.Sprintf("the imbalance of the lists has grown from %.2f to %.2f", in.metadata.Calibration.ListImbalance, in.imbalance)
+	case in.driftedShare >= maxDriftedShare:
+		return fmt.Sprintf("%.0f%% of the rows have drifted", 100*in.driftedShare)
 	}
 	return ""
 }
@@ -74,10 +69,7 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 	}
 	inputs := trainingInputs{metadata: metadata, liveRowCount: c.estimateRowCount(), trainingRowCount: c.TrainingRowCount, isCodebookLost: indexfile.IsLost(buildErr)}
 	if serving := c.serving.Load(); serving != nil && serving.id == metadata.Codebook.GetId() {
-		// Overwrites of one row fill its list with dead entries, which a sweep removes and no training would spread.
-		if inputs.imbalance = serving.lists.ComputeImbalance(nil); inputs.hasDrifted() {
-			inputs.imbalance = serving.computeLiveImbalance()
-		}
+		inputs.driftedShare = float64(serving.driftedRowCount.Load()) / float64(max(1, serving.lists.GetEntryCount()))
 	}
 	reason := findTrainingReason(inputs)
 	if reason == "" {

@@ -178,13 +178,17 @@ func (l *Lists) Add(slot Slot, row *Row) {
 	target := &l.lists[row.List]
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
-	previous := target.state.Load()
-	state, index := l.writeEntry(previous, newReference(slot, row.Position), row.Entry)
+	state, index := l.writeEntry(target.state.Load(), newReference(slot, row.Position), row.Entry)
 	for column, key := range state.summaryKeys {
 		state.summaries[column][index] = key.Encode(row.Key, row.Attributes)
 	}
+	l.publishEntry(target, state, index)
+}
+
+// publishEntry takes the results of writeEntry, with the list's mutex held.
+func (l *Lists) publishEntry(target *list, state *listState, index int) {
 	state.rowCount.Store(int32(index + 1))
-	if state != previous {
+	if state != target.state.Load() {
 		target.state.Store(state)
 	}
 	l.entryCount.Add(1)
@@ -200,6 +204,12 @@ func (l *Lists) writeEntry(state *listState, row reference, entry []byte) (_ *li
 	copy(l.layout.getSketch(record), l.codebook.GetSketch(entry))
 	l.codebook.PutEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry)
 	return state, index
+}
+
+// readEntry copies a row of a list to entry.
+func (l *Lists) readEntry(state *listState, index int, entry []byte) {
+	copy(l.codebook.GetSketch(entry), l.layout.getSketch(l.layout.getListRecord(state, index)))
+	l.codebook.GetEntry(l.layout.getListBlock(state, index), index%ivf.BlockRowCount, entry)
 }
 
 // addPage shares memory with previous, whose readers access no row past its own row count.

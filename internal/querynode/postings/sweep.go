@@ -5,7 +5,6 @@ import (
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
-	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
 // ShardView is the view against which the entries of one slot are resolved.
@@ -160,11 +159,9 @@ type listRewrite struct {
 
 // copyRow leaves a summary unknown if source lacks it and the row's attributes are not available.
 func (r *listRewrite) copyRow(source *listState, row retainedRow) {
-	layout, record := r.lists.layout, r.lists.layout.getListRecord(source, row.index)
-	copy(r.lists.codebook.GetSketch(r.entry), layout.getSketch(record))
-	r.lists.codebook.GetEntry(layout.getListBlock(source, row.index), row.index%ivf.BlockRowCount, r.entry)
+	r.lists.readEntry(source, row.index, r.entry)
 	var index int
-	r.next, index = r.lists.writeEntry(r.next, *record.reference, r.entry)
+	r.next, index = r.lists.writeEntry(r.next, r.lists.layout.getReference(source, row.index), r.entry)
 	for column, key := range r.next.summaryKeys {
 		summary := source.summaries[column][row.index]
 		if summary == unknownSummary && row.isResolved && r.verifier.VerifyFields(row.stored) == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"sync"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/cast"
 )
@@ -83,27 +84,31 @@ func (c *Codebook) KeepsEntry(shared *Codebook, list uint32, entry []byte) bool 
 	return true
 }
 
-// GateFitter narrows the gate of an extension to the rows that are likely to move. It is not safe for concurrent use.
+// GateFitter narrows the gate of an extension to the rows that are likely to move. AddRow is safe for concurrent use.
 type GateFitter struct {
-	book    *Codebook
-	encoder *Encoder
-	entry   []byte
+	book *Codebook
+	// encoders holds *Encoder.
+	encoders sync.Pool
+	mutex    sync.Mutex
 	// residuals holds, by earlier list, getEntryResidual of the rows that have moved.
 	residuals map[uint32][]uint16
 }
 
 // NewGateFitter takes the result of an extension's trainer.
 func (c *Codebook) NewGateFitter() *GateFitter {
-	return &GateFitter{c, c.NewEncoder(), make([]byte, c.EntrySize()), map[uint32][]uint16{}}
+	return &GateFitter{book: c, encoders: sync.Pool{New: func() any { return c.NewEncoder() }}, residuals: map[uint32][]uint16{}}
 }
 
 // AddRow takes one of a sample that includes every kind of row that the extension is for.
 func (f *GateFitter) AddRow(v []float32) {
-	layers := f.encoder.layers
-	earlier, last := Encoder{layers: layers[:len(layers)-1]}, &layers[len(layers)-1]
-	list := earlier.EncodeRow(v, f.entry)
+	encoder, entry := f.encoders.Get().(*Encoder), make([]byte, f.book.EntrySize())
+	defer f.encoders.Put(encoder)
+	earlier, last := Encoder{layers: encoder.layers[:len(encoder.layers)-1]}, &encoder.layers[len(encoder.layers)-1]
+	list := earlier.EncodeRow(v, entry)
 	if last.setVector(v); last.getDistance() < earlier.assigned.getDistance() {
-		f.residuals[list] = append(f.residuals[list], f.book.getEntryResidual(f.entry))
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.residuals[list] = append(f.residuals[list], f.book.getEntryResidual(entry))
 	}
 }
 

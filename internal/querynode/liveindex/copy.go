@@ -1,0 +1,111 @@
+package liveindex
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+)
+
+// turnEntryCount entries take some milliseconds to copy.
+const turnEntryCount = 50_000
+
+// listCopy builds a generation from one with the same base. It encodes only the rows that the other extensions can move.
+type listCopy struct {
+	source, target *generation
+	shared         *ivf.Codebook
+	// shards is indexed by the slot in source, and is nil for a slot that is not copied.
+	shards []*shardCopy
+}
+
+type shardCopy struct {
+	*shardBuild
+	source    *member
+	hasFailed atomic.Bool
+}
+
+// findCopySource returns nil, or the older generation that has the base of g.
+func (g *generation) findCopySource() *generation {
+	if oldest := g.collection.findGeneration(g.id); oldest != g {
+		return oldest
+	}
+	return nil
+}
+
+// copyShards adds those of shards that source has. One that fails stays missing.
+func (g *generation) copyShards(source *generation, shards []*Shard, workers parallel.Workers) {
+	c := listCopy{source: source, target: g, shared: g.codebook.ListLayers()[countSharedIDs(source.extensionIDs, g.extensionIDs)]}
+	for _, s := range shards {
+		if m := s.findMember(source); m.isComplete() {
+			if build, err := s.startBuild(g); err == nil {
+				c.shards = append(c.shards, make([]*shardCopy, max(0, int(m.slot)+1-len(c.shards)))...)
+				c.shards[m.slot] = &shardCopy{shardBuild: build, source: m}
+			}
+		}
+	}
+	if len(c.shards) == 0 {
+		return
+	}
+	// A batch has about turnEntryCount entries, and a sixteenth of that if they may have to be encoded.
+	boundaries, cost := []int{0}, 0
+	for list := range source.codebook.ListCount() {
+		size := source.lists.GetListSize(uint32(list))
+		if list >= c.shared.ListCount() {
+			size *= 16
+		}
+		if cost += size; cost >= turnEntryCount || list == source.codebook.ListCount()-1 {
+			boundaries, cost = append(boundaries, list+1), 0
+		}
+	}
+	err := workers.RunEach(g.ctx, len(boundaries)-1, func(index int) error { return c.copyLists(boundaries[index], boundaries[index+1]) })
+	for _, s := range slices.DeleteFunc(c.shards, func(s *shardCopy) bool { return s == nil }) {
+		// This view is newer than those in which the copy, and the sweeps of source, have found rows dead.
+		if view, viewErr := s.acquireView(); viewErr == nil {
+			if view.Release(); err == nil && !s.hasFailed.Load() {
+				s.rows.start = s.rows.end
+			}
+		}
+		s.finish()
+	}
+}
+
+func (c *listCopy) copyLists(start, end int) error {
+	endSearch, isOpen := c.source.lists.BeginSearch()
+	if !isOpen {
+		return errListsClosed
+	}
+	defer endSearch()
+	slots, views := make([]postings.SlotCopy, len(c.shards)), make([]replica.View, len(c.shards))
+	for slot, s := range c.shards {
+		if s == nil || s.hasFailed.Load() {
+			continue
+		}
+		view, isLoaded := s.shard.acquireView()
+		if isLoaded {
+			defer view.Release()
+		}
+		if !isLoaded || view.Applied() < s.rows.end || s.shard.findMember(c.source) != s.source || !s.source.covers(&view) {
+			s.hasFailed.Store(true)
+			continue
+		}
+		slots[slot], views[slot] = postings.SlotCopy{Target: s.member.slot, MaxPosition: s.rows.end}, view
+	}
+	encoder := c.target.encoders.Get().(*rowEncoder)
+	defer c.target.encoders.Put(encoder)
+	var verifier replica.RowVerifier
+	for list := start; list < end; list++ {
+		c.target.lists.CopyList(c.source.lists, c.shared, uint32(list), slots, func(slot postings.Slot, position uint64) {
+			switch row, isLive := views[slot].FindLiveRow(position); {
+			case !isLive:
+			case verifier.VerifyRow(row) != nil:
+				c.shards[slot].hasFailed.Store(true)
+			default:
+				c.shards[slot].member.encodeStoredRow(encoder, row)
+			}
+		})
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+package liveindex
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+)
+
+const (
+	driftCheckInterval = 500 * time.Millisecond
+	driftSampleCount   = 512
+	// A row is an outlier if its relative residual exceeds maxRelativeResidual, or if its list is larger than the mean
+	// of the base by one of the size ratios and listSizeSlack. An extension can be replaced cheaply, so it has the lower ratio.
+	maxRelativeResidual   = 1.3
+	maxBaseSizeRatio      = 4
+	maxExtensionSizeRatio = 2
+	listSizeSlack         = 64
+	// usualOutlierShare of the rows may be outliers. minExcessCount further ones on this node suffice to train an extension.
+	usualOutlierShare = 0.03
+	minExcessCount    = 4096
+)
+
+// rowSample holds ascending positions by shard.
+type rowSample map[*Shard][]uint64
+
+func (s rowSample) countRows() (rowCount int) {
+	for _, positions := range s {
+		rowCount += len(positions)
+	}
+	return rowCount
+}
+
+// visitRows calls a visitor for each row that is still live and intact. A shard has one visitor and one view.
+func (s rowSample) visitRows(ctx context.Context, workers parallel.Workers, newVisitor func() func(*Shard, replica.StoredRow)) error {
+	shards, visitors := slices.Collect(maps.Keys(s)), sync.Pool{New: func() any { return newVisitor() }}
+	return workers.RunEach(ctx, len(shards), func(index int) error {
+		view, isLoaded := shards[index].acquireView()
+		if !isLoaded {
+			return nil
+		}
+		defer view.Release()
+		visit := visitors.Get().(func(*Shard, replica.StoredRow))
+		defer visitors.Put(visit)
+		var verifier replica.RowVerifier
+		for _, position := range s[shards[index]] {
+			if row, isLive := view.FindLiveRow(position); isLive && position <= view.Applied() && verifier.VerifyRow(row) == nil {
+				visit(shards[index], row)
+			}
+		}
+		return nil
+	})
+}
+
+// logWindow holds a range of positions for each shard.
+type logWindow map[*Shard]positionRange
+
+// positionRange is (start, end].
+type positionRange struct{ start, end uint64 }
+
+func (w logWindow) countPositions() (count float64) {
+	for _, positions := range w {
+		count += float64(positions.end - positions.start)
+	}
+	return count
+}
+
+// chooseRows returns about count evenly spaced positions, or all, and the number that each of them stands for.
+func (w logWindow) chooseRows(count int) (sample rowSample, weight float64) {
+	sample, weight = rowSample{}, max(1, w.countPositions()/float64(count))
+	for s, positions := range w {
+		for offset := rand.Float64() * weight; offset < float64(positions.end-positions.start); offset += weight {
+			sample[s] = append(sample[s], positions.start+1+uint64(offset))
+		}
+	}
+	return sample, weight
+}
+
+// outlierSample is the distinct outliers of a sample. No training could separate identical vectors.
+type outlierSample struct {
+	rows rowSample
+	// lists is parallel to rows.
+	lists map[*Shard][]uint32
+	// crowdedCounts holds, by layer, the outliers that are in too large a list.
+	crowdedCounts []int
+	// excessCount estimates the outliers of the whole window beyond usualOutlierShare. It may be negative.
+	excessCount, weight float64
+}
+
+// findOutliers encodes about sampleCount rows of window.
+func (g *generation) findOutliers(ctx context.Context, window logWindow, sampleCount int, workers parallel.Workers) (outlierSample, error) {
+	layers := g.codebook.ListLayers()
+	sample, weight := window.chooseRows(sampleCount)
+	found := outlierSample{rows: rowSample{}, lists: map[*Shard][]uint32{}, crowdedCounts: make([]int, len(layers)), weight: weight}
+	meanSize, hashes := float64(g.lists.GetEntryCount())/float64(layers[0].ListCount()), map[uint64]bool{}
+	var mutex sync.Mutex
+	err := sample.visitRows(ctx, workers, func() func(*Shard, replica.StoredRow) {
+		encoder := newRowEncoder(g.codebook)
+		return func(s *Shard, row replica.StoredRow) {
+			list, layer, maxSize := encoder.encodeVector(g.collection.space.Type, row.GetStoredVector()), 0, maxBaseSizeRatio*meanSize
+			for int(list) >= layers[layer].ListCount() {
+				layer, maxSize = layer+1, maxExtensionSizeRatio*meanSize
+			}
+			isCrowded, hash := float64(g.lists.GetListSize(list)) > maxSize+listSizeSlack, xxhash.Sum64(row.GetStoredVector())
+			mutex.Lock()
+			defer mutex.Unlock()
+			found.excessCount -= usualOutlierShare * weight
+			if (isCrowded || encoder.encoder.GetRelativeResidual() > maxRelativeResidual) && !hashes[hash] {
+				hashes[hash], found.excessCount = true, found.excessCount+weight
+				found.rows[s], found.lists[s] = append(found.rows[s], row.GetPosition()), append(found.lists[s], list)
+				if isCrowded {
+					found.crowdedCounts[layer]++
+				}
+			}
+		}
+	})
+	return found, err
+}
+
+// driftDetector is a cumulative sum test on the outliers among the rows that arrive for one base codebook. Its first check
+// covers all stored rows, so a new leader loses nothing.
+type driftDetector struct {
+	// mutex serializes the generations of the base.
+	mutex sync.Mutex
+	// window holds the positions since excessCount was last 0.
+	window      logWindow
+	excessCount float64
+	// arrivedCount counts the positions that were applied after the first check, and usualCount those since the last excess.
+	arrivedCount, usualCount float64
+	// attemptCount is the number of adaptations since the rows were last usual. Each doubles the excess that the next
+	// one needs, so outliers that no extension absorbs cost a bounded share of the CPU.
+	attemptCount int
+	// extensionIDs are those of the last checked generation.
+	extensionIDs []uint64
+}
+
+// checkRows samples the rows that have arrived since the last call, and reports whether g needs an extension for d.window.
+func (d *driftDetector) checkRows(ctx context.Context, g *generation) (hasDrifted bool) {
+	if count := len(g.extensionIDs); count < len(d.extensionIDs) && countSharedIDs(g.extensionIDs, d.extensionIDs) == count {
+		// An extension was lost, so the stored rows must be checked again.
+		d.window, d.attemptCount = nil, 0
+	}
+	d.extensionIDs = g.extensionIDs
+	arrived, window := logWindow{}, logWindow{}
+	for _, s := range g.collection.listShards() {
+		previous, isKnown := d.window[s]
+		end := previous.end
+		if view, isLoaded := s.acquireView(); isLoaded {
+			end = max(end, view.Applied())
+			view.Release()
+		} else if !isKnown {
+			continue
+		}
+		if arrived[s], window[s] = (positionRange{previous.end, end}), (positionRange{previous.start, end}); isKnown {
+			d.arrivedCount += float64(end - previous.end)
+		}
+	}
+	d.window = window
+	found, _ := g.findOutliers(ctx, arrived, driftSampleCount, parallel.Workers{}) // It fails only when ctx ends.
+	requiredCount := float64(int64(minExcessCount) << d.attemptCount)
+	if d.excessCount += found.excessCount; d.excessCount <= 0 {
+		d.clearWindow()
+		if d.usualCount += arrived.countPositions(); d.usualCount > requiredCount {
+			d.attemptCount = 0
+		}
+	}
+	return d.excessCount >= requiredCount
+}
+
+// recordAttempt follows each adaptation, whatever its result.
+func (d *driftDetector) recordAttempt() {
+	d.clearWindow()
+	d.usualCount, d.attemptCount = 0, min(d.attemptCount+1, 20)
+}
+
+func (d *driftDetector) clearWindow() {
+	for s, positions := range d.window {
+		d.window[s] = positionRange{positions.end, positions.end}
+	}
+	d.excessCount = 0
+}

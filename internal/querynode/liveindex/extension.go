@@ -1,0 +1,255 @@
+package liveindex
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
+)
+
+const (
+	// An extension is trained on sampleRowsPerList rows for each list, and has the lists for expectedGrowth times its rows.
+	sampleRowsPerList = 16
+	expectedGrowth    = 2
+	// maxWindowSampleCount bounds the rows that are encoded to find the outliers, and gateSampleCount those that fit a gate.
+	maxWindowSampleCount = 1 << 19
+	gateSampleCount      = 1 << 14
+	// An extension with fewer than mergeRatio times the rows of a new one is merged into that.
+	mergeRatio = 4
+	// A row that is an outlier costs searches about as much as outlierWeight rows of an extension.
+	outlierWeight = 5
+)
+
+// listExtensions returns the extensions of one base codebook.
+func listExtensions(metadata *metapb.Index, baseID uint64) []*metapb.Codebook {
+	return slices.DeleteFunc(slices.Clone(metadata.GetExtensions()), func(extension *metapb.Codebook) bool { return extension.BaseId != baseID })
+}
+
+func listExtensionIDs(metadata *metapb.Index, baseID uint64) (ids []uint64) {
+	for _, extension := range listExtensions(metadata, baseID) {
+		ids = append(ids, extension.Id)
+	}
+	return ids
+}
+
+func countSharedIDs(left, right []uint64) (count int) {
+	for count < min(len(left), len(right)) && left[count] == right[count] {
+		count++
+	}
+	return count
+}
+
+// hasExtensionsOf reports whether g has exactly the extensions that metadata lists for its base.
+func (g *generation) hasExtensionsOf(metadata *metapb.Index) bool {
+	return slices.Equal(g.extensionIDs, listExtensionIDs(metadata, g.id))
+}
+
+// followDrift extends the codebook for rows that it describes badly, while the node is the leader. That includes a base
+// whose lists are still being built, so that it does not replace the serving one without the newest topics.
+func (g *generation) followDrift() {
+	c := g.collection
+	for wait.Sleep(g.ctx, driftCheckInterval) == nil {
+		// The rows that arrive while an extension is being applied are checked against it afterwards.
+		if c.isLeader.Load() && g.findCopySource() == nil && g.hasExtensionsOf(c.metadata.Load()) {
+			g.detector.mutex.Lock()
+			g.checkDrift(g.detector)
+			g.detector.mutex.Unlock()
+		}
+	}
+}
+
+func (g *generation) checkDrift(detector *driftDetector) {
+	c, hasDrifted := g.collection, detector.checkRows(g.ctx, g)
+	// Without extensions, the outliers accumulate until they justify a new base.
+	driftedCount := float64(g.lists.CountEntriesFrom(g.codebook.ListLayers()[0].ListCount()))
+	if c.GetFeatureVersion() < feature.Version3 {
+		hasDrifted, driftedCount = false, outlierWeight*detector.excessCount
+	}
+	g.driftedRowCount.Store(int64(min(driftedCount, detector.arrivedCount)))
+	if !hasDrifted {
+		return
+	}
+	if err := g.addExtension(g.ctx, detector.window, detector.excessCount); err != nil && g.ctx.Err() == nil {
+		c.logger.Warn("cannot extend the codebook", "error", err)
+	}
+	detector.recordAttempt()
+}
+
+// chooseKeptLayerCount replaces the extension in which most outliers lack room, since they belong to its topic.
+// It also keeps the layers few, and ordered by size.
+func (g *generation) chooseKeptLayerCount(outliers outlierSample) int {
+	layers, outlierCount := g.codebook.ListLayers(), outliers.rows.countRows()
+	keptCount := min(len(layers), ivf.MaxLayerCount-1)
+	for layer := 1; layer < keptCount; layer++ {
+		if 2*outliers.crowdedCounts[layer] >= outlierCount {
+			return layer
+		}
+	}
+	for keptCount > 1 && float64(g.lists.CountEntriesFrom(layers[keptCount-2].ListCount())) < mergeRatio*outliers.weight*float64(outlierCount) {
+		keptCount--
+	}
+	return keptCount
+}
+
+// chooseExtensionSize takes the number of the node's rows that the extension is for.
+func (g *generation) chooseExtensionSize(rowCount float64) (listCount, sampleCount int) {
+	c := g.collection
+	shardShare := float64(max(1, len(c.listShards()))) / float64(c.schema.ShardCount)
+	listCount = ivf.ChooseListCount(int64(expectedGrowth * rowCount / shardShare))
+	for ivf.GetTrainingByteCount(c.space, listCount, listCount*sampleRowsPerList) > (c.GetMemoryLimit()-c.getByteCount())/2 && listCount*sampleRowsPerList > minExcessCount {
+		listCount -= listCount / 8
+	}
+	return listCount, max(minExcessCount, listCount*sampleRowsPerList)
+}
+
+// sampleLayers returns about count rows of the layers after kept.
+func (g *generation) sampleLayers(kept *ivf.Codebook, count int) rowSample {
+	sample := rowSample{}
+	endSearch, isOpen := g.lists.BeginSearch()
+	if !isOpen {
+		return sample
+	}
+	defer endSearch()
+	positions := g.lists.SampleRows(kept.ListCount(), max(1, g.lists.CountEntriesFrom(kept.ListCount())/count))
+	for _, s := range g.collection.listShards() {
+		if m := s.findMember(g); m != nil {
+			sample[s] = positions[m.slot]
+		}
+	}
+	return sample
+}
+
+// addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
+func (g *generation) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
+	c, startTime, workers := g.collection, time.Now(), getUrgentWorkers()
+	_, sampleCount := g.chooseExtensionSize(excessCount)
+	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
+	if err != nil || outliers.excessCount < minExcessCount/2 {
+		return err
+	}
+	keptCount := g.chooseKeptLayerCount(outliers)
+	kept := g.codebook.ListLayers()[keptCount-1]
+	rowCount := float64(g.lists.CountEntriesFrom(kept.ListCount()))
+	for s, lists := range outliers.lists {
+		// The sample of the replaced layers stands for their outliers too.
+		var positions []uint64
+		for index, list := range lists {
+			if int(list) < kept.ListCount() {
+				positions = append(positions, outliers.rows[s][index])
+			}
+		}
+		outliers.rows[s], rowCount = positions, rowCount+outliers.weight*float64(len(positions))
+	}
+	listCount, sampleCount := g.chooseExtensionSize(rowCount)
+	samples := []rowSample{outliers.rows, g.sampleLayers(kept, sampleCount)}
+	trainer := kept.NewExtensionTrainer(min(listCount, (samples[0].countRows()+samples[1].countRows())/(sampleRowsPerList/2)), rand.Uint64())
+	if err := c.visitVectors(ctx, parallel.Workers{}, samples, trainer.AddRow); err != nil {
+		return err
+	}
+	trained, err := trainer.Train(ctx, workers.Count)
+	if err != nil {
+		return err
+	}
+	// The gate must also admit the rows of the topic that are no outliers.
+	recent, _ := window.chooseRows(int(min(gateSampleCount/2*window.countPositions()/rowCount+1, maxWindowSampleCount)))
+	fitter := trained.NewGateFitter()
+	if err := c.visitVectors(ctx, workers, []rowSample{recent, g.sampleLayers(kept, gateSampleCount)}, fitter.AddRow); err != nil {
+		return err
+	}
+	extended := fitter.FitGate()
+	if extended == nil {
+		return nil
+	}
+	if err := g.publishExtension(ctx, keptCount-1, extended, int64(rowCount)); err != nil {
+		return err
+	}
+	c.logger.Info("extended the codebook", "layer", keptCount, "node_row_count", int64(rowCount), "list_count", extended.ListCount()-kept.ListCount(), "duration", time.Since(startTime))
+	return nil
+}
+
+// visitVectors calls visit on each of workers. The vector is valid only during the call.
+func (c *Collection) visitVectors(ctx context.Context, workers parallel.Workers, samples []rowSample, visit func([]float32)) error {
+	for _, sample := range samples {
+		err := sample.visitRows(ctx, workers, func() func(*Shard, replica.StoredRow) {
+			var values []float32
+			return func(_ *Shard, row replica.StoredRow) { visit(c.space.Type.Decode(row.GetStoredVector(), &values)) }
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publishExtension replaces the extensions of g after the first keptCount, unless another node has changed them.
+func (g *generation) publishExtension(ctx context.Context, keptCount int, extended *ivf.Codebook, rowCount int64) error {
+	c, data := g.collection, extended.Encode()
+	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(int64(len(data)))+metadataTimeout)
+	defer cancel()
+	reference, err := indexfile.StoreCodebook(ctx, c.Objects, c.schema.Id, data)
+	if err != nil {
+		return fmt.Errorf("store the extension: %w", err)
+	}
+	reference.BaseId, reference.ListCount, reference.RowCount = g.id, uint32(extended.ListCount()), uint64(rowCount)
+	c.metrics.extensions.Inc()
+	return c.UpdateIndex(ctx, c.schema.Id, func(index *metapb.Index) bool {
+		if index.Codebook == nil || !g.hasExtensionsOf(index) {
+			return false
+		}
+		removeExtensions(index, g.extensionIDs[keptCount:])
+		index.Extensions = append(index.Extensions, reference)
+		return true
+	})
+}
+
+func removeExtensions(index *metapb.Index, ids []uint64) (isChanged bool) {
+	count := len(index.Extensions)
+	index.Extensions = slices.DeleteFunc(index.Extensions, func(extension *metapb.Codebook) bool { return slices.Contains(ids, extension.Id) })
+	return len(index.Extensions) < count
+}
+
+// removeUnusedExtensions removes those of earlier codebooks, once the leader no longer searches them.
+func (c *Collection) removeUnusedExtensions(ctx context.Context, metadata *metapb.Index) {
+	var ids []uint64
+	for _, extension := range metadata.Extensions {
+		if extension.BaseId != metadata.Codebook.GetId() && c.findGeneration(extension.BaseId) == nil {
+			ids = append(ids, extension.Id)
+		}
+	}
+	if len(ids) > 0 && c.isLeader.Load() {
+		_ = c.updateMetadata(ctx, metadata.Codebook.GetId(), func(index *metapb.Index) bool { return removeExtensions(index, ids) }) // The next check tries again.
+	}
+}
+
+// loadExtensions adds the extensions that metadata lists for a base to codebook, which has those with loadedIDs. It removes a lost
+// one and its successors from the metadata. The leader then finds their rows to be outliers again.
+func (c *Collection) loadExtensions(ctx context.Context, metadata *metapb.Index, baseID uint64, loaded loadedCodebook) (loadedCodebook, error) {
+	ids := listExtensionIDs(metadata, baseID)
+	count := countSharedIDs(loaded.extensionIDs, ids)
+	codebook := loaded.codebook.ListLayers()[count]
+	for _, extension := range listExtensions(metadata, baseID)[count:] {
+		data, err := c.readCodebook(ctx, extension)
+		if indexfile.IsLost(err) {
+			c.logger.Warn("an extension of the codebook is missing or corrupt", "error", err)
+			err = c.updateMetadata(ctx, metadata.Codebook.GetId(), func(index *metapb.Index) bool { return removeExtensions(index, ids[count:]) })
+			return loadedCodebook{baseID, ids[:count], codebook}, err
+		}
+		if err == nil {
+			codebook, err = codebook.DecodeExtension(data)
+		}
+		if err != nil {
+			return loaded, fmt.Errorf("load extension %016x: %w", extension.Id, err)
+		}
+		count++
+	}
+	return loadedCodebook{baseID, ids, codebook}, nil
+}

@@ -1,0 +1,90 @@
+package test
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/client"
+	"github.com/gunnarsen-visual/veclog/internal/bench/synthetic"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
+	"github.com/gunnarsen-visual/veclog/test/harness"
+)
+
+// waitForExtension waits until every query node has one entry for each row, in the lists of an extension other than previous.
+func (c *syntheticCollection) waitForExtension(previous *metapb.Codebook, nodeCount, rowCount int) *metapb.Codebook {
+	c.t.Helper()
+	var extension *metapb.Codebook
+	harness.WaitUntil(c.t, "a new extension serves", func() bool {
+		extensions := c.getIndex().Extensions
+		if len(extensions) == 0 {
+			return false
+		}
+		extension = extensions[len(extensions)-1]
+		return extension.Id != previous.GetId() && int(c.sumListMetric("count")) == nodeCount*int(extension.ListCount) && int(c.sumListMetric("entries")) == nodeCount*rowCount
+	})
+	return extension
+}
+
+func TestNewTopicIsAbsorbedWithoutRetraining(t *testing.T) {
+	const baseRowCount, rowCount, nodeCount = 30_000, 42_000, 2
+	c := startSyntheticCollection(t, buildIndexConfig(nodeCount, "--index-training-rows=30000"), client.Collection{})
+	c.writeRows(0, baseRowCount, c.generator.FillRow)
+	base := c.waitForNewCodebook(nil)
+	require.Empty(t, c.getIndex().Extensions)
+	encodedCount := c.sumListMetric("reassigned_rows_total")
+
+	topic := c.generator.SelectTopic(synthetic.UnseenTopic)
+	c.writeRows(baseRowCount, rowCount, topic.FillRow)
+	extension := c.waitForExtension(nil, nodeCount, rowCount)
+	require.Less(t, c.sumListMetric("reassigned_rows_total")-encodedCount, float64(nodeCount*rowCount*3/4))
+	verifySearches := func() {
+		t.Helper()
+		require.Equal(t, base.Id, c.getIndex().Codebook.Id)
+		var scannedCounts []float64
+		for _, fill := range []func([]float32, uint64){c.generator.FillQuery, topic.FillQuery} {
+			before := c.sumListMetric("scanned_rows_total")
+			require.Greater(t, c.compareWithExact(client.Query{TopK: 10}, 200, fill), minRecall)
+			scannedCounts = append(scannedCounts, c.sumListMetric("scanned_rows_total")-before)
+		}
+		require.Less(t, scannedCounts[1], 2*scannedCounts[0])
+		for index := uint64(0); index < rowCount; index += 199 {
+			key, fill := strconv.FormatUint(index, 10), topic.FillRow
+			if index < baseRowCount {
+				fill = c.generator.FillRow
+			}
+			require.Equal(t, key, c.runSearch(client.Query{Vector: buildVector(fill, index), TopK: 1}).Hits[0].Key)
+		}
+	}
+	verifySearches()
+
+	// Lists that are built from index files give the same results as copied ones.
+	searchTopic := func() (results [][]client.Hit) {
+		for index := range uint64(50) {
+			results = append(results, c.runSearch(client.Query{Vector: buildVector(topic.FillQuery, index), TopK: 10}).Hits)
+		}
+		return results
+	}
+	c.Flush()
+	harness.WaitUntil(t, "the index files are written", func() bool {
+		return c.cluster.SumMetric("flush", "veclog_flush_index_encoded_rows_total") >= rowCount && c.cluster.SumMetric("flush", "veclog_flush_index_missing_rows") == 0
+	})
+	expected := searchTopic()
+	c.cluster.RestartNodes("query")
+	c.waitForExtension(nil, nodeCount, rowCount)
+	require.Positive(t, c.sumListMetric("loaded_rows_total"))
+	require.Equal(t, expected, searchTopic())
+
+	for _, path := range c.listIndexKeys() {
+		if strings.HasSuffix(path, indexfile.GetCodebookKey(c.id, extension.Id)) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	c.cluster.RestartNodes("query-1")
+	c.waitForExtension(extension, nodeCount, rowCount)
+	verifySearches()
+}
