@@ -18,7 +18,7 @@ import (
 
 const (
 	// An extension is trained on sampleRowsPerList rows for each list, and has the lists for expectedGrowth times its rows.
-	sampleRowsPerList = 16
+	sampleRowsPerList = 24
 	expectedGrowth    = 2
 	// maxWindowSampleCount bounds the rows that are encoded to find the outliers, and gateSampleCount those that fit a gate.
 	maxWindowSampleCount = 1 << 19
@@ -151,7 +151,7 @@ func (g *generation) addExtension(ctx context.Context, window logWindow, excessC
 	}
 	listCount, sampleCount := g.chooseExtensionSize(rowCount)
 	samples := []rowSample{outliers.rows, g.sampleLayers(kept, sampleCount)}
-	trainer := kept.NewExtensionTrainer(min(listCount, (samples[0].countRows()+samples[1].countRows())/(sampleRowsPerList/2)), rand.Uint64())
+	trainer := kept.NewExtensionTrainer(min(listCount, (samples[0].countRows()+samples[1].countRows())/sampleRowsPerList), rand.Uint64())
 	if err := c.visitVectors(ctx, parallel.Workers{}, samples, trainer.AddRow); err != nil {
 		return err
 	}
