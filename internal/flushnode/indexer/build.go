@@ -13,10 +13,12 @@ import (
 type buildKey struct {
 	indexID, codebookID, nextCodebookID uint64
 	isRequested                         bool
+	// requestedRowCount rises when a collection outgrows the training, which then starts again.
+	requestedRowCount uint64
 }
 
 func getBuildKey(index *metapb.Index) buildKey {
-	return buildKey{index.GetId(), index.GetCodebook().GetId(), index.GetNextCodebook().GetId(), index.GetTrainingRequest() != nil}
+	return buildKey{index.GetId(), index.GetCodebook().GetId(), index.GetNextCodebook().GetId(), index.GetTrainingRequest() != nil, index.GetTrainingRequest().GetLiveRowCount()}
 }
 
 func isBuilding(index *metapb.Index) bool {

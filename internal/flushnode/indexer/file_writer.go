@@ -121,9 +121,15 @@ func (w *fileWriter) removeRetiredSegments(current manifest.Manifest) {
 	}
 }
 
+// isOutgrown reports whether the codebook is about to be replaced. Its files would take idle cores from the training.
+func (w *fileWriter) isOutgrown() bool {
+	c := w.shard.collection
+	return isBuilding(c.Catalog.Snapshot().Indexes[c.schema.Id])
+}
+
 func (w *fileWriter) startSealJob(ctx context.Context, seal retainedSeal) {
 	release := func() { w.shard.collection.retainedBytes.Release(seal.size) }
-	if w.jobs[seal.segment.SegmentID] != nil {
+	if w.jobs[seal.segment.SegmentID] != nil || w.isOutgrown() {
 		release()
 		return
 	}
@@ -139,8 +145,7 @@ func (w *fileWriter) startMissingFiles(ctx context.Context, current manifest.Man
 	c, now := w.shard.collection, time.Now()
 	// A few shards need several jobs each to use every worker.
 	maxJobCount := 1 + uploadsPerWorker*c.workerCount/int(c.schema.ShardCount)
-	// The files of a codebook that is about to be replaced would take idle cores from the training.
-	isOutgrown := isBuilding(c.Catalog.Snapshot().Indexes[c.schema.Id])
+	isOutgrown := w.isOutgrown()
 	var missingRowCount int64
 	for _, entry := range slices.Backward(current.Segments) {
 		if _, hasFile := w.files[entry.SegmentID]; hasFile {

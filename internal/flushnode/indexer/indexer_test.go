@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/faults"
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
 	"github.com/gunnarsen-visual/veclog/internal/format/indexfile"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
@@ -70,7 +71,7 @@ func TestSampleIsUniformOverLiveRows(t *testing.T) {
 	}
 	readSample := func(rowCount int64) (versions map[int]int, err error) {
 		versions = map[int]int{}
-		addedRowCount, err := collection.readSample(t.Context(), manifests, rowCount, func(vector []float32) {
+		addedRowCount, err := collection.readSample(t.Context(), manifests, rowCount, parallel.Workers{}, func(vector []float32) {
 			versions[int(vector[0])] = int(vector[1])
 		})
 		require.Len(t, versions, int(addedRowCount))
@@ -269,7 +270,7 @@ func TestDeposedTrainerPublishesNothing(t *testing.T) {
 	deposed := f.startNode(func(config *Config) { config.NodeName = "deposed" })
 	require.NoError(t, deposed.NewCollection(f.schema).publishCodebook(t.Context(), basis))
 	index := f.waitForIndex("the request is visible", isBuilding)
-	require.Equal(t, buildKey{basis.Id, codebook.Id, 0, true}, getBuildKey(index))
+	require.Equal(t, buildKey{basis.Id, codebook.Id, 0, true, 200}, getBuildKey(index))
 }
 
 // countingStore counts the requests that an idle node could make.

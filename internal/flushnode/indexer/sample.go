@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
@@ -19,12 +20,14 @@ import (
 )
 
 // sampleBatchRowCount rows share one acquisition of the sampler's mutex, whose handoff between threads costs more than a row.
-const sampleBatchRowCount = 128
+const sampleBatchRowCount = 512
 
 // sampler reads a uniform sample of a collection's live sealed rows. Keys are hashed, so it takes whole shards in
 // random order, and a random part of the last.
 type sampler struct {
 	collection *Collection
+	// workers admits each batch of rows, and so also paces the reads.
+	workers parallel.Workers
 	// addRow receives each vector, which is valid only during the call.
 	addRow func(vector []float32)
 
@@ -39,16 +42,16 @@ type sampler struct {
 	claimEnded       sync.Cond
 }
 
-func newSampler(c *Collection, rowCount int64, addRow func([]float32)) *sampler {
-	s := &sampler{collection: c, addRow: addRow, unclaimedRowCount: rowCount}
+func newSampler(c *Collection, rowCount int64, workers parallel.Workers, addRow func([]float32)) *sampler {
+	s := &sampler{collection: c, workers: workers, addRow: addRow, unclaimedRowCount: rowCount}
 	s.claimEnded.L = &s.mutex
 	return s
 }
 
 // readSample passes at most rowCount vectors to addRow, and returns how many. A shard that cannot be read is replaced
 // by others, so there may be both an error and a full sample.
-func (c *Collection) readSample(ctx context.Context, manifests map[uint32]manifest.Manifest, rowCount int64, addRow func([]float32)) (int64, error) {
-	s := newSampler(c, rowCount, addRow)
+func (c *Collection) readSample(ctx context.Context, manifests map[uint32]manifest.Manifest, rowCount int64, workers parallel.Workers, addRow func([]float32)) (int64, error) {
+	s := newSampler(c, rowCount, workers, addRow)
 	shardIndexes := slices.Collect(maps.Keys(manifests))
 	rand.Shuffle(len(shardIndexes), func(i, j int) { shardIndexes[i], shardIndexes[j] = shardIndexes[j], shardIndexes[i] })
 	var readers errgroup.Group
@@ -118,12 +121,12 @@ func (s *sampler) readShard(ctx context.Context, shardIndex uint32, segments []m
 		return 0, 0, nil
 	}
 	pending := make([]float32, 0, sampleBatchRowCount*c.schema.Dimension)
-	defer func() { s.addRows(pending) }()
+	defer func() { s.addRows(ctx, pending) }()
 	err = selection.VisitRows(ctx, objects, func(_ uint64, row record.Row) error {
 		// This is Knuth's selection sampling, which gives every subset of the claimed size the same probability.
 		if rand.Int64N(unvisitedRowCount) < claimedRowCount-addedRowCount {
 			if pending = vectortype.Type(c.schema.VectorType).AppendDecoded(pending, row.Vector); len(pending) == cap(pending) {
-				s.addRows(pending)
+				s.addRows(ctx, pending)
 				pending = pending[:0]
 			}
 			addedRowCount++
@@ -134,12 +137,16 @@ func (s *sampler) readShard(ctx context.Context, shardIndex uint32, segments []m
 	return claimedRowCount, addedRowCount, err
 }
 
-func (s *sampler) addRows(vectors []float32) {
+// addRows does nothing once ctx has ended, which also ends the training.
+func (s *sampler) addRows(ctx context.Context, vectors []float32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for vector := range slices.Chunk(vectors, int(s.collection.schema.Dimension)) {
-		s.addRow(vector)
-	}
+	_ = s.workers.RunTurn(ctx, func() error {
+		for vector := range slices.Chunk(vectors, int(s.collection.schema.Dimension)) {
+			s.addRow(vector)
+		}
+		return nil
+	})
 }
 
 func (c *Collection) getObjects(shardIndex uint32) bucket.Shard {

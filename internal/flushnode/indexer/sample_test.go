@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 )
 
 func TestConcurrentReaderClaimsTheRowsOfAFailedReader(t *testing.T) {
@@ -21,7 +23,7 @@ func TestConcurrentReaderClaimsTheRowsOfAFailedReader(t *testing.T) {
 		{100, 100, 0, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s, secondClaim := newSampler(nil, test.sampleRowCount, nil), make(chan int64, 1)
+			s, secondClaim := newSampler(nil, test.sampleRowCount, parallel.Workers{}, nil), make(chan int64, 1)
 			firstClaim := s.claimRows(shardRowCount)
 			go func() { secondClaim <- s.claimRows(shardRowCount) }()
 			synctest.Wait()

@@ -7,7 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/metapb"
+	"github.com/gunnarsen-visual/veclog/internal/format/manifest"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 	"github.com/gunnarsen-visual/veclog/internal/search/vector"
 	"github.com/gunnarsen-visual/veclog/internal/storage/compaction"
@@ -16,6 +19,8 @@ import (
 const (
 	// sealTimeout bounds the wait for the newest rows. A training continues without them if enough others are sealed.
 	sealTimeout = 5 * time.Second
+	// A collection of up to maxSealedRowCount rows is always sealed, because its sample is a large part of them.
+	maxSealedRowCount = 1_000_000
 	// Lack of memory does not reduce a training below these.
 	minRowsPerList    = 8
 	minSampleRowCount = 1024
@@ -33,28 +38,33 @@ func (c *Collection) trainCodebook(ctx context.Context, index *metapb.Index) (tr
 	if err := c.Faults.Inject(ctx, FaultBeforeTraining, c.schema.Name); err != nil {
 		return trainingResult{}, err
 	}
-	sealContext, cancel := context.WithTimeout(ctx, sealTimeout)
-	sealErr := c.SealCollection(sealContext, c.schema)
-	cancel()
-	manifests, err := c.Metadata.ListManifests(ctx, c.schema.Id)
+	manifests, sealedRowCount, err := c.listSealedRows(ctx)
+	// Sealing all shards at once is a burst of work for every node, so it is done only if the sample needs their rows.
+	var sealErr error
+	if requestedCount := int64(index.TrainingRequest.LiveRowCount); index.Codebook == nil || 2*sealedRowCount <= requestedCount || requestedCount <= maxSealedRowCount {
+		sealContext, cancel := context.WithTimeout(ctx, sealTimeout)
+		sealErr = c.SealCollection(sealContext, c.schema)
+		cancel()
+		manifests, sealedRowCount, err = c.listSealedRows(ctx)
+	}
 	if err != nil {
 		return trainingResult{}, err
 	}
-	var sealedRowCount int64
-	for _, current := range manifests {
-		sealedRowCount += compaction.SumRowCounts(current.Segments)
+	// Without a codebook, exact searches may leave no core idle.
+	workers := parallel.Workers{Count: c.workerCount}
+	if index.Codebook != nil {
+		workers = parallel.Workers{Count: c.CoreCount, Acquire: processors.AcquireIdleCore}
 	}
 	liveRowCount := cmp.Or(int64(index.TrainingRequest.LiveRowCount), sealedRowCount)
 	space := vector.Space{Dimension: int(c.schema.Dimension), Metric: vector.Metric(c.schema.Metric)}
 	for liveRowCount > 0 {
 		listCount, sampleRowCount := chooseTrainingSize(space, liveRowCount, c.MemoryLimit/4)
 		trainer := ivf.NewTrainer(space, listCount, rand.Uint64())
-		// Without a codebook, exact searches may leave no core idle.
-		trainer.UsesIdleCores = index.Codebook != nil
-		addedRowCount, readErr := c.readSample(ctx, manifests, int64(sampleRowCount), trainer.AddRow)
+		trainer.Acquire = workers.Acquire
+		addedRowCount, readErr := c.readSample(ctx, manifests, int64(sampleRowCount), workers, trainer.AddRow)
 		if 2*addedRowCount >= int64(sampleRowCount) {
 			result := trainingResult{liveRowCount: liveRowCount, sampleRowCount: addedRowCount, sampleTime: time.Now()}
-			result.codebook, err = trainer.Train(ctx, c.workerCount)
+			result.codebook, err = trainer.Train(ctx, workers.Count)
 			return result, err
 		}
 		if err := cmp.Or(readErr, sealErr); err != nil {
@@ -64,6 +74,14 @@ func (c *Collection) trainCodebook(ctx context.Context, index *metapb.Index) (tr
 		liveRowCount = addedRowCount
 	}
 	return trainingResult{}, cmp.Or(sealErr, ctx.Err())
+}
+
+func (c *Collection) listSealedRows(ctx context.Context) (manifests map[uint32]manifest.Manifest, rowCount int64, err error) {
+	manifests, err = c.Metadata.ListManifests(ctx, c.schema.Id)
+	for _, current := range manifests {
+		rowCount += compaction.SumRowCounts(current.Segments)
+	}
+	return manifests, rowCount, err
 }
 
 // chooseTrainingSize returns the preferred sizes if they fit memoryLimit. Otherwise it shrinks the sample first, and

@@ -124,8 +124,9 @@ func (c *Collection) GetStatus() *querypb.IndexStatus {
 	if serving := c.serving.Load(); serving != nil {
 		status.CodebookId = serving.id
 	}
-	if current, shards := c.findGeneration(metadata.GetCodebook().GetId()), c.listShards(); current != nil && len(shards) > 0 {
-		status.Progress = 1 - float64(len(current.listMissingShards(shards)))/float64(len(shards))
+	if current := c.findGeneration(metadata.GetCodebook().GetId()); current != nil {
+		rowCount, _ := countLiveRows(c.listShards())
+		status.Progress = min(1, float64(current.lists.GetEntryCount()+1)/float64(rowCount+1))
 	}
 	if problem := c.problem.Load(); problem != nil {
 		status.Error = (*problem).Error()

@@ -10,8 +10,8 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
 )
 
-// turnEntryCount entries take some milliseconds to copy.
-const turnEntryCount = 50_000
+// turnEntryCount entries take about a millisecond to copy.
+const turnEntryCount = 10_000
 
 // listCopy builds a generation from one with the same base. It encodes only the rows that the other extensions can move.
 type listCopy struct {
@@ -35,15 +35,13 @@ func (g *generation) findCopySource() *generation {
 	return nil
 }
 
-// copyShards adds those of shards that source has. One that fails stays missing.
-func (g *generation) copyShards(source *generation, shards []*Shard, workers parallel.Workers) {
+// copyShards empties the backlogs of the builds whose shards source has. It sets the err of one that fails.
+func (g *generation) copyShards(source *generation, builds []*shardBuild, workers parallel.Workers) {
 	c := listCopy{source: source, target: g, shared: g.codebook.ListLayers()[countSharedIDs(source.extensionIDs, g.extensionIDs)]}
-	for _, s := range shards {
-		if m := s.findMember(source); m.isComplete() {
-			if build, err := s.startBuild(g); err == nil {
-				c.shards = append(c.shards, make([]*shardCopy, max(0, int(m.slot)+1-len(c.shards)))...)
-				c.shards[m.slot] = &shardCopy{shardBuild: build, source: m}
-			}
+	for _, build := range builds {
+		if m := build.shard.findMember(source); m.isComplete() {
+			c.shards = append(c.shards, make([]*shardCopy, max(0, int(m.slot)+1-len(c.shards)))...)
+			c.shards[m.slot] = &shardCopy{shardBuild: build, source: m}
 		}
 	}
 	if len(c.shards) == 0 {
@@ -62,13 +60,9 @@ func (g *generation) copyShards(source *generation, shards []*Shard, workers par
 	}
 	err := workers.RunEach(g.ctx, len(boundaries)-1, func(index int) error { return c.copyLists(boundaries[index], boundaries[index+1]) })
 	for _, s := range slices.DeleteFunc(c.shards, func(s *shardCopy) bool { return s == nil }) {
-		// This view is newer than those in which the copy, and the sweeps of source, have found rows dead.
-		if view, viewErr := s.acquireView(); viewErr == nil {
-			if view.Release(); err == nil && !s.hasFailed.Load() {
-				s.rows.start = s.rows.end
-			}
+		if s.rows.start = s.rows.end; err != nil || s.hasFailed.Load() {
+			s.err = errShardUnloaded
 		}
-		s.finish()
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/feature"
@@ -69,13 +71,10 @@ func (g *generation) followDrift() {
 
 func (g *generation) checkDrift(detector *driftDetector) {
 	c, hasDrifted := g.collection, detector.checkRows(g.ctx, g)
-	// Without extensions, the outliers accumulate until they justify a new base.
-	driftedCount := float64(g.lists.CountEntriesFrom(g.codebook.ListLayers()[0].ListCount()))
-	if c.GetFeatureVersion() < feature.Version3 {
-		hasDrifted, driftedCount = false, outlierWeight*detector.excessCount
-	}
+	// Outliers that no extension absorbs accumulate until they justify a new base.
+	driftedCount := float64(g.lists.CountEntriesFrom(g.codebook.ListLayers()[0].ListCount())) + outlierWeight*detector.excessCount
 	g.driftedRowCount.Store(int64(min(driftedCount, detector.arrivedCount)))
-	if !hasDrifted {
+	if !hasDrifted || c.GetFeatureVersion() < feature.Version3 {
 		return
 	}
 	if err := g.addExtension(g.ctx, detector.window, detector.excessCount); err != nil && g.ctx.Err() == nil {
@@ -130,7 +129,8 @@ func (g *generation) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
 func (g *generation) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
-	c, startTime, workers := g.collection, time.Now(), getUrgentWorkers()
+	c, startTime := g.collection, time.Now()
+	workers := getBuildWorkers(func() *semaphore.Weighted { return c.extensionSlots })
 	_, sampleCount := g.chooseExtensionSize(excessCount)
 	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
 	if err != nil || outliers.excessCount < minExcessCount/2 {
@@ -155,6 +155,7 @@ func (g *generation) addExtension(ctx context.Context, window logWindow, excessC
 	if err := c.visitVectors(ctx, parallel.Workers{}, samples, trainer.AddRow); err != nil {
 		return err
 	}
+	trainer.Acquire = workers.Acquire
 	trained, err := trainer.Train(ctx, workers.Count)
 	if err != nil {
 		return err

@@ -2,15 +2,12 @@ package liveindex
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
-	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/postings"
 	"github.com/gunnarsen-visual/veclog/internal/search/attributeindex"
 	"github.com/gunnarsen-visual/veclog/internal/search/ivf"
@@ -92,52 +89,6 @@ func (g *generation) isComplete() bool {
 	missing, serving := g.listMissingShards(g.collection.listShards()), g.collection.serving.Load()
 	_, loadedShardCount := countLiveRows(missing)
 	return loadedShardCount == 0 && !slices.ContainsFunc(missing, func(s *Shard) bool { return s.findMember(serving) != nil })
-}
-
-// getBuildWorkers returns workers that take the idle cores. While searches are exact or wait for an extension, and so may
-// leave none, they also take the node's buildSlots.
-func (g *generation) getBuildWorkers() parallel.Workers {
-	c, workers := g.collection, processors.NewIdleWorkers(processors.GetComputeWorkerCount())
-	workers.Acquire = func(ctx context.Context) (release func(), err error) {
-		if serving := c.serving.Load(); (serving == nil || serving.id == g.id) && c.buildSlots.TryAcquire(1) {
-			return func() { c.buildSlots.Release(1) }, nil
-		}
-		return processors.AcquireIdleCore(ctx)
-	}
-	return workers
-}
-
-// addMissingShards adds the shards that were loaded before the generation existed.
-func (g *generation) addMissingShards() {
-	c := g.collection
-	for {
-		if missing := g.listMissingShards(c.listShards()); len(missing) > 0 {
-			workers := g.getBuildWorkers()
-			if source := g.findCopySource(); source != nil {
-				g.copyShards(source, missing, workers)
-				// The next pass copies a shard that has failed, which is cheaper than encoding it.
-				missing = slices.DeleteFunc(g.listMissingShards(missing), func(s *Shard) bool { return s.findMember(source).isComplete() })
-			}
-			// A worker waits for a turn inside a shard, so these workers take none for the shard itself.
-			err := processors.NewLowPriorityWorkers(workers.Count).RunEach(g.ctx, len(missing), func(index int) error {
-				build, err := missing[index].startBuild(g)
-				if err == nil {
-					err = build.addStoredRows(g.ctx, workers)
-					build.finish()
-				}
-				if err != nil && !errors.Is(err, errShardUnloaded) && g.ctx.Err() == nil {
-					c.logger.Warn("cannot add a shard to the lists", "shard", missing[index].id.Index, "error", err)
-				}
-				return nil
-			})
-			if err == nil && g.isComplete() {
-				c.changed.Notify()
-			}
-		}
-		if wait.Sleep(g.ctx, checkInterval) != nil {
-			return
-		}
-	}
 }
 
 // maintainLists builds the summaries that filters need, and sweeps when too many entries are dead.

@@ -45,6 +45,8 @@ type member struct {
 	// Every row that is live in a view with an applied position from firstCovered to lastCovered has an entry.
 	// No later row has one. firstCovered is incomplete until the stored rows are added.
 	firstCovered, lastCovered atomic.Uint64
+	// isReceiving is set once the shard adds its arriving rows. The shard's mutex guards it.
+	isReceiving bool
 	// referenceCount counts the shard and a background build.
 	referenceCount atomic.Int32
 }

@@ -39,8 +39,8 @@ type Config struct {
 type Node struct {
 	Config
 	metrics *metrics
-	// buildSlots bounds the cores that builds take from exact searches.
-	buildSlots *semaphore.Weighted
+	// Beyond the idle cores, a build takes buildSlots while searches are exact, and extensionSlots for an extension.
+	buildSlots, extensionSlots *semaphore.Weighted
 	// unsummarizedSlots has an element for each search that runs while its summary columns are being built.
 	unsummarizedSlots chan struct{}
 	// calibrationSlot lets one collection at a time measure its recall.
@@ -62,6 +62,7 @@ func (n *Node) shouldReadFiles() bool {
 // NewNode registers the metrics of config.
 func NewNode(config Config) *Node {
 	n := &Node{Config: config, buildSlots: semaphore.NewWeighted(int64(getUrgentWorkers().Count)), calibrationSlot: semaphore.NewWeighted(1)}
+	n.extensionSlots = semaphore.NewWeighted(int64(getRoutineWorkers().Count))
 	n.metrics, n.unsummarizedSlots = newMetrics(n), make(chan struct{}, getUrgentWorkers().Count)
 	return n
 }

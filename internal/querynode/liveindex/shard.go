@@ -2,20 +2,15 @@ package liveindex
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
 	"github.com/gunnarsen-visual/veclog/internal/base/shard"
 	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
-
-// errShardUnloaded ends a background build. The shard adds itself when it has been rebuilt.
-var errShardUnloaded = errors.New("the shard's replica is being replaced")
 
 // Shard adds the rows of one shard replica to the lists of every generation.
 type Shard struct {
@@ -97,15 +92,14 @@ func (s *Shard) removeMembersLocked(shouldRemove func(*member) bool) {
 	}
 }
 
-// attachMemberLocked returns an incomplete member that receives the rows after position.
-func (s *Shard) attachMemberLocked(g *generation, position uint64) (*member, error) {
+// attachMemberLocked returns an incomplete member.
+func (s *Shard) attachMemberLocked(g *generation) (*member, error) {
 	slot, err := g.lists.AllocateSlot()
 	if err != nil {
 		return nil, err
 	}
 	m := &member{generation: g, shardID: s.id, slot: slot}
 	m.firstCovered.Store(incomplete)
-	m.lastCovered.Store(position)
 	m.referenceCount.Store(1)
 	s.setMembersLocked(append(slices.Clip(*s.members.Load()), m))
 	return m, nil
@@ -116,7 +110,9 @@ func (s *Shard) ApplyRecord(firstPosition uint64, committed record.Record, apply
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, m := range *s.members.Load() {
-		m.addRecord(firstPosition, committed)
+		if m.isReceiving {
+			m.addRecord(firstPosition, committed)
+		}
 	}
 	return apply()
 }
@@ -139,12 +135,13 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *generation, view *r
 	defer cancel()
 	m := s.findMember(g)
 	if !m.isComplete() {
-		s.removeMembersLocked(func(other *member) bool { return other == m })
-		if serving := s.collection.serving.Load(); serving != g && s.findMember(serving) != nil {
-			// The shard need not wait for lists that do not serve yet.
+		// The shard need not wait for lists that do not serve yet. Their build can continue unless it has missed a record.
+		serving := s.collection.serving.Load()
+		canSkip := serving != g && s.findMember(serving) != nil
+		if s.removeMembersLocked(func(other *member) bool { return other == m && (m.isReceiving || !canSkip) }); canSkip {
 			return nil
 		}
-		if m, err = s.attachMemberLocked(g, 0); err != nil {
+		if m, err = s.attachMemberLocked(g); err != nil {
 			return err
 		}
 	}
@@ -156,86 +153,10 @@ func (s *Shard) addRebuiltRowsLocked(ctx context.Context, g *generation, view *r
 			return err
 		}
 	}
+	m.isReceiving = true
 	m.lastCovered.Store(rows.start)
 	m.firstCovered.CompareAndSwap(incomplete, rows.start)
 	return nil
-}
-
-// shardBuild adds the stored rows of a shard to a member that already receives the arriving ones, so the log never waits for it.
-type shardBuild struct {
-	shard  *Shard
-	member *member
-	rows   backlog
-	// applied is that of the newest view in which the build has skipped dead rows.
-	applied uint64
-}
-
-// startBuild returns errShardUnloaded if there is nothing to do. Otherwise the caller must call finish.
-func (s *Shard) startBuild(g *generation) (*shardBuild, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	view, isLoaded := s.acquireView()
-	if !isLoaded {
-		return nil, errShardUnloaded
-	}
-	defer view.Release()
-	if s.findMember(g) != nil {
-		return nil, errShardUnloaded
-	}
-	m, err := s.attachMemberLocked(g, view.Applied())
-	if err != nil {
-		return nil, err
-	}
-	m.referenceCount.Add(1)
-	return &shardBuild{shard: s, member: m, rows: backlog{end: view.Applied()}, applied: view.Applied()}, nil
-}
-
-// acquireView is called for each step, because a view that is held for long pins the growing rows.
-func (b *shardBuild) acquireView() (replica.View, error) {
-	view, isLoaded := b.shard.acquireView()
-	if !isLoaded {
-		return view, errShardUnloaded
-	}
-	if view.Applied() < b.applied || b.shard.findMember(b.member.generation) != b.member {
-		view.Release()
-		return view, errShardUnloaded
-	}
-	b.applied = view.Applied()
-	return view, nil
-}
-
-// addStoredRows encodes rows in turns of workers. It reads index files between turns, because the store may stall.
-func (b *shardBuild) addStoredRows(ctx context.Context, workers parallel.Workers) error {
-	for b.rows.start < b.rows.end {
-		view, err := b.acquireView()
-		if err != nil {
-			return err
-		}
-		b.member.loadNextFile(ctx, &view, &b.rows)
-		view.Release()
-		err = workers.RunTurn(ctx, func() error {
-			view, err := b.acquireView()
-			if err != nil {
-				return err
-			}
-			defer view.Release()
-			return b.member.encodeNextRows(ctx, &view, &b.rows)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// finish completes the member, or removes it if rows are missing.
-func (b *shardBuild) finish() {
-	if b.rows.start == b.rows.end {
-		b.member.firstCovered.Store(b.applied)
-	} else {
-		b.shard.removeMembers(func(m *member) bool { return m == b.member })
-	}
-	b.member.release()
 }
 
 // countNeededEntries estimates the entries of the shard that a sweep would keep.

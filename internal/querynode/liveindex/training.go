@@ -44,9 +44,13 @@ func (g *generation) computeLiveImbalance() float64 {
 
 // findTrainingReason returns an empty string if no training is needed.
 func findTrainingReason(in trainingInputs) string {
-	codebook := in.metadata.Codebook
+	codebook, request := in.metadata.Codebook, in.metadata.TrainingRequest
 	switch {
-	case in.metadata.TrainingRequest != nil || in.metadata.NextCodebook != nil || in.liveRowCount == 0:
+	case in.metadata.NextCodebook != nil || in.liveRowCount == 0:
+		return ""
+	case request != nil && codebook != nil && in.liveRowCount >= max(in.trainingRowCount, retrainingGrowth*int64(request.LiveRowCount)):
+		return fmt.Sprintf("the collection has grown from %d to %d rows during the training", request.LiveRowCount, in.liveRowCount)
+	case request != nil:
 		return ""
 	case in.isCodebookLost:
 		return "the codebook is missing or corrupt"
@@ -76,7 +80,7 @@ func (c *Collection) requestTrainingIfNeeded(ctx context.Context, metadata *meta
 		return
 	}
 	err := c.updateMetadata(ctx, metadata.Codebook.GetId(), func(index *metapb.Index) bool {
-		if index.Id != metadata.Id || index.TrainingRequest != nil || index.NextCodebook != nil {
+		if index.Id != metadata.Id || !index.TrainingRequest.EqualVT(metadata.TrainingRequest) || index.NextCodebook != nil {
 			return false
 		}
 		index.TrainingRequest = &metapb.TrainingRequest{LiveRowCount: uint64(inputs.liveRowCount), Reason: reason}

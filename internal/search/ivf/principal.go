@@ -12,6 +12,7 @@ import (
 const (
 	// covarianceChunkRowCount rows are transposed at a time.
 	covarianceChunkRowCount = 256
+	covarianceBatchRowCount = 128
 	subspaceIterationCount  = 8
 	// ridgeShare of the mean variance is added in every direction, so that a singular covariance has a complete basis.
 	ridgeShare = 1e-3
@@ -35,9 +36,11 @@ func computeCovariance(ctx context.Context, workers parallel.Workers, rows []mem
 				columns[component][index] = weight * float32(value)
 			}
 		}
-		err := workers.RunEach(ctx, count, func(row int) error {
-			for column := range row + 1 {
-				covariance[row][column] += activeKernel.computeDot(columns[row], columns[column])
+		err := workers.RunBatches(ctx, count, covarianceBatchRowCount, func(start, end int) error {
+			for row := start; row < end; row++ {
+				for column := range row + 1 {
+					covariance[row][column] += activeKernel.computeDot(columns[row], columns[column])
+				}
 			}
 			return nil
 		})

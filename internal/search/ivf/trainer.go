@@ -58,8 +58,8 @@ func chooseGroupCount(listCount int) int {
 
 // Trainer collects sample rows and trains one codebook. It is not safe for concurrent use.
 type Trainer struct {
-	// UsesIdleCores confines Train to the cores that other work leaves idle.
-	UsesIdleCores bool
+	// Acquire is nil, or admits each batch of the work of Train.
+	Acquire func(context.Context) (release func(), err error)
 
 	space     vector.Space
 	listCount int
@@ -85,9 +85,7 @@ func (t *Trainer) Train(ctx context.Context, workerCount int) (*Codebook, error)
 		return nil, errors.New("cannot train a codebook on a sample of 0 rows")
 	}
 	workers := processors.NewLowPriorityWorkers(workerCount)
-	if t.UsesIdleCores {
-		workers = processors.NewIdleWorkers(workerCount)
-	}
+	workers.Acquire = t.Acquire
 	order := rand.New(rand.NewPCG(t.seed, 1)).Perm(len(sample.rows))
 	transform := t.fitTransform(&sample, order[:min(len(order), centerRowCount)])
 	rows, err := mapSample(ctx, workers, &transform, &sample, order)

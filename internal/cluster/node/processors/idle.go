@@ -2,6 +2,7 @@ package processors
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -11,26 +12,30 @@ import (
 // A low priority does not protect latency: the thread still holds a processor of the Go scheduler, shares a physical
 // core, and delays every garbage collection. Work that can wait therefore also leaves cores idle (journal/index-build.md).
 const (
-	// idleReserveShare of the cores stay idle for bursts.
-	idleReserveShare = 0.2
+	// Background work gets maxIdleShare of the cores, less burstRatio times those of all other work, and at least minIdleCores.
+	maxIdleShare = 0.9
+	burstRatio   = 1.5
+	minIdleCores = 0.5
 	// idleSampleInterval spans 20 ticks of the kernel's accounting.
 	idleSampleInterval = 200 * time.Millisecond
-	// idleGain is below 1, because the processes of one machine all react to the same idle cores.
-	idleGain = 0.5
+	// idleGain is low, because the processes of one machine all react to the same idle cores.
+	idleGain = 0.25
 )
 
-// idleLimiter admits as many workers as leave idleReserveShare of the cores idle, and at least one, in the order of their requests.
+// idleLimiter admits turns in the order of their requests.
 type idleLimiter struct {
-	maxCount int
-	permits  *semaphore.Weighted
-	// readUsage returns cumulative measurements.
+	maxCount  int
+	permits   *semaphore.Weighted
 	readUsage func() coreUsage
 
 	mutex sync.Mutex
+	// limit is in cores. The fraction is achieved by a pause after each turn.
 	limit float64
-	// withheldCount permits are acquired by no worker.
+	// withheldCount permits belong to no turn.
 	withheldCount int
-	previous      coreUsage
+	// turnTime sums the turns since previous.
+	turnTime time.Duration
+	previous coreUsage
 }
 
 // coreUsage holds cumulative measurements. machineCoreCount is 0 if the system has none.
@@ -47,7 +52,7 @@ func readCoreUsage() coreUsage {
 }
 
 func newIdleLimiter(maxCount int, readUsage func() coreUsage) *idleLimiter {
-	l := &idleLimiter{maxCount: maxCount, permits: semaphore.NewWeighted(int64(maxCount)), readUsage: readUsage, limit: 1, withheldCount: maxCount - 1}
+	l := &idleLimiter{maxCount: maxCount, permits: semaphore.NewWeighted(int64(maxCount)), readUsage: readUsage, withheldCount: maxCount - 1}
 	l.permits.TryAcquire(int64(l.withheldCount))
 	return l
 }
@@ -55,7 +60,7 @@ func newIdleLimiter(maxCount int, readUsage func() coreUsage) *idleLimiter {
 var processIdleLimiter = newIdleLimiter(coreCount, readCoreUsage)
 
 // AcquireIdleCore waits for a turn at the cores that other work leaves idle. A turn should last some milliseconds, and
-// must not wait for another. One turn can always run, so the work finishes on a saturated machine too.
+// must not wait for another. The work also finishes on a saturated machine.
 func AcquireIdleCore(ctx context.Context) (release func(), err error) {
 	return processIdleLimiter.acquireCore(ctx)
 }
@@ -64,17 +69,32 @@ func (l *idleLimiter) acquireCore(ctx context.Context) (release func(), err erro
 	if err := l.permits.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	return l.releaseCore, nil
+	start := time.Now()
+	return func() {
+		if pause := l.recordTurn(time.Since(start)); pause > 0 {
+			time.AfterFunc(pause, l.releasePermit)
+		} else {
+			l.releasePermit()
+		}
+	}, nil
 }
 
-func (l *idleLimiter) releaseCore() {
+// recordTurn returns how long the turn's permit must stay unused.
+func (l *idleLimiter) recordTurn(duration time.Duration) (pause time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.previous.readTime) >= idleSampleInterval {
+	if l.turnTime += duration; time.Since(l.previous.readTime) >= idleSampleInterval {
 		l.updateLimitLocked(l.readUsage())
 	}
+	// A turn of a paused process can seem to take any time.
+	return min(time.Duration(float64(duration)*(math.Ceil(l.limit)/l.limit-1)), idleSampleInterval)
+}
+
+func (l *idleLimiter) releasePermit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.withheldCount++
-	if surplus := l.withheldCount - (l.maxCount - int(l.limit)); surplus > 0 {
+	if surplus := l.withheldCount - (l.maxCount - int(math.Ceil(l.limit))); surplus > 0 {
 		l.withheldCount -= surplus
 		l.permits.Release(int64(surplus))
 	}
@@ -82,18 +102,20 @@ func (l *idleLimiter) releaseCore() {
 
 // updateLimitLocked also counts the process against its own cores, of which a container's quota may allow fewer than the machine has idle.
 func (l *idleLimiter) updateLimitLocked(current coreUsage) {
-	previous := l.previous
-	l.previous = current
+	previous, turnTime := l.previous, l.turnTime
+	l.previous, l.turnTime = current, 0
 	elapsed := current.readTime.Sub(previous.readTime)
 	if elapsed > 10*idleSampleInterval {
 		// The limit describes the load of an earlier task.
 		l.limit = 1
 		return
 	}
-	spareCores := (1-idleReserveShare)*float64(l.maxCount) - float64(current.processTime-previous.processTime)/float64(elapsed)
-	if current.machineCoreCount > 0 && previous.machineCoreCount > 0 {
-		idleCores := float64(current.machineIdleTime-previous.machineIdleTime) / float64(elapsed)
-		spareCores = min(spareCores, idleCores-idleReserveShare*float64(current.machineCoreCount))
+	getSpareCores := func(coreCount int, busyTime time.Duration) float64 {
+		return maxIdleShare*float64(coreCount) - burstRatio*float64(max(busyTime-turnTime, 0))/float64(elapsed)
 	}
-	l.limit = max(1, min(l.limit+idleGain*spareCores, float64(l.maxCount)))
+	spareCores := getSpareCores(l.maxCount, current.processTime-previous.processTime)
+	if count := current.machineCoreCount; count > 0 && count == previous.machineCoreCount {
+		spareCores = min(spareCores, getSpareCores(count, time.Duration(count)*elapsed-(current.machineIdleTime-previous.machineIdleTime)))
+	}
+	l.limit = max(minIdleCores, l.limit+idleGain*(spareCores-l.limit))
 }

@@ -39,9 +39,13 @@ func TestWorkersTakeOnlyIdleCores(t *testing.T) {
 			}
 			return float64(workerTime.Load()-before) / float64(2*time.Second)
 		}
-		for _, step := range []struct{ otherCores, expectedCores int }{{0, 8}, {5, 3}, {9, 1}, {2, 6}} {
+		for _, step := range []struct {
+			otherCores    int
+			expectedCores float64
+		}{{0, 9}, {3, 4.5}, {9, 0.5}, {1, 7.5}} {
 			measureWorkerCores(step.otherCores)
-			require.InDelta(t, step.expectedCores, measureWorkerCores(step.otherCores), 0.5, "beside %d busy cores", step.otherCores)
+			measureWorkerCores(step.otherCores)
+			require.InDelta(t, step.expectedCores, measureWorkerCores(step.otherCores), 0.25, "beside %d busy cores", step.otherCores)
 		}
 		cancel()
 		workers.Wait()

@@ -1,0 +1,207 @@
+package liveindex
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
+	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
+)
+
+// A build makes its last pass once it is at most finalBacklogCount positions behind, or once a pass has left
+// more than maxBacklogRatio of the previous one's work.
+const (
+	finalBacklogCount = 16384
+	maxBacklogRatio   = 0.7
+)
+
+var errShardUnloaded = errors.New("the shard's replica is being replaced")
+
+// getBuildWorkers returns workers that take the idle cores, and those of getSlots, whose result may be nil.
+func getBuildWorkers(getSlots func() *semaphore.Weighted) parallel.Workers {
+	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
+	workers.Acquire = func(ctx context.Context) (release func(), err error) {
+		if slots := getSlots(); slots != nil {
+			return acquireSlotOrIdleCore(ctx, slots)
+		}
+		return processors.AcquireIdleCore(ctx)
+	}
+	return workers
+}
+
+// acquireSlotOrIdleCore takes whichever is available first.
+func acquireSlotOrIdleCore(ctx context.Context, slots *semaphore.Weighted) (release func(), err error) {
+	releaseSlot := func() { slots.Release(1) }
+	if slots.TryAcquire(1) {
+		return releaseSlot, nil
+	}
+	either, cancel := context.WithCancel(ctx)
+	slotResult := make(chan error)
+	go func() {
+		err := slots.Acquire(either, 1)
+		cancel()
+		slotResult <- err
+	}()
+	release, err = processors.AcquireIdleCore(either)
+	if cancel(); <-slotResult != nil {
+		return release, err
+	}
+	if err == nil {
+		release()
+	}
+	return releaseSlot, nil
+}
+
+// getBuildSlots returns nil unless searches are slow without g, and so may leave no core idle.
+func (g *generation) getBuildSlots() *semaphore.Weighted {
+	switch serving := g.collection.serving.Load(); {
+	case serving == nil || serving == g:
+		return g.collection.buildSlots
+	case serving.id == g.id:
+		return g.collection.extensionSlots
+	}
+	return nil
+}
+
+// addMissingShards adds the shards that were loaded before the generation existed.
+func (g *generation) addMissingShards() {
+	for {
+		if missing := g.listMissingShards(g.collection.listShards()); len(missing) > 0 {
+			if g.buildShards(missing); g.isComplete() {
+				g.collection.changed.Notify()
+			}
+		}
+		if wait.Sleep(g.ctx, checkInterval) != nil {
+			return
+		}
+	}
+}
+
+// buildShards catches up with the logs in passes. Only in the last do the shards add their arriving rows themselves,
+// so a long build does not double the cost of applying the log, and the log never waits for it.
+func (g *generation) buildShards(shards []*Shard) {
+	var builds []*shardBuild
+	for _, s := range shards {
+		if build := s.startBuild(g); build != nil {
+			builds = append(builds, build)
+		}
+	}
+	workers := getBuildWorkers(g.getBuildSlots)
+	if source := g.findCopySource(); source != nil {
+		g.copyShards(source, builds, workers)
+	}
+	for previousCount, isLast := math.Inf(1), false; !isLast; {
+		var count float64
+		for _, build := range builds {
+			count += float64(build.countBacklog())
+		}
+		isLast, previousCount = count <= finalBacklogCount || count > maxBacklogRatio*previousCount || g.ctx.Err() != nil, count
+		// A worker waits for its turns inside a shard, so these take none for the shard itself.
+		processors.NewLowPriorityWorkers(workers.Count).ForEach(len(builds), func(index int) { builds[index].runPass(g.ctx, workers, isLast) })
+	}
+}
+
+// shardBuild adds the stored rows of a shard to a member.
+type shardBuild struct {
+	shard  *Shard
+	member *member
+	rows   backlog
+	// applied is that of the newest view in which the build has skipped dead rows.
+	applied uint64
+	// err ends the build, because the member may lack rows before rows.start.
+	err error
+}
+
+// startBuild returns nil if there is nothing to do. Otherwise the caller must run a last pass.
+func (s *Shard) startBuild(g *generation) *shardBuild {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	view, isLoaded := s.acquireView()
+	if !isLoaded {
+		return nil
+	}
+	defer view.Release()
+	if s.findMember(g) != nil {
+		return nil
+	}
+	m, err := s.attachMemberLocked(g)
+	if err != nil {
+		s.collection.logger.Warn("cannot add a shard to the lists", "shard", s.id.Index, "error", err)
+		return nil
+	}
+	m.referenceCount.Add(1)
+	return &shardBuild{shard: s, member: m, rows: backlog{end: view.Applied()}, applied: view.Applied()}
+}
+
+// withView is called for each step, because a view that is held for long pins the growing rows.
+func (b *shardBuild) withView(step func(*replica.View) error) error {
+	view, isLoaded := b.shard.acquireView()
+	if !isLoaded {
+		return errShardUnloaded
+	}
+	defer view.Release()
+	if view.Applied() < b.applied || b.shard.findMember(b.member.generation) != b.member {
+		return errShardUnloaded
+	}
+	b.applied = view.Applied()
+	return step(&view)
+}
+
+func (b *shardBuild) countBacklog() (positionCount uint64) {
+	if b.err == nil && b.withView(func(*replica.View) error { return nil }) == nil {
+		return b.applied - b.rows.start
+	}
+	return 0
+}
+
+// runPass adds the rows that the shard has now. The last pass completes the member, or removes it if rows are missing.
+func (b *shardBuild) runPass(ctx context.Context, workers parallel.Workers, isLast bool) {
+	err := b.err
+	if err == nil {
+		err = b.extendBacklog(isLast)
+	}
+	for err == nil && b.rows.start < b.rows.end {
+		// Index files are read between turns, because the store may stall.
+		err = b.withView(func(view *replica.View) error {
+			b.member.loadNextFile(ctx, view, &b.rows)
+			return nil
+		})
+		if err == nil {
+			err = workers.RunTurn(ctx, func() error {
+				return b.withView(func(view *replica.View) error { return b.member.encodeNextRows(ctx, view, &b.rows) })
+			})
+		}
+	}
+	if !isLast {
+		return
+	}
+	defer b.member.release()
+	if err == nil {
+		b.member.firstCovered.Store(b.applied)
+		return
+	}
+	b.shard.removeMembers(func(m *member) bool { return m == b.member })
+	if !errors.Is(err, errShardUnloaded) && ctx.Err() == nil {
+		b.shard.collection.logger.Warn("cannot add a shard to the lists", "shard", b.shard.id.Index, "error", err)
+	}
+}
+
+// extendBacklog leaves the rows after the backlog to the shard if isLast is set.
+func (b *shardBuild) extendBacklog(isLast bool) error {
+	if isLast {
+		b.shard.mutex.Lock()
+		defer b.shard.mutex.Unlock()
+	}
+	return b.withView(func(view *replica.View) error {
+		if b.rows.end = view.Applied(); isLast {
+			b.member.lastCovered.Store(b.rows.end)
+			b.member.isReceiving = true
+		}
+		return nil
+	})
+}
