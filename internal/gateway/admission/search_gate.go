@@ -18,8 +18,6 @@ const (
 	minUrgentQueueLength = 8
 	// minQueueLengthWithoutLists replaces minQueueLength while query nodes scan for lack of lists.
 	minQueueLengthWithoutLists = 32
-	// sharedScanLength is how many exact searches a query node answers with one scan.
-	sharedScanLength = 256
 	// The estimate is a geometric mean, so the few searches that a paused node has held move it little.
 	searchWaitWeight = 1.0 / 16
 	minWaitPerSearch = time.Microsecond
@@ -59,16 +57,26 @@ type SearchOutcome struct {
 	LacksLists bool
 }
 
+// SearchTicket describes the start of a search.
+type SearchTicket struct {
+	ExpectedWait time.Duration
+	startTime    time.Time
+	queueLength  int
+}
+
+func (g *SearchGate) predictWaitLocked() time.Duration {
+	return time.Duration(float64(g.queueLength) * math.Exp(g.logWaitPerSearch) * float64(minWaitPerSearch))
+}
+
 // CheckOpen returns the refusal of a search that has until deadline.
 func (g *SearchGate) CheckOpen(now, deadline time.Time) error {
 	g.mutex.Lock()
-	queueLength, logWaitPerSearch, progressTime, lacksLists := g.queueLength, g.logWaitPerSearch, g.progressTime, g.lacksLists
+	queueLength, expectedWait, progressTime, lacksLists := g.queueLength, g.predictWaitLocked(), g.progressTime, g.lacksLists
 	g.mutex.Unlock()
 	if queueLength < minUrgentQueueLength {
 		return nil
 	}
-	expectedWait := time.Duration(float64(queueLength) * math.Exp(logWaitPerSearch) * float64(minWaitPerSearch))
-	allowedWait, cause := deadline.Sub(now)/2, "query nodes are overloaded"
+	allowedWait, cause := deadline.Sub(now)/2, "searches exceed the capacity"
 	if lacksLists {
 		cause = "no replica has the lists of the index yet, so every search scans all rows"
 	}
@@ -83,26 +91,29 @@ func (g *SearchGate) CheckOpen(now, deadline time.Time) error {
 }
 
 // StartSearch counts a search until FinishSearch, which takes its result.
-func (g *SearchGate) StartSearch(now time.Time) (queueLength int) {
+func (g *SearchGate) StartSearch(now time.Time) SearchTicket {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.queueLength++; g.queueLength == 1 {
 		g.progressTime = now
 	}
-	return g.queueLength
+	return SearchTicket{g.predictWaitLocked(), now, g.queueLength}
 }
 
 // FinishSearch takes a nil outcome if the search has failed.
-func (g *SearchGate) FinishSearch(now time.Time, queueLength int, outcome *SearchOutcome) {
+func (g *SearchGate) FinishSearch(now time.Time, ticket SearchTicket, outcome *SearchOutcome) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.queueLength--; outcome == nil {
 		return
 	}
-	if outcome.IsExact && !outcome.LacksLists {
-		queueLength = max(queueLength, sharedScanLength)
+	// In a long queue, the whole latency counts: it includes waits for the network and for this gateway's processors.
+	waitPerSearch := now.Sub(ticket.startTime) / time.Duration(max(ticket.queueLength, minQueueLength))
+	// Exact searches share scans, so the wait in a short queue predicts nothing about a long one.
+	if !outcome.IsExact || outcome.LacksLists {
+		waitPerSearch = max(waitPerSearch, outcome.QueueWait/time.Duration(ticket.queueLength))
 	}
-	sample := math.Log(max(1, float64(outcome.QueueWait)/float64(queueLength)/float64(minWaitPerSearch)))
+	sample := math.Log(max(1, float64(waitPerSearch)/float64(minWaitPerSearch)))
 	g.logWaitPerSearch += searchWaitWeight * (sample - g.logWaitPerSearch)
 	g.progressTime, g.lacksLists = now, outcome.LacksLists
 }

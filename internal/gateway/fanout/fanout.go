@@ -56,6 +56,10 @@ type Query[Response queryResponse] struct {
 	// is the same for all its pages.
 	UsesIndex bool
 	QueryHash uint64
+	// ExpectedWait is how long each call is expected to queue. A hedge would queue as long, so none starts before twice that.
+	ExpectedWait time.Duration
+	// IsBackground means that slow calls are expected. Only those to an unresponsive node are hedged.
+	IsBackground bool
 	// Refine, if not nil, receives responses that cover all shards. It returns nil to accept them, or the Send with which
 	// the read starts again.
 	Refine func([]Response) SendFunc[Response]
@@ -203,8 +207,10 @@ func (f *fanOut[Response]) markOverdueCalls(now time.Time) {
 		if call.isOverdue || call.nodeName == "" {
 			continue
 		}
-		health.checkNode(call.nodeName, now)
-		if slices.Contains(suspects, call.nodeName) || f.tracker.isSlow(call, now) && health.reserveHedge() {
+		if health.checkNode(call.nodeName, now); now.Sub(call.startTime) < 2*f.query.ExpectedWait {
+			continue
+		}
+		if slices.Contains(suspects, call.nodeName) || !f.query.IsBackground && f.tracker.isSlow(call, now) && health.reserveHedge() {
 			f.tracker.markOverdue(call)
 			// The call may be canceled, so this is all that the estimate learns of it.
 			f.updateLatency(call, f.tracker.longestCallDuration, nil)

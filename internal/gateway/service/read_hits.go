@@ -47,7 +47,7 @@ func (r *reader) usesIndex(plan *fanout.Plan, isExact bool) bool {
 // Keys are hashed, so a node's shards hold a random share of the hits, and the first attempt asks each node only for the most
 // that its share plausibly holds. If that proves too few in a stage, the second asks for all from that stage on.
 func (r *reader) findBestHits(
-	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest, depths []int,
+	ctx context.Context, plan *fanout.Plan, reservation *fanout.RowReservation, query *querypb.SearchRequest, depths []int, expectedWait time.Duration,
 ) (result searchResult, err error) {
 	newSend := func(firstFullStage int) fanout.SendFunc[nodeHits] {
 		return func(ctx context.Context, client querypb.QueryClient, selection *querypb.Selection) (nodeHits, error) {
@@ -68,7 +68,7 @@ func (r *reader) findBestHits(
 		}
 	}
 	read := fanout.Query[nodeHits]{
-		Shards: plan.AllShards, Rows: reservation, Send: newSend(len(depths)),
+		Shards: plan.AllShards, Rows: reservation, Send: newSend(len(depths)), ExpectedWait: expectedWait, IsBackground: query.IsBackground,
 		Refine: func(responses []nodeHits) fanout.SendFunc[nodeHits] {
 			ranking, incompleteStage, isComplete := mergeStages(responses, depths, int(query.GroupSize))
 			if result.ranking = ranking; isComplete {

@@ -22,7 +22,7 @@ func (r recallSearcher) newPlan(schema *metapb.Collection) *fanout.Plan {
 }
 
 func (r recallSearcher) FindHits(ctx context.Context, schema *metapb.Collection, query *querypb.SearchRequest) (recallmeter.Answer, error) {
-	best, err := r.findBestHits(ctx, r.newPlan(schema), nil, query, []int{int(query.TopK)})
+	best, err := r.findBestHits(ctx, r.newPlan(schema), nil, query, []int{int(query.TopK)}, 0)
 	return best.buildAnswer(int(query.TopK)), err
 }
 

@@ -98,13 +98,13 @@ func (r *reader) runSearch(ctx context.Context, plan *fanout.Plan, request *vecl
 	if request.GroupBy != "" {
 		query.GroupBy, query.GroupSize = request.GroupBy, cmp.Or(request.GetGroupSize(), 1)
 	}
-	queueLength := gate.StartSearch(time.Now())
-	best, err := r.findBestHits(ctx, plan, reservation, query, depths)
+	ticket := gate.StartSearch(time.Now())
+	best, err := r.findBestHits(ctx, plan, reservation, query, depths, ticket.ExpectedWait)
 	if err != nil {
-		gate.FinishSearch(time.Now(), queueLength, nil)
+		gate.FinishSearch(time.Now(), ticket, nil)
 		return nil, "", err
 	}
-	gate.FinishSearch(time.Now(), queueLength, &admission.SearchOutcome{QueueWait: best.queueWait, IsExact: !best.isApproximate, LacksLists: best.lacksLists})
+	gate.FinishSearch(time.Now(), ticket, &admission.SearchOutcome{QueueWait: best.queueWait, IsExact: !best.isApproximate, LacksLists: best.lacksLists})
 	if r.usesIndex(plan, request.Exact) {
 		r.RecallMeter.RecordSearch(plan.Schema.Id, query, best.buildAnswer(offset+topK))
 	}
