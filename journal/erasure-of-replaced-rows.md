@@ -55,3 +55,17 @@ commits that happen anyway. A stale time is harmless, because any later replacem
 
 That first cycle also deletes segments that were replaced less than a grace period ago. A download of one then fails, and the query node takes the
 newer manifest. A time for each replaced segment would avoid that, but would put a list of garbage into every manifest.
+
+## The log nodes' disks
+
+An idle log node kept a row without limit: a small log never justified a truncation, the active WAL file was never released, and a recycled
+file keeps its bytes. A truncation now waits at most an hour, and every WAL file is removed within 12 hours.
+
+| Option | Outcome |
+|---|---|
+| Zero each file when it is recycled | Not built: it doubles the bytes written at the peak rate, and misses the active file |
+| Copy all live records forward at each interval | Not built: a busy node would copy a backlog that is about to be truncated |
+| Exclude the existing files from recycling, and force out those that remain one interval later | Chosen. A busy node copies nothing |
+
+With the two constants shortened to 3 s and 4 s and `--retention-time` at 1 s, a marker in 50 rows left all three log nodes 16 s after the flush (one run, on an
+overloaded machine). The build before the change still had it on the disks after 45 s. A busy node replaces its set of files once in 6 hours; the effect on its latency is not measured.

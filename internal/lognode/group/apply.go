@@ -3,6 +3,7 @@ package group
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -85,6 +86,9 @@ func (g *Group) runMaintenance() {
 	}
 }
 
+// maxTruncationDelay bounds the wait for getMinFreedBytes, so that the rows of an idle group can be erased.
+const maxTruncationDelay = time.Hour
+
 // getMinFreedBytes returns how much a truncation must free to justify its snapshot, which rewrites the retry tables:
 // several times their size, if spareBytes permits. The result varies by replica and by snapshot, because groups
 // with equal loads would otherwise write large snapshots at the same moment.
@@ -101,7 +105,7 @@ func (g *Group) truncateLog() error {
 	marginBytes := min(config.RetentionBytes, spareBytes) / groupCount
 	chosen := chooseTruncation(g.state.sparseIndex, g.worker.now, marginBytes, config.RetentionTime)
 	freedBytes := g.state.sparseIndex[chosen].appliedBytes - g.state.sparseIndex[0].appliedBytes
-	if chosen == 0 || freedBytes < g.getMinFreedBytes(spareBytes/groupCount) {
+	if chosen == 0 || freedBytes < g.getMinFreedBytes(spareBytes/groupCount) && g.worker.now.Sub(g.state.sparseIndex[1].flushedAt) < maxTruncationDelay {
 		return nil
 	}
 	g.state.sparseIndex = slices.Delete(g.state.sparseIndex, 0, chosen)

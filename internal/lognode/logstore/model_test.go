@@ -63,6 +63,7 @@ type modelDriver struct {
 	// history holds the state after each operation. Recovery must yield one of history[durableIndex:].
 	history      []modelState
 	durableIndex atomic.Int64
+	retiresFiles bool
 }
 
 func (d *modelDriver) generateData() string {
@@ -151,14 +152,22 @@ func (d *modelDriver) runUntilPowerLoss(t *testing.T) {
 		}
 		if step%16 == 0 {
 			reclaimer.Wait()
-			reclaimer.Go(func() { _ = d.store.reclaimSpace() })
+			var overdueEnd uint32
+			if d.retiresFiles && step%48 == 0 {
+				overdueEnd = min(d.store.log.RetireFiles(), d.store.GetUsage().ActiveFile+1)
+			}
+			reclaimer.Go(func() { _ = d.store.reclaimSpace(overdueEnd) })
 		}
 	}
 	reclaimer.Wait()
 	require.ErrorIs(t, d.store.Close(), crashfs.ErrPowerLoss)
 }
 
-func TestRecoveryAfterPowerLossMatchesModel(t *testing.T) {
+func TestRecoveryAfterPowerLossMatchesModel(t *testing.T) { checkRecoveryAgainstModel(t, false) }
+
+func TestRecoveryWhileFilesAreRetiredMatchesModel(t *testing.T) { checkRecoveryAgainstModel(t, true) }
+
+func checkRecoveryAgainstModel(t *testing.T, retiresFiles bool) {
 	var copiedBytes int64
 	for seed := range uint64(30) {
 		random, fileSystem := rand.New(rand.NewPCG(seed, 0)), crashfs.New()
@@ -169,7 +178,7 @@ func TestRecoveryAfterPowerLossMatchesModel(t *testing.T) {
 			if !slices.ContainsFunc(candidates, func(candidate modelState) bool { return reflect.DeepEqual(candidate, state) }) {
 				require.Equal(t, candidates[0], state, "seed %d: the recovered state is neither the acknowledged nor a later one", seed)
 			}
-			driver := &modelDriver{random: random, store: store, groups: map[shard.GroupID]*Group{}, history: []modelState{state}}
+			driver := &modelDriver{random: random, store: store, groups: map[shard.GroupID]*Group{}, history: []modelState{state}, retiresFiles: retiresFiles}
 			fileSystem.LosePowerAfter(random.IntN(300))
 			driver.runUntilPowerLoss(t)
 			copiedBytes += store.GetUsage().CopiedBytes

@@ -8,6 +8,9 @@ import (
 
 const (
 	reclaimInterval = 200 * time.Millisecond
+	// The files that exist at the start of a retirementInterval are removed after its end, at the latest. That
+	// erases truncated entries from a log that is too idle to overwrite them (journal/erasure-of-replaced-rows.md).
+	retirementInterval = 6 * time.Hour
 	// copyBatchSize bounds the time for which one frame of copies delays appends.
 	copyBatchSize = 1 << 20
 )
@@ -32,24 +35,35 @@ func shouldCopyForward(usage Usage, oldestLiveBytes int64) bool {
 func (s *Store) runReclaimer(recoveredSyncCounter uint64) {
 	ticker := time.NewTicker(reclaimInterval)
 	defer ticker.Stop()
+	retirements := time.NewTicker(retirementInterval)
+	defer retirements.Stop()
+	var retiredEnd, overdueEnd uint32
 	for {
 		select {
 		case <-s.Failed():
 			return
 		case <-ticker.C:
+		case <-retirements.C:
+			overdueEnd, retiredEnd = retiredEnd, s.log.RetireFiles()
 		}
 		if s.GetIdentity().SyncCounter == recoveredSyncCounter {
 			continue
 		}
-		if err := s.reclaimSpace(); err != nil {
+		if err := s.reclaimSpace(overdueEnd); err != nil {
 			s.log.Fail(err)
 		}
 	}
 }
 
 // reclaimSpace releases files oldest first, so a record that removes or overwrites an entry
-// outlives that entry's record. One call never copies its own copies.
-func (s *Store) reclaimSpace() error {
+// outlives that entry's record. One call never copies its own copies. The files below overdueEnd
+// are released however many live records they have.
+func (s *Store) reclaimSpace(overdueEnd uint32) error {
+	if s.GetUsage().ActiveFile < overdueEnd {
+		if err := s.log.SkipActiveFile(); err != nil {
+			return err
+		}
+	}
 	for endFile := s.GetUsage().ActiveFile; ; {
 		usage := s.GetUsage()
 		oldestFile, oldestLiveBytes := s.findOldestLiveFile(usage.FirstFile, usage.ActiveFile)
@@ -57,7 +71,7 @@ func (s *Store) reclaimSpace() error {
 		switch {
 		case oldestFile > usage.FirstFile:
 			err = s.log.ReleaseFiles(oldestFile)
-		case shouldCopyForward(usage, oldestLiveBytes):
+		case shouldCopyForward(usage, oldestLiveBytes) || oldestFile < overdueEnd && overdueEnd <= usage.ActiveFile:
 			err = s.copyFileForward(oldestFile)
 		default:
 			return nil

@@ -83,6 +83,8 @@ type Log interface {
 	Append(maxSize int, encode func(buffer []byte) []byte, done func(error))
 	AppendExclusive(maxSize int, encode func(buffer []byte) []byte) error
 	ReleaseFiles(firstFile uint32) error
+	RetireFiles() uint32
+	SkipActiveFile() error
 	Sync() error
 	Prefetch(count int, getSpan func(index int) wal.Span)
 	Read(span wal.Span) ([]byte, error)

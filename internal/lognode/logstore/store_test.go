@@ -156,7 +156,7 @@ func TestIdleGroupsPinNoFileAndStayReadable(t *testing.T) {
 		appendAndWait(t, busy, newEntry(index, 1, formatData(index)))
 		if index%10 == 0 {
 			require.NoError(t, busy.Truncate(index-2, nil, nil))
-			require.NoError(t, store.reclaimSpace())
+			require.NoError(t, store.reclaimSpace(0))
 		}
 	}
 	require.Eventually(t, func() bool { return store.GetUsage().DiskBytes <= 12*testFileSize }, 30*time.Second, time.Millisecond)
@@ -189,7 +189,7 @@ func TestMetadataIsWrittenWithOtherRecordsAndCopiedForward(t *testing.T) {
 	for index := range uint64(30) {
 		appendAndWait(t, store.ListGroups()[0], newEntry(index+1, 1, ""))
 	}
-	require.NoError(t, store.reclaimSpace())
+	require.NoError(t, store.reclaimSpace(0))
 	require.Greater(t, store.GetUsage().FirstFile, uint32(3))
 	require.NoError(t, store.Close())
 	require.Equal(t, "appended", string(openStore(t, config).GetMetadata()))
@@ -201,7 +201,7 @@ func TestBacklogIsNotCopiedForward(t *testing.T) {
 	for index := range uint64(200) {
 		appendAndWait(t, group, newEntry(index+1, 1, strings.Repeat("x", 3000)))
 	}
-	require.NoError(t, store.reclaimSpace())
+	require.NoError(t, store.reclaimSpace(0))
 	require.Zero(t, store.GetUsage().CopiedBytes)
 }
 

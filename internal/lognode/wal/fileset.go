@@ -58,6 +58,8 @@ type fileSet struct {
 	oldest, firstNeeded, active uint32
 	diskBytes                   int64
 	space                       disk.Space
+	// Files below firstRecyclable are removed once they are released.
+	firstRecyclable uint32
 	// isWriterWaiting is true while a roll waits for a spare file.
 	isWriterWaiting bool
 	// lastRoll is when the active file became active, and fillDuration is how long its predecessor was.

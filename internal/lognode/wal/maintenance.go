@@ -50,7 +50,7 @@ func (s *fileSet) runStep(ctx context.Context) (progressed bool, err error) {
 	s.mutex.RLock()
 	end, hasReleased, isWriterWaiting := s.getEndLocked(), s.oldest < s.firstNeeded, s.isWriterWaiting
 	spareCount := end - s.active - 1
-	isRecyclable := hasReleased && s.files[0].size == s.config.FileSize
+	isRecyclable := hasReleased && s.oldest >= s.firstRecyclable && s.files[0].size == s.config.FileSize
 	needsSpace := s.space.FreeBytes < 2*s.diskBytes
 	s.mutex.RUnlock()
 	if isRecyclable && spareCount < maxSpareFileCount {

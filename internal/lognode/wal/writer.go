@@ -89,10 +89,9 @@ func (w *writer) writeFrame(frame []byte) (start Location, err error) {
 	payload := frame[frameHeaderSize:]
 	frame = frame[:alignToBlock(len(frame))]
 	if w.end.Offset > 0 && int64(w.end.Offset)+int64(len(frame)) > l.config.FileSize {
-		if err := l.files.activateNextFile(l.ctx); err != nil {
+		if err := w.rollFile(); err != nil {
 			return Location{}, err
 		}
-		w.end = Location{File: w.end.File + 1}
 	}
 	frameHeader{
 		syncCounter:     l.syncCounter.Load() + 1,
@@ -108,6 +107,14 @@ func (w *writer) writeFrame(frame []byte) (start Location, err error) {
 	w.end, w.isUnconfirmed = start.Add(len(frame)), len(payload) > 0
 	l.syncCounter.Add(1)
 	return start, nil
+}
+
+func (w *writer) rollFile() error {
+	if err := w.log.files.activateNextFile(w.log.ctx); err != nil {
+		return err
+	}
+	w.end = Location{File: w.end.File + 1}
+	return nil
 }
 
 // writeDurably writes to the active file and syncs it.

@@ -1,0 +1,55 @@
+package logstore
+
+import (
+	"bytes"
+	"math"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gunnarsen-visual/veclog/internal/lognode/wal/crashfs"
+)
+
+func isTextOnDisk(t *testing.T, fileSystem *crashfs.FileSystem, text string) bool {
+	synctest.Wait()
+	names, err := fileSystem.ListDirectory("/wal")
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := fileSystem.OpenFile("/wal/" + name)
+		require.NoError(t, err)
+		content := make([]byte, testFileSize)
+		_, _ = file.ReadAt(content, 0) // The identity file is shorter.
+		require.NoError(t, file.Close())
+		if bytes.Contains(content, []byte(text)) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestTruncatedEntriesLeaveAnIdleDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := crashfs.New()
+		store := openStore(t, Config{FileSystem: fileSystem})
+		group := createGroup(t, store, 0)
+		// The entries end up in the active file and in recycled ones.
+		for index := range uint64(20) {
+			appendAndWait(t, group, newEntry(index+1, 1, strings.Repeat("erased", 500)))
+		}
+		appendAndWait(t, group, newEntry(21, 1, "erased"), newEntry(22, 1, "retained"))
+		require.NoError(t, group.Truncate(21, nil, nil))
+		time.Sleep(time.Minute)
+		require.True(t, isTextOnDisk(t, fileSystem, "erased"))
+
+		time.Sleep(2 * retirementInterval)
+		require.False(t, isTextOnDisk(t, fileSystem, "erased"))
+		require.NoError(t, store.Close())
+		reopened := openStore(t, Config{FileSystem: fileSystem})
+		entries, err := reopened.ListGroups()[0].Entries(22, 23, math.MaxUint64)
+		require.NoError(t, err)
+		require.Equal(t, "retained", string(entries[0].Data))
+	})
+}
