@@ -2927,9 +2927,9 @@ func (x *InsertRequest) GetMustExist() bool {
 type RowUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Top-level attributes to add or replace. Null removes one.
+	// Attributes to add or replace. Null removes one. A dot in a name leads into a nested object.
 	Set *structpb.Struct `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
-	// Names of top-level attributes to remove.
+	// Names of attributes to remove.
 	Remove []string `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
 	// For gRPC only. It completes set; see Row.exact_integers.
 	ExactIntegers *structpb.Struct `protobuf:"bytes,4,opt,name=exact_integers,json=exactIntegers,proto3" json:"exact_integers,omitempty"`
