@@ -83,3 +83,4 @@ Tying aliases to a lease would cover a gateway that is cut off from its peers to
 
 Three more of these runs failed because of the checker: a drop whose response is lost, and whose record is removed before its retry, returns "not found" although it took effect.
 One seed in 300 then found a fault of the new code: a drop that first selected a restore, and then its published collection, could take a purge of that for its own result.
+Two in 400 more found a drop that took effect, lost its response, and then failed because its name had become an alias.

@@ -44,11 +44,13 @@ type DropRequest struct {
 func (c *Catalog) CloseCollection(ctx context.Context, request DropRequest, retention time.Duration) (live *metapb.Collection, err error) {
 	var restore *metapb.Restore
 	err = c.applyChange(ctx, func(next *change) (err error) {
-		if live != nil {
-			// A repeated decision concerns only the collection that the last one selected.
-			request.ExpectedID, restore = live.Id, nil
-		}
-		if live != nil && next.basis.CollectionSnapshots[live.Id] != nil || restore != nil && next.basis.Dropped[restore.GetSchema().Id] {
+		// A repeated decision concerns only what the last one selected.
+		switch {
+		case live != nil && next.basis.CollectionSnapshots[live.Id] != nil:
+			return nil
+		case live != nil && next.basis.Dropped[live.Id]:
+			return newCollectionNotFoundError(request.Name)
+		case live == nil && restore != nil && next.basis.Dropped[restore.GetSchema().Id]:
 			return nil
 		}
 		if !request.KeepLive {
