@@ -88,3 +88,25 @@ func TestNewTopicIsAbsorbedWithoutRetraining(t *testing.T) {
 	c.waitForExtension(extension, nodeCount, rowCount)
 	verifySearches()
 }
+
+func TestIdenticalVectorsAreNoDriftAndBlockNoOtherIndex(t *testing.T) {
+	const rowCount = 10 * trainingRowCount
+	c := startSyntheticCollection(t, buildIndexConfig(1, "--index-training-rows="+strconv.Itoa(rowCount)), client.Collection{})
+	fillRow := func(output []float32, index uint64) {
+		if index%10 > 0 {
+			index = 0
+		}
+		c.generator.FillRow(output, index)
+	}
+	c.writeRows(0, rowCount, fillRow)
+	codebook := c.waitForIndex(func(index *metapb.Index) bool { return index.Codebook != nil }).Codebook
+	c.writeRows(rowCount, 3*rowCount/2, fillRow)
+
+	other := c.cluster.CreateIndexedCollection(client.Collection{Name: "other", Dimension: 8, ShardCount: 2})
+	other.InsertKeys(0, rowCount)
+	other.WaitUntilIndexReady()
+	c.WaitUntilIndexReady()
+	index := c.getIndex()
+	require.Equal(t, codebook.Id, index.Codebook.Id)
+	require.Empty(t, index.Extensions)
+}

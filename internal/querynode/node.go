@@ -170,6 +170,7 @@ func newQueryNode(name string, config Config, factory promauto.Factory, shared *
 	n.searches = newSearchQueue(n.scanShards, config.MaxConcurrentScans)
 	n.indexes = liveindex.NewNode(liveindex.Config{
 		Objects: shared.objects, UpdateIndex: shared.manifests.UpdateIndex, GetFeatureVersion: shared.getFeatureVersion, Logger: shared.logger, Metrics: factory,
+		HasReadBacklog: func() bool { return n.pendingReadCount.Load() > 2*int64(processors.GetComputeWorkerCount()) },
 		GetMemoryLimit: shared.memory.getListLimit, SummaryMemoryLimit: shared.memory.summaryLimit, TrainingRowCount: config.IndexTrainingRowCount,
 	})
 	n.releaseSlots = make(chan struct{}, maxPendingReleases)

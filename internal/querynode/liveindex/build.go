@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,14 +21,23 @@ const (
 	maxBacklogRatio   = 0.7
 )
 
+// maxYieldTime bounds the wait of each turn for a backlog of reads, so that a build ends under overload too.
+const maxYieldTime = 2 * time.Second
+
 var errShardUnloaded = errors.New("the shard's replica is being replaced")
 
 // getBuildWorkers returns workers that take the idle cores, and those of getSlots, whose result may be nil.
-func getBuildWorkers(getSlots func() *semaphore.Weighted) parallel.Workers {
+func (n *Node) getBuildWorkers(getSlots func() *semaphore.Weighted) parallel.Workers {
 	workers := processors.NewLowPriorityWorkers(processors.GetComputeWorkerCount())
 	workers.Acquire = func(ctx context.Context) (release func(), err error) {
 		if slots := getSlots(); slots != nil {
 			return acquireSlotOrIdleCore(ctx, slots)
+		}
+		// Even the least share of the idle cores would prolong a backlog of searches.
+		for deadline := time.Now().Add(maxYieldTime); n.HasReadBacklog() && time.Now().Before(deadline); {
+			if err := wait.Sleep(ctx, maxYieldTime/20); err != nil {
+				return nil, err
+			}
 		}
 		return processors.AcquireIdleCore(ctx)
 	}
@@ -91,7 +101,7 @@ func (g *generation) buildShards(shards []*Shard) {
 			builds = append(builds, build)
 		}
 	}
-	workers := getBuildWorkers(g.getBuildSlots)
+	workers := g.collection.getBuildWorkers(g.getBuildSlots)
 	if source := g.findCopySource(); source != nil {
 		g.copyShards(source, builds, workers)
 	}

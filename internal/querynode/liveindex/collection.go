@@ -208,9 +208,11 @@ func (c *Collection) reconcileGenerations(ctx context.Context, metadata *metapb.
 		return current == nil || g.id != current.Id && (serving == nil || g.id != serving.id)
 	})
 	// The lists are derived data, so they give way to the key indexes: no write is refused for them.
-	if generations := c.listGenerations(); len(generations) > 0 && c.getByteCount() > c.GetMemoryLimit() {
-		c.metrics.evictions.Inc()
-		c.closeGenerations(func(g *generation) bool { return g == generations[len(generations)-1] })
+	if len(c.listGenerations()) > 0 && c.getByteCount() > c.GetMemoryLimit() {
+		if victim := c.chooseEviction(); victim.collection == c {
+			c.metrics.evictions.Inc()
+			c.closeGenerations(func(g *generation) bool { return g == victim })
+		}
 	}
 	if current == nil {
 		c.waiting = loadedCodebook{}

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gunnarsen-visual/veclog/internal/base/parallel"
+	"github.com/gunnarsen-visual/veclog/internal/base/wait"
 	"github.com/gunnarsen-visual/veclog/internal/querynode/replica"
 )
 
@@ -27,6 +28,8 @@ const (
 	usualOutlierShare = 0.03
 	minExcessCount    = 4096
 )
+
+var extensionBackoff = wait.Backoff{Initial: 2 * time.Second, Max: 5 * time.Minute}
 
 // rowSample holds ascending positions by shard.
 type rowSample map[*Shard][]uint64
@@ -137,6 +140,9 @@ type driftDetector struct {
 	// attemptCount is the number of adaptations since the rows were last usual. Each doubles the excess that the next
 	// one needs, so outliers that no extension absorbs cost a bounded share of the CPU.
 	attemptCount int
+	// retryTime follows failureCount consecutive errors.
+	retryTime    time.Time
+	failureCount int
 	// extensionIDs are those of the last checked generation.
 	extensionIDs []uint64
 }
@@ -174,10 +180,14 @@ func (d *driftDetector) checkRows(ctx context.Context, g *generation) (hasDrifte
 	return d.excessCount >= requiredCount
 }
 
-// recordAttempt follows each adaptation, whatever its result.
-func (d *driftDetector) recordAttempt() {
+// recordAttempt keeps the window after an error, because no further row of its topic may arrive.
+func (d *driftDetector) recordAttempt(err error) {
+	if err != nil {
+		d.retryTime, d.failureCount = time.Now().Add(extensionBackoff.GetDelay(d.failureCount)), d.failureCount+1
+		return
+	}
 	d.clearWindow()
-	d.usualCount, d.attemptCount = 0, min(d.attemptCount+1, 20)
+	d.usualCount, d.failureCount, d.attemptCount = 0, 0, min(d.attemptCount+1, 20)
 }
 
 func (d *driftDetector) clearWindow() {

@@ -77,10 +77,14 @@ func (g *generation) checkDrift(detector *driftDetector) {
 	if !hasDrifted || c.GetFeatureVersion() < feature.Version3 {
 		return
 	}
-	if err := g.addExtension(g.ctx, detector.window, detector.excessCount); err != nil && g.ctx.Err() == nil {
+	if time.Now().Before(detector.retryTime) {
+		return
+	}
+	err := g.addExtension(g.ctx, detector.window, detector.excessCount)
+	if err != nil && g.ctx.Err() == nil {
 		c.logger.Warn("cannot extend the codebook", "error", err)
 	}
-	detector.recordAttempt()
+	detector.recordAttempt(err)
 }
 
 // chooseKeptLayerCount replaces the extension in which most outliers lack room, since they belong to its topic.
@@ -130,7 +134,7 @@ func (g *generation) sampleLayers(kept *ivf.Codebook, count int) rowSample {
 // addExtension trains and publishes an extension for the outliers of window, of which there are about excessCount too many.
 func (g *generation) addExtension(ctx context.Context, window logWindow, excessCount float64) error {
 	c, startTime := g.collection, time.Now()
-	workers := getBuildWorkers(func() *semaphore.Weighted { return c.extensionSlots })
+	workers := c.getBuildWorkers(func() *semaphore.Weighted { return c.extensionSlots })
 	_, sampleCount := g.chooseExtensionSize(excessCount)
 	outliers, err := g.findOutliers(ctx, window, int(min(float64(sampleCount)*window.countPositions()/excessCount, maxWindowSampleCount)), workers)
 	if err != nil || outliers.excessCount < minExcessCount/2 {

@@ -3,8 +3,10 @@
 package liveindex
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +35,8 @@ type Config struct {
 	// TrainingRowCount is the size of a collection at which its index is first trained.
 	TrainingRowCount  int64
 	GetFeatureVersion func() feature.Version
+	// HasReadBacklog reports whether reads wait for cores.
+	HasReadBacklog func() bool
 }
 
 // Node is the state that the indexes of all collections share.
@@ -88,6 +92,22 @@ func (n *Node) sumLists(getValue func(*postings.Lists) int64) int64 {
 	return n.sumGenerations(func(g *generation) int64 { return getValue(g.lists) })
 }
 
-func (n *Node) getByteCount() int64 {
-	return n.sumGenerations(func(g *generation) int64 { return g.lists.GetByteCount() + g.codebook.GetByteCount() })
+func (n *Node) getByteCount() int64 { return n.sumGenerations((*generation).getByteCount) }
+
+func (g *generation) getByteCount() int64 { return g.lists.GetByteCount() + g.codebook.GetByteCount() }
+
+// chooseEviction returns the largest of the node's generations that do not serve, or else of all. It must have one.
+func (n *Node) chooseEviction() *generation {
+	var serving, others []*generation
+	for key := range n.generations.Range {
+		if g := key.(*generation); g.collection.serving.Load() == g {
+			serving = append(serving, g)
+		} else {
+			others = append(others, g)
+		}
+	}
+	if len(others) == 0 {
+		others = serving
+	}
+	return slices.MaxFunc(others, func(left, right *generation) int { return cmp.Compare(left.getByteCount(), right.getByteCount()) })
 }
