@@ -146,10 +146,14 @@ func (b *balancer) monitorGateway(ctx context.Context, endpoints []*endpoint) {
 		for _, e := range endpoints {
 			e.tickCount.Add(1)
 		}
+		pickIndex := b.nextIndex.Load()
 		if wait.Sleep(ctx, monitorInterval) != nil {
 			return
 		}
 		e := chooseEndpoint(endpoints, (*endpoint).needsProbe)
+		if isClientActive := b.nextIndex.Load() != pickIndex; e == nil && isClientActive {
+			e = chooseEndpoint(endpoints, func(e *endpoint) bool { return e.load.isSlow() })
+		}
 		for e != nil && b.checkEndpoint(ctx, e, endpoints) {
 			e = chooseEndpoint(endpoints, func(e *endpoint) bool { return !e.isResponsive() })
 		}
@@ -234,6 +238,7 @@ func (e *endpoint) isResponsive() bool { return !e.unresponsive.Load() }
 func (e *endpoint) sendProbe(ctx context.Context, timeout time.Duration) (isServing bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer e.load.recordProbe(time.Now())
 	response, err := grpc_health_v1.NewHealthClient(e.connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
 		return false, fmt.Errorf("gateway %s does not respond: %s", e.address, status.Convert(err).Message())
@@ -253,10 +258,10 @@ func (e *endpoint) runAttempt(ctx context.Context, send func(context.Context) er
 	activeCount := &e.activeCounts[e.tickCount.Load()%2]
 	activeCount.Add(1)
 	defer activeCount.Add(-1)
+	e.load.attemptCount.Add(1)
+	defer e.load.attemptCount.Add(-1)
 
-	startTime := e.load.startAttempt()
 	err := send(attemptCtx)
-	e.load.finishAttempt(startTime, err == nil)
 	switch errorStatus := status.Convert(err); {
 	case err == nil:
 		e.responseCount.Add(1)

@@ -120,31 +120,41 @@ func newUnconnectedBalancer(addresses ...string) *balancer {
 	return b
 }
 
-func TestSlowGatewayGetsFewAttemptsUntilItRecovers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newUnconnectedBalancer("a", "b", "slow")
-		measureSlowShare := func(slowLatency time.Duration) float64 {
-			const attemptCount = 10_000
-			latencies := map[string]time.Duration{"a": 15 * time.Millisecond, "b": 15 * time.Millisecond, "slow": slowLatency}
-			var attempts sync.WaitGroup
-			slowCount := 0
-			for range attemptCount {
-				e := b.pickEndpoint("")
-				if e.address == "slow" {
-					slowCount++
-				}
-				attempts.Go(func() {
-					_ = e.runAttempt(t.Context(), func(ctx context.Context) error { return wait.Sleep(ctx, latencies[e.address]) })
-				})
-				time.Sleep(100 * time.Microsecond)
-			}
-			attempts.Wait()
-			return float64(slowCount) / attemptCount
+func TestGatewayWithMoreAttemptsInProgressIsNotPicked(t *testing.T) {
+	b := newUnconnectedBalancer("a", "b", "c")
+	require.NoError(t, b.endpoints[1].runAttempt(t.Context(), func(context.Context) error {
+		for range 100 {
+			require.NotEqual(t, "b", b.pickEndpoint("").address)
 		}
-		require.InDelta(t, 1.0/3, measureSlowShare(15*time.Millisecond), 0.02)
-		measureSlowShare(135 * time.Millisecond)
-		require.Less(t, measureSlowShare(135*time.Millisecond), 0.01)
-		require.InDelta(t, 1.0/3, measureSlowShare(15*time.Millisecond), 0.05)
+		return nil
+	}))
+}
+
+func TestSlowGatewayTakesOnlyTheExcessUntilItsProbesStayQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newUnconnectedBalancer("healthy", "slow")
+		healthy, slow := b.endpoints[0].load, b.endpoints[1].load
+		countSlowPicks := func() (pickCount int) {
+			for range 100 {
+				if b.pickEndpoint("").address == "slow" {
+					pickCount++
+				}
+			}
+			return pickCount
+		}
+		slow.recordProbe(time.Now().Add(-slowProbeLatency))
+		healthy.attemptCount.Store(slowPenalty - 1)
+		require.Zero(t, countSlowPicks())
+		healthy.attemptCount.Store(slowPenalty + 1)
+		require.Equal(t, 100, countSlowPicks())
+		healthy.attemptCount.Store(0)
+
+		time.Sleep(slowDuration / 2)
+		slow.recordProbe(time.Now())
+		require.Zero(t, countSlowPicks())
+		time.Sleep(slowDuration / 2)
+		slow.recordProbe(time.Now())
+		require.Equal(t, 50, countSlowPicks())
 	})
 }
 

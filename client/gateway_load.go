@@ -6,37 +6,35 @@ import (
 )
 
 const (
-	// maxLatencySample keeps one long call, such as a flush, from making its gateway look slow.
-	maxLatencySample = 250 * time.Millisecond
-	// Each successful attempt moves the mean latency by 1/latencySmoothing of the difference.
-	latencySmoothing = 16
+	// A probe does no work, so one that takes slowProbeLatency shows a slow machine or link. The gateway then counts as
+	// slow for slowDuration, in which further probes can extend that.
+	slowProbeLatency = 25 * time.Millisecond
+	slowDuration     = time.Second
+	// A slow gateway is used only once the others have slowPenalty more attempts in progress.
+	slowPenalty = 256
 )
 
-// gatewayLoad is the load of one gateway, as far as this client's attempts show it (journal/gateway-choice.md).
+// gatewayLoad is the load of one gateway, as far as this client can see it (journal/gateway-choice.md).
 type gatewayLoad struct {
 	attemptCount atomic.Int64
-	// meanLatency is in nanoseconds. Of two concurrent updates, one may be lost.
-	meanLatency atomic.Int64
+	// slowProbeTime is the end of the last slow probe, or nil once a quick one has followed it by slowDuration.
+	slowProbeTime atomic.Pointer[time.Time]
 }
 
-// getCost returns the attempts in progress times their mean latency. With equal costs, a gateway that is k times
-// slower than the others gets 1/k² of their attempts. An idle gateway costs nothing, so its recovery is noticed.
-func (l *gatewayLoad) getCost() int64 { return l.attemptCount.Load() * (l.meanLatency.Load() + 1) }
+func (l *gatewayLoad) isSlow() bool { return l.slowProbeTime.Load() != nil }
 
-func (l *gatewayLoad) startAttempt() (startTime time.Time) {
-	l.attemptCount.Add(1)
-	return time.Now()
+func (l *gatewayLoad) getCost() int64 {
+	if l.isSlow() {
+		return l.attemptCount.Load() + slowPenalty
+	}
+	return l.attemptCount.Load()
 }
 
-// finishAttempt ignores the latency of a failure, because a gateway that refuses quickly is not a fast one.
-func (l *gatewayLoad) finishAttempt(startTime time.Time, succeeded bool) {
-	l.attemptCount.Add(-1)
-	if !succeeded {
-		return
+func (l *gatewayLoad) recordProbe(startTime time.Time) {
+	now := time.Now()
+	if now.Sub(startTime) >= slowProbeLatency {
+		l.slowProbeTime.Store(&now)
+	} else if last := l.slowProbeTime.Load(); last != nil && now.Sub(*last) >= slowDuration {
+		l.slowProbeTime.CompareAndSwap(last, nil)
 	}
-	mean, sample := l.meanLatency.Load(), int64(min(time.Since(startTime), maxLatencySample))
-	if mean != 0 {
-		sample = mean + (sample-mean)/latencySmoothing
-	}
-	l.meanLatency.Store(sample)
 }

@@ -49,36 +49,37 @@ _MAX_BACKOFF_SECONDS = 0.5
 _MIN_ATTEMPT_SECONDS = 0.05
 # gRPC ends a call at its deadline, with a more specific error, unless its threads have stopped.
 _DEADLINE_GRACE_SECONDS = 0.5
-# Keeps one long call, such as a flush, from making its gateway look slow.
-_MAX_LATENCY_SAMPLE_SECONDS = 0.25
-_LATENCY_SMOOTHING = 16
+# A probe does no work, so one that takes this long shows a slow machine or link. The gateway then counts as slow for a
+# while, and is used only once the others have _SLOW_PENALTY more attempts in progress.
+_SLOW_PROBE_SECONDS = 0.025
+_SLOW_DURATION_SECONDS = 5.0
+_SLOW_PENALTY = 256
 
 # A private generator leaves the sequence of an application that seeds the global one unchanged.
 _jitter = random.SystemRandom()
 
 
 class _GatewayLoad:
-    """The load of one gateway, as far as this client's attempts show it. It follows the rules of the Go client."""
+    """The load of one gateway, as far as this client can see it (journal/gateway-choice.md)."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._attempt_count = 0
-        self._mean_latency = 0.0
+        self._slow_until = 0.0
 
-    def get_cost(self) -> float:
-        """Return the attempts in progress times their mean latency, which is positive unless the gateway is idle."""
-        return self._attempt_count * (self._mean_latency + 1e-9)
+    def get_cost(self) -> int:
+        return self._attempt_count + (_SLOW_PENALTY if time.monotonic() < self._slow_until else 0)
+
+    def record_probe(self, start_time: float) -> None:
+        if (now := time.monotonic()) - start_time >= _SLOW_PROBE_SECONDS:
+            self._slow_until = now + _SLOW_DURATION_SECONDS
 
     @contextlib.contextmanager
     def track_attempt(self) -> Iterator[None]:
-        """Count an attempt while it runs, and its latency if it raises nothing."""
-        start_time = time.monotonic()
         with self._lock:
             self._attempt_count += 1
         try:
             yield
-            difference = min(time.monotonic() - start_time, _MAX_LATENCY_SAMPLE_SECONDS) - self._mean_latency
-            self._mean_latency += difference / _LATENCY_SMOOTHING if self._mean_latency else difference
         finally:
             with self._lock:
                 self._attempt_count -= 1
@@ -116,6 +117,7 @@ class _Gateway:
         start_time, probe = time.monotonic(), self._start_probe()
         if not await scheduler.wait_for_future(probe, deadline - start_time):
             return None
+        self.load.record_probe(start_time)
         # A probe can time out in the queue behind calls that are making progress.
         return _is_serving(probe) or (probe.exception() is not None and self.response_time > start_time)
 
