@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
 	"github.com/gunnarsen-visual/veclog/internal/gateway/apierror"
@@ -31,18 +30,16 @@ func indexPermissions(api *service.Service) map[string]security.Permission {
 	return permissions
 }
 
-// authorizeCalls checks each call when its headers arrive, so that a denied call's message is never buffered.
-func authorizeCalls(policy security.Policy, permissions map[string]security.Permission) grpc.ServerOption {
+// authorizeCall attaches the grant of the call's API key to ctx.
+func authorizeCall(ctx context.Context, policy security.Policy, permission security.Permission, header metadata.MD) (context.Context, error) {
 	if !policy.IsEnabled() {
-		return grpc.EmptyServerOption{}
+		return ctx, nil
 	}
-	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		grant, err := policy.Authorize(strings.Join(call.Header["authorization"], ","), permissions[call.FullMethodName])
-		if err != nil {
-			return ctx, apierror.New(status.Code(err), "%s", status.Convert(err).Message())
-		}
-		return security.AttachGrant(ctx, grant), nil
-	})
+	grant, err := policy.Authorize(strings.Join(header["authorization"], ","), permission)
+	if err != nil {
+		return ctx, apierror.New(status.Code(err), "%s", status.Convert(err).Message())
+	}
+	return security.AttachGrant(ctx, grant), nil
 }
 
 // authorizeStreamMessages repeats the check for each message, so that a stream does not outlive its key.

@@ -2,6 +2,7 @@
 package grpcapi
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -10,8 +11,10 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/tap"
 
 	"github.com/gunnarsen-visual/veclog/api/veclogv1"
+	"github.com/gunnarsen-visual/veclog/internal/cluster/node/processors"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/codec"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/transfer"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/security"
@@ -40,7 +43,7 @@ func NewServer(api *service.Service, healthServer *health.Server, policy securit
 	s := &server{service: api, timeouts: timeouts, draining: draining}
 	permissions := indexPermissions(api)
 	grpcServer := grpc.NewServer(
-		authorizeCalls(policy, permissions),
+		screenCalls(api, policy, permissions),
 		authorizeStreamMessages(policy, permissions),
 		grpc.ForceServerCodecV2(codec.Codec{}),
 		grpc.MaxRecvMsgSize(admission.SmallBodySize), // This applies to health checks and reflection only.
@@ -62,4 +65,23 @@ func NewServer(api *service.Service, healthServer *health.Server, policy securit
 	grpc_health_v1.RegisterHealthServer(grpcServer, healthServer)
 	reflection.Register(grpcServer)
 	return grpcServer
+}
+
+// screenCalls checks each call when its headers arrive, so that a denied or refused call gets no goroutine and no buffer.
+func screenCalls(api *service.Service, policy security.Policy, permissions map[string]security.Permission) grpc.ServerOption {
+	limits := map[string]*runQueueLimit{}
+	for _, method := range veclogv1.Veclog_ServiceDesc.Methods {
+		limits[methodPrefix+method.MethodName] = newRunQueueLimit(processors.GetComputeWorkerCount())
+	}
+	return grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		ctx, err := authorizeCall(ctx, policy, permissions[call.FullMethodName], call.Header)
+		limit, isUnary := limits[call.FullMethodName]
+		if err != nil || !isUnary {
+			return ctx, err
+		}
+		if ctx, err = limit.admitCall(ctx); err != nil {
+			return ctx, api.Methods[call.FullMethodName[len(methodPrefix):]].RecordRefusal("", err)
+		}
+		return ctx, nil
+	})
 }

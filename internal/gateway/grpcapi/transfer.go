@@ -25,6 +25,7 @@ var methodPrefix = "/" + veclogv1.Veclog_ServiceDesc.ServiceName + "/"
 // newUnaryHandler gives each call its reservation, and transfers its request and response under it.
 func (s *server) newUnaryHandler(method *service.Method) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		markCallStarted(ctx)
 		ctx, reservation := method.Pool.AttachReservation(ctx)
 		defer reservation.Release()
 		request := method.NewRequest()
