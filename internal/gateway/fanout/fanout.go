@@ -23,6 +23,8 @@ import (
 const (
 	// viewWaitTimeout is how long a query node waits for a lagging shard before the gateway tries another replica.
 	viewWaitTimeout = 100 * time.Millisecond
+	// maxTentativeWait is the Query.ExpectedWait at which waiting for a lagging node becomes faster than queueing on its mirror.
+	maxTentativeWait = viewWaitTimeout / 2
 	// retryInterval separates two attempts on the same node.
 	retryInterval = 25 * time.Millisecond
 	// A waiting read probes its nodes and looks for overdue calls every hedgeCheckInterval. That grows to a fraction of
@@ -140,8 +142,8 @@ func (f *fanOut[Response]) preferMirrors() {
 		routes, now := f.reader.getRoutes(f.plan.Collection), time.Now()
 		f.tracker.preferMirrors(routes, chooseMirrors(routes.mirrorSets, f.reader.health.listSuspects(now), &f.reader.loads, f.query.QueryHash, now))
 		f.tracker.needsLists = true
-		// A node that lacks a served position is behind its mirror, which can answer at once. For any other position it waits.
-		f.tracker.isTentative = f.plan.requiresOnlyServedPositions()
+		// A node that lacks a served position is behind its mirror, which can answer at once unless searches queue. Otherwise it waits.
+		f.tracker.isTentative = f.query.ExpectedWait < maxTentativeWait && f.plan.requiresOnlyServedPositions()
 	}
 }
 

@@ -37,6 +37,7 @@ type Core struct {
 	// element is nil unless the request is in queue.
 	element   *list.Element
 	isGranted bool
+	isInline  bool
 	// changeTime is the start of the current wait or time slice.
 	changeTime time.Time
 }
@@ -72,10 +73,31 @@ func (j *Job) AcquireCore(ctx context.Context) (*Core, error) {
 	return core, core.waitForOutcome(ctx)
 }
 
-// Run calls work with a core, on a thread with a lowered priority. It fails without calling it if the job's context ends
-// first, or its deadline is too near.
+// Run calls work with a core, on a thread with a lowered priority unless most cores are idle. It fails without calling it
+// if the job's context ends first, or its deadline is too near.
 func (j *Job) Run(work func(*Core)) error {
-	return (&Core{job: j, work: work, outcome: make(chan error, 1)}).waitForOutcome(j.ctx)
+	core := &Core{job: j, outcome: make(chan error, 1)}
+	if core.takeIdleCore() {
+		defer core.Release()
+		work(core)
+		return nil
+	}
+	core.work = work
+	return core.waitForOutcome(j.ctx)
+}
+
+// takeIdleCore succeeds for the first few concurrent jobs. Waking a thread and being woken by it costs 40 us.
+func (c *Core) takeIdleCore() bool {
+	s := c.job.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.inlineJobCount >= s.coreCount/inlineCoreDivisor || s.busyCoreCount >= s.coreCount {
+		return false
+	}
+	s.busyCoreCount++
+	s.inlineJobCount++
+	c.queue, c.isGranted, c.isInline, c.changeTime = c.job.getQueueLocked(), true, true, time.Now()
+	return true
 }
 
 // waitForOutcome gives up the core if c has one, and joins the job's queue.
@@ -127,6 +149,9 @@ func (c *Core) Release() {
 	s := c.job.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if c.isInline {
+		s.inlineJobCount--
+	}
 	now := time.Now()
 	s.releaseLocked(c, now)
 	s.dispatchLocked(now)

@@ -15,7 +15,7 @@ func TestRunLowersThePriorityAndReusesItsThread(t *testing.T) {
 		assert.NoError(t, err)
 		return priority
 	}
-	s, normalPriority, threadIDs := New(4), getPriority(), map[int]bool{}
+	s, normalPriority, threadIDs := New(inlineCoreDivisor-1), getPriority(), map[int]bool{}
 	defer s.Close()
 	for range 8 {
 		job := s.StartJob(t.Context(), Class{})

@@ -26,6 +26,8 @@ const (
 	lowerLevelCost, backgroundCost = 4, 64
 	// maxPreemptedJobCount bounds the calls of Job.Run of one class that hold a thread and buffers, but no core.
 	maxPreemptedJobCount = 64
+	// One core in inlineCoreDivisor may run a job at the normal priority.
+	inlineCoreDivisor = 3
 	// The mean run time moves by 1/runTimeWeightDivisor towards that of each job.
 	runTimeWeightDivisor = 8
 )
@@ -42,9 +44,10 @@ type Class struct {
 type Scheduler struct {
 	coreCount int
 
-	mutex         sync.Mutex
-	busyCoreCount int
-	jobCount      uint64
+	mutex          sync.Mutex
+	busyCoreCount  int
+	inlineJobCount int
+	jobCount       uint64
 	// classes has an entry for each class with an unfinished job.
 	classes map[Class]*classState
 	// waitingQueues are the queues that are not empty.
