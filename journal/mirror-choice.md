@@ -29,3 +29,23 @@ Calls to the impaired mirror in the test, on its simulated clock; the range over
 | Failing | 5 to 6 | 7 to 8 | 15 to 17 |
 
 The limit is a tenth of the calls to the other mirror. The effect on the latency of a real cluster was not measured.
+
+## A mirror that is late, not busy
+
+On 15 machines, a mirror that was 60 ms late or stopped for 100 ms of every 400 still set the search p99, at 70 and 110 ms. The cost was latency times unanswered calls, as if a node answered one at a
+time, so an idle node at 70 ms equaled a healthy one at 10 ms with six calls in flight. Three changes, measured only together:
+
+- Eight calls are taken to overlap.
+- A call that confirms a high estimate undoes its decay. Before, it restored an eighth.
+- Three late calls in a row stop the decay for 5 s. A node that stutters otherwise passes its probe three times in four, and has its share again before the next stop.
+
+In `TestLateOrStutteringMirrorDelaysFewSearches`, 1 to 22 of 6,000 searches are delayed with pairs, and 25 to 28 with a group of three.
+
+In a group of three, the query's hash [chooses the split](result-pages.md) unless a node is impaired:
+
+| Impaired means | Result |
+|---|---|
+| Eight times the mirror's cost, plus 20 ms | Over 1% of the searches went to a node that was 60 ms late. Two costly searches in a row would also have changed the split |
+| Three calls in a row that are late beside the other calls of their search, until the next timely call | 105 of 3,000 searches delayed by a stuttering node |
+| The same for 5 s; or far more unanswered calls than the mirror, which ranked worse | 85 and 165 of 6,000: the healthy node always has more calls than the idle late one |
+| The same, with lateness ranking worse | Chosen |

@@ -46,3 +46,16 @@ and the write 27 µs; on the gateway a further call takes about 0.13 ms, of whic
 Every called node repeats `GetProbes`: 83-111 µs a call with 2,681 lists, which is 15% of the query nodes' CPU at 4 pairs and 200,000 rows. It is not worth sharing.
 The share falls as nodes fill: with the estimated 3.4 ms a node and 0.4 ms for the choice at 2 billion rows, it is about a tenth, and with one pair there is nothing to share.
 Each node also widens its search by its own candidates, so the gateway would have to choose far more lists than are used. It would need every codebook in memory, and a protocol for their switches.
+
+## Handoffs between threads
+
+Profiles of two pairs of query nodes at 2,000 searches/s over 400,000 rows and 256 shards; CPU time for each call, in µs, in two alternating runs on a loaded machine. The search of the lists took 156-189.
+
+| Version | Outside the search | Of that, in the Go scheduler |
+|---|---|---|
+| Every search on a low-priority thread | 330, 298 | 93, 79 |
+| On its own goroutine while under a third of the cores run such searches; kept | 285, 271 | 48, 45 |
+| Also without `runtime.Gosched` in both directions of the stream; dropped again | 312, 303 | 55, 49 |
+
+Under a higher load, a thread now takes the next search without sleeping. Of the rest, 128 views take 23 µs, the response 20, reading and decoding the request about 45, and the write 28. The gateway takes
+600 to 700 µs for a search with two calls, a sixth of it in system calls; no function of its own takes over 3%.

@@ -61,7 +61,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.MaxPendingReads, "max-pending-reads", c.MaxPendingReads,
 		"reads that may be waiting or running; further reads get a retryable error")
 	flags.IntVar(&c.MaxConcurrentScans, "max-concurrent-scans", c.MaxConcurrentScans,
-		"most scans at once per collection; searches queue and share a scan, which starts beside a running one only after "+scanOverlapDelay.String())
+		"most scans at once per collection and kind of search; searches queue and share a scan, which starts beside a running one only after "+scanOverlapDelay.String())
 }
 
 func (c *Config) validate() error {

@@ -1,0 +1,43 @@
+# Pages that repeat no hit
+
+## Problem
+
+A page was the tail of one search for `offset + top_k` hits. A deeper search of an index finds neighbors that a shallower one missed, and each pushes
+a hit of the earlier page onto the next one and is itself never shown. With five pages of 24 from an idle collection, 72-80% of the queries repeated a hit, and
+34-46% never showed one of their top 24.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A cursor with the keys or the last distance shown | The API has `offset`. A distance bound also loses every neighbor that an earlier page missed |
+| Keep the ranking on the gateway or the node | The next page may reach another gateway and another mirror |
+| Search every page at one large depth | Every search without an offset may be a first page, and would pay for that depth |
+| Repeat each earlier page's search, and exclude its hits | Correct, but page n makes n searches, and `offset` 16,000 makes 1,600 |
+| Stages of 1, 2, 3, 5, 8, ... pages in one call to each node | Chosen |
+
+A node returns the union of its stages' results, with a bit for each stage in each hit. The gateway merges each stage as it would an ordinary search, and gives the
+next ranks to the best hits that have none. The first stage is the ordinary search, so a later page knows exactly what the first one showed. Stages that doubled
+would have made page five search eight pages deep.
+
+Three cases needed care:
+
+- **A node's share.** A node is asked only for the hits that its shards plausibly hold, and for all if that proves too few. The second request starts at the
+  stage that failed, so every page that includes that stage makes the same one.
+- **A short stage**, under `max_distance` or with few groups, leaves its remaining ranks empty. Filling them later would put hits on a page that was already shown.
+- **A filter that becomes too selective** in a later stage turns into an exact scan of other views. The hits all come from that scan, and the earlier stages contribute only their keys.
+
+## Different answering nodes
+
+A node's result depends on which shards it answers. In a pair that is always the same set. A group of three holds the sets AB, BC and CA, and the
+least loaded node used to answer two of them, so the split changed from page to page.
+
+| Option | Verdict |
+|---|---|
+| Search each set separately | Not built. It holds under every fault, but costs a group of three 50% more, and a node with many sets, as during moves, several times as much |
+| One stopping rule over the merged result | Not built. It needs several round trips for each search |
+| The query's hash chooses the split, unless a node is impaired | Chosen. The load still chooses between the two nodes that can answer the remaining set |
+
+[mirror-choice.md](mirror-choice.md) has the attempts to define *impaired*.

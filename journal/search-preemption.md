@@ -1,0 +1,28 @@
+# Sharing a query node's cores
+
+## Problem
+
+A search of the lists kept its core until it ended, and all reads waited in one queue. A batch of 64 searches whose filters test 50 substrings of a caption made a search of another
+collection, with 1,000 rows, fail after 10 s. Only filters that need the interpreter had workers of their own, and this one does not.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Classify more filters as expensive | The cost also depends on the attributes' sizes, the selectivity, `top_k` and the data |
+| Time slices in one queue | A cheap search waits one slice for each costly one, and under overload all searches finish late together |
+| Least run time first | Costly searches starve during an overload of cheap ones, and all of them are started and hold their buffers |
+| Abort a costly search and repeat it in a slow queue | It bounds the buffers, but wastes up to half of the work when most searches are just over the threshold |
+| A multilevel feedback queue for each collection and kind, under weighted fair queueing | Chosen |
+
+Within a level, jobs run in the order of their arrival, so an overload of equal searches preempts nothing. A class starts no further search while 64 are preempted, which bounds threads and
+buffers; that many costly searches thus delay cheap ones of the same collection and kind, and no others. A preempted search takes references to its views, because its read epoch would
+keep every replaced chunk of the collection in memory.
+
+The scheduler replaced the scanner's semaphore, the interpreter's workers and the pool of low-priority threads.
+
+## Result
+
+With the batch above, on 8 cores of a machine with a load average near 100, the slowest of 141 searches of the other collection took 60 ms, and none failed.
