@@ -8,7 +8,7 @@ import (
 // journal/replay-pacing.md has the measurements behind these values.
 const (
 	replayControlInterval = 50 * time.Millisecond
-	// Replay may add minTargetDelay, or half the base latency if that is more, to the mean commit latency.
+	// Replay may add minTargetDelay, or half the base latency if that is more, to a mean latency.
 	minTargetDelay = 40 * time.Millisecond
 	// Followers get a fraction of that, because no client waits for them.
 	followerDelayDivisor = 4
@@ -49,7 +49,8 @@ const (
 )
 
 // ReplayPacer gives readers of a backlog the capacity that live writes leave, whether the bottleneck is
-// the disk, the network or the CPU. It is a token bucket whose rate follows the commit latency.
+// the disk, the network or the CPU. It is a token bucket whose rate follows the latencies of commits and of live deliveries.
+// On a full link the deliveries starve first, because their connections carry the most.
 //
 // The rate is that at which backlogs shrink: what is appended to a log during its replay is credited, so
 // a reader that is served gains on the head. A link that cannot carry even that suspends all replay. The zero value is ready, and it is safe for concurrent use.
@@ -62,10 +63,9 @@ type ReplayPacer struct {
 	suspensionStart time.Time
 	lastReadTime    time.Time
 	// Subscribers are refused until followerWaitEnd.
-	followerWaitEnd time.Time
-	// baseLatency estimates the mean commit latency without replay. It is 0 before the first commit.
-	baseLatency time.Duration
-	// commitRate is in bytes per second, averaged like baseLatency.
+	followerWaitEnd     time.Time
+	commits, deliveries latencySignal
+	// commitRate is in bytes per second, averaged like a base latency.
 	commitRate float64
 	interval   replayInterval
 }
@@ -73,9 +73,40 @@ type ReplayPacer struct {
 // replayInterval holds the observations since the last change of the rate.
 type replayInterval struct {
 	start                                time.Time
-	latencySum                           time.Duration
-	commitCount, committedBytes          int
+	committedBytes                       int
 	hasReplay, hasFollower, wasThrottled bool
+}
+
+// latencySignal compares the mean of one kind of latency with its usual value.
+type latencySignal struct {
+	// base estimates the mean without replay. It is 0 before the first sample.
+	base time.Duration
+	// mean is that of the last interval with samples, which ended at meanTime.
+	mean     time.Duration
+	meanTime time.Time
+	sum      time.Duration
+	count    int
+}
+
+func (s *latencySignal) addSample(latency time.Duration) { s.sum, s.count = s.sum+latency, s.count+1 }
+
+// closeInterval returns the excess over the base as a multiple of the target delay.
+func (s *latencySignal) closeInterval(now time.Time, resetsBase bool) float64 {
+	if s.count > 0 {
+		s.mean, s.meanTime, s.sum, s.count = s.sum/time.Duration(s.count), now, 0, 0
+	} else if now.Sub(s.meanTime) >= idleTimeout {
+		s.mean = s.base
+	}
+	if s.base == 0 || resetsBase {
+		s.base = s.mean
+	}
+	return float64(s.mean-s.base) / float64(max(minTargetDelay, s.base/2))
+}
+
+func (s *latencySignal) updateBase(mayRise bool) {
+	if s.mean < s.base || mayRise {
+		s.base += (s.mean - s.base) / baseLatencyWeight
+	}
 }
 
 // RecordCommit reports the time from the admission of size bytes to their acknowledgement.
@@ -83,35 +114,37 @@ func (p *ReplayPacer) RecordCommit(now time.Time, latency time.Duration, size in
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastCommitTime = now
-	p.interval.latencySum += latency
-	p.interval.commitCount++
+	p.commits.addSample(latency)
 	p.interval.committedBytes += size
 	if elapsed := now.Sub(p.interval.start); elapsed >= replayControlInterval {
 		p.commitRate += (float64(p.interval.committedBytes)/elapsed.Seconds() - p.commitRate) / baseLatencyWeight
-		p.adjustRate(now, p.interval.latencySum/time.Duration(p.interval.commitCount))
+		p.adjustRate(now)
 		p.interval = replayInterval{start: now}
 	}
 }
 
-func (p *ReplayPacer) adjustRate(now time.Time, latency time.Duration) {
-	if p.baseLatency == 0 || p.isSuspended() && now.Sub(p.suspensionStart) >= maxSuspension {
-		p.baseLatency = latency
-	}
-	targetDelay := max(minTargetDelay, p.baseLatency/2)
-	usedDelay := float64(latency-p.baseLatency) / float64(targetDelay)
-	if p.interval.hasFollower {
-		usedDelay *= followerDelayDivisor
-	}
-	headroom := 1 - usedDelay
-	if latency <= p.baseLatency+suspensionDelayFactor*targetDelay {
+// RecordDelivery reports the time from a commit until a consumer without a backlog has applied it.
+func (p *ReplayPacer) RecordDelivery(latency time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.deliveries.addSample(latency)
+}
+
+func (p *ReplayPacer) adjustRate(now time.Time) {
+	resetsBase := p.isSuspended() && now.Sub(p.suspensionStart) >= maxSuspension
+	usedDelay := max(p.commits.closeInterval(now, resetsBase), p.deliveries.closeInterval(now, resetsBase))
+	if usedDelay <= suspensionDelayFactor {
 		p.suspensionStart = time.Time{}
 	} else if !p.isSuspended() {
 		p.suspensionStart = now
 	}
-	if latency < p.baseLatency || !p.interval.hasReplay && !p.interval.wasThrottled && !p.isSuspended() {
-		p.baseLatency += (latency - p.baseLatency) / baseLatencyWeight
+	isUndisturbed := !p.interval.hasReplay && !p.interval.wasThrottled && !p.isSuspended()
+	p.commits.updateBase(isUndisturbed)
+	p.deliveries.updateBase(isUndisturbed)
+	if p.interval.hasFollower {
+		usedDelay *= followerDelayDivisor
 	}
-	if headroom < 0 || p.interval.wasThrottled {
+	if headroom := 1 - usedDelay; headroom < 0 || p.interval.wasThrottled {
 		p.rate *= 1 + replayGain*min(max(headroom, -maxDecreaseSteps), 1)
 	} else {
 		p.rate *= unusedRateDecay

@@ -31,7 +31,12 @@ func (s *applySampler) sampleCommitTime(uptime time.Duration) int64 {
 
 func (s *Stream) observeApplyLatencies(request *logpb.SubscribeRequest) {
 	for _, commitTime := range request.AppliedCommitTimesNs {
-		s.host.GetMetrics().ApplyLatency.Observe((s.host.GetUptime() - time.Duration(commitTime)).Seconds())
+		latency := s.host.GetUptime() - time.Duration(commitTime)
+		s.host.GetMetrics().ApplyLatency.Observe(latency.Seconds())
+		// The latency of a consumer that replays shows its own speed.
+		if !s.IsReplaying() {
+			s.host.ReplayPacer.RecordDelivery(latency)
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -49,7 +49,8 @@ func (s *Stream) admitReplayLocked() bool {
 func (s *Stream) takeLagging() (taken []*group.Subscription) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isReplayAdmitted := s.admitReplayLocked()
+	// A subscription that is almost live, as after a change of its source, precedes every replay.
+	isReplayAdmitted := !slices.ContainsFunc(s.lagging, func(sub *group.Subscription) bool { return !sub.IsReplaying() && !sub.IsCanceled() }) && s.admitReplayLocked()
 	s.lagging = slices.DeleteFunc(s.lagging, func(sub *group.Subscription) bool {
 		switch {
 		case sub.IsCanceled():

@@ -39,8 +39,10 @@ type catchUp struct {
 	// responses have not been stepped. Raft's flow control bounds their number.
 	responses []*raftpb.Message
 	// expiry ends the catch-up if it has no responses by then.
-	expiry        time.Time
-	creditedBytes admission.CreditedBytes
+	expiry time.Time
+	// lastFarBehindTime is when the last paced response was stepped.
+	lastFarBehindTime time.Time
+	creditedBytes     admission.CreditedBytes
 }
 
 // catchUpQueue orders the catch-ups of one peer. The first has the turn. It is safe for concurrent use.
@@ -142,12 +144,17 @@ func (c *catchUp) isNeededForQuorum() bool {
 	return currentCount <= voterCount/2
 }
 
+// isSuccessor reports whether the follower takes over the group once it is current.
+func (c *catchUp) isSuccessor() bool {
+	return c.isPreferredLeader && !c.peer.leaderLoad.Load().GetDelaysReturn()
+}
+
 // admitRead reports whether the catch-up has the turn and the pacer's permission.
 func (c *catchUp) admitRead() bool {
 	g := c.group
 	appendedBytes := c.creditedBytes.TakeCredit(g.state.appliedBytes)
 	reader := admission.Follower
-	if c.isPreferredLeader && !c.peer.leaderLoad.Load().GetDelaysReturn() {
+	if c.isSuccessor() {
 		reader = admission.Successor
 	}
 	return c.peer.catchUps.getFirst() == c && g.host.ReplayPacer.AdmitRead(g.worker.now, reader, appendedBytes)
@@ -163,6 +170,7 @@ func (c *catchUp) stepResponse() (isStepped bool) {
 	c.responses, c.expiry = slices.Delete(c.responses, 0, 1), g.worker.now
 	if isFarBehind {
 		c.expiry = c.expiry.Add(catchUpTimeout)
+		c.lastFarBehindTime = g.worker.now
 	}
 	g.stepMessage(response)
 	g.processReady() // This charges the pacer.
@@ -173,6 +181,10 @@ func (c *catchUp) stepResponse() (isStepped bool) {
 func (c *catchUp) endIfComplete() bool {
 	g := c.group
 	if !g.isClosed() && (c.holdsResponses() || g.worker.now.Before(c.expiry)) {
+		return false
+	}
+	// The transfer of the leadership would time out behind the next group's backlog.
+	if c.isSuccessor() && g.isServing() && g.worker.now.Sub(c.lastFarBehindTime) < catchUpTimeout {
 		return false
 	}
 	g.messenger.catchUps = slices.DeleteFunc(g.messenger.catchUps, func(other *catchUp) bool { return other == c })

@@ -236,6 +236,7 @@ func (c *loadConsumer) reconcile() {
 }
 
 func (c *loadConsumer) sendRequest(call *subscribeCall, request *logpb.SubscribeRequest) {
+	request.ConfirmsApplies = c.isQueryNode
 	call.sendRequest(func(n *logNode) {
 		if call.stream == nil {
 			c.serveCall(n, call)
@@ -255,12 +256,15 @@ func (c *loadConsumer) serveCall(n *logNode, call *subscribeCall) {
 		if response := call.stream.TakeResponse(); response != nil {
 			size := len(response.Records) * rowBytes
 			response.Records = nil
-			call.sendPayloadResponse(size, func() { c.handleResponse(response) })
+			call.sendPayloadResponse(size, func() { c.handleResponse(call, response) })
 		}
 	})
 }
 
-func (c *loadConsumer) handleResponse(response *logpb.SubscribeResponse) {
+func (c *loadConsumer) handleResponse(call *subscribeCall, response *logpb.SubscribeResponse) {
+	if response.CommitTimeNs != 0 {
+		c.sendRequest(call, &logpb.SubscribeRequest{AppliedCommitTimesNs: []int64{response.CommitTimeNs}})
+	}
 	groupCount := uint64(len(c.subscriptions))
 	for index, id := range response.SubscriptionIds {
 		if s := &c.subscriptions[id%groupCount]; response.FirstPositions[index] == s.position+1 {
