@@ -28,8 +28,10 @@ const (
 	// relapseInterval is the time after the return of its groups in which a node's slowness is attributed to their load.
 	relapseInterval = 10 * time.Second
 
-	// overloadLatency is the latency of most peers at which an overload begins, and the most that a paced replay explains.
-	overloadLatency = 250 * time.Millisecond
+	// overloadLatency is the latency of most peers at which an overload begins.
+	overloadLatency = 125 * time.Millisecond
+	// maxReplayLatency is the most that a paced replay explains.
+	maxReplayLatency = 250 * time.Millisecond
 	// A resignation is rolled back once a peer has been no faster than this node for rollbackDelay.
 	rollbackDelay = time.Second
 	// These limit an overload that began with the peers' latency or with a rollback, in case this node is its cause.
@@ -176,7 +178,7 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 	d.overload.endIfQuiet(now, max(d.sample.MaxLatency, worstPeerLatency))
 	// One sample is compared with the peers' whole windows, so a stall that they share does not count.
 	isSlow := peerLatency > 0 && latency > max(latencyRatio*peerLatency, peerLatency+latencyMargin)
-	if d.phase != Resigned && (latency <= latencyRatio*d.overload.peakLatency || isReplaying && latency <= overloadLatency) {
+	if d.phase != Resigned && (latency <= latencyRatio*d.overload.peakLatency || isReplaying && latency <= maxReplayLatency) {
 		isSlow = false
 	}
 	if isSlow {
