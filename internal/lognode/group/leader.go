@@ -10,7 +10,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/peerpb"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/membership"
 )
 
@@ -91,7 +90,7 @@ func (l *leader) tick() error {
 	l.detectSlowDisk()
 	if batches := l.proposals.batches; len(batches) > 0 {
 		// A write that is still waiting counts with its age.
-		g.host.slowness.AddLoad(leadership.Load{MaxLatency: g.worker.now.Sub(batches[0].openedAt)})
+		g.host.slowness.AddWrites(g.worker.now.Sub(batches[0].openedAt), 0)
 	}
 	if l.inSync.update(g.commitIndex, l.listFollowerMatches()) || !slices.Equal(l.listSources(), g.servingTerm.Load().announcement.InSyncFollowers) {
 		l.publishLeadership()

@@ -7,7 +7,6 @@ import (
 	"github.com/gunnarsen-visual/veclog/internal/cluster/rpc/logpb"
 	"github.com/gunnarsen-visual/veclog/internal/format/record"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/conflict"
-	"github.com/gunnarsen-visual/veclog/internal/lognode/leadership"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/logentry"
 	"github.com/gunnarsen-visual/veclog/internal/lognode/retrytable"
 )
@@ -282,7 +281,7 @@ func (l *leader) acknowledgeBatch() {
 	g.worker.output.acknowledgeWaiters(applied.waiters)
 	g.worker.output.acknowledgeWaiters(applied.retries)
 	l.addQueuedBytes(-int64(applied.size))
-	g.host.slowness.AddLoad(leadership.Load{MaxLatency: g.worker.now.Sub(applied.openedAt), CommittedBytes: int64(applied.size)})
+	g.host.slowness.AddWrites(g.worker.now.Sub(applied.openedAt), applied.size)
 	l.timeAppliedEntry(applied.openedAt)
 	g.host.metrics.CommittedWrites.Add(float64(len(applied.waiters)))
 	g.host.ReplayPacer.RecordCommit(g.worker.now, g.worker.now.Sub(applied.openedAt), applied.size)

@@ -24,7 +24,7 @@ func (h *Host) detectSlowness() {
 	if !h.slowness.CloseSample(h.GetUptime(), TickInterval, h.ReplayPacer.IsReplaying(h.Now()), h.Peers.closeSamples()) {
 		return
 	}
-	switch load, phase := h.slowness.GetState(); phase {
+	switch load, phase, _ := h.slowness.GetState(); phase {
 	case leadership.Resigned:
 		h.config.Logger.Warn("this node is far slower than its peers; resigning", "commit_latency", load.MaxLatency, "led_group_count", h.LedGroupCount.Load())
 		h.postToGroups(func(g *Group) {
@@ -41,22 +41,34 @@ func (h *Host) detectSlowness() {
 
 // IsResigned reports whether the node refuses to lead because it is slow.
 func (h *Host) IsResigned() bool {
-	_, phase := h.slowness.GetState()
+	_, phase, _ := h.slowness.GetState()
 	return phase == leadership.Resigned
 }
 
 // describeLoad returns the report for the peer that has sent a probe.
 func (h *Host) describeLoad(sender *Peer) *peerpb.LeaderLoad {
-	load, phase := h.slowness.GetState()
-	follower := sender.followerSamples.getLast()
-	claimant, hasOtherBacklog := h.Peers.describeOthers(sender)
+	load, phase, ownClaim := h.slowness.GetState()
+	claim, hasOtherBacklog := h.Peers.describeOthers(sender)
 	if phase != leadership.Leading {
-		claimant = h.config.Name
+		claim = ownClaim
 	}
+	follower := sender.followerSamples.getLast()
 	return &peerpb.LeaderLoad{
-		MaxLatencyNs: int64(load.MaxLatency), CommittedBytes: load.CommittedBytes, DelaysReturn: phase == leadership.Resigned,
-		Claimant: claimant, HasOtherBacklog: hasOtherBacklog,
+		MaxLatencyNs: int64(load.MaxLatency), StandingLatencyNs: int64(load.StandingLatency), CommittedBytes: load.CommittedBytes,
+		DelaysReturn: phase == leadership.Resigned, Claimant: claim.Node, ClaimLatencyNs: int64(claim.Latency), HasOtherBacklog: hasOtherBacklog,
 		Follower: &peerpb.FollowerSample{MaxLatencyNs: int64(follower.MaxLatency), HasBacklog: follower.HasBacklog},
+	}
+}
+
+func (p *Peer) getReport() leadership.PeerReport {
+	load := p.leaderLoad.Load()
+	return leadership.PeerReport{
+		Load: leadership.Load{
+			MaxLatency: time.Duration(load.GetMaxLatencyNs()), StandingLatency: time.Duration(load.GetStandingLatencyNs()), CommittedBytes: load.GetCommittedBytes(),
+		},
+		Follower:        leadership.FollowerSample{MaxLatency: time.Duration(load.GetFollower().GetMaxLatencyNs()), HasBacklog: load.GetFollower().GetHasBacklog()},
+		Claim:           leadership.Claim{Node: load.GetClaimant(), Latency: time.Duration(load.GetClaimLatencyNs())},
+		HasOtherBacklog: load.GetHasOtherBacklog(),
 	}
 }
 
@@ -65,30 +77,25 @@ func (s *PeerSet) closeSamples() (reports []leadership.PeerReport) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range s.peers {
-		p.followerSamples.closeSample()
-		if load := p.leaderLoad.Load(); p.IsAvailable() {
-			reports = append(reports, leadership.PeerReport{
-				Load:     leadership.Load{MaxLatency: time.Duration(load.GetMaxLatencyNs()), CommittedBytes: load.GetCommittedBytes()},
-				Follower: leadership.FollowerSample{MaxLatency: time.Duration(load.GetFollower().GetMaxLatencyNs()), HasBacklog: load.GetFollower().GetHasBacklog()},
-				Claimant: load.GetClaimant(), HasOtherBacklog: load.GetHasOtherBacklog(),
-			})
+		if p.followerSamples.closeSample(); p.IsAvailable() {
+			reports = append(reports, p.getReport())
 		}
 	}
 	return reports
 }
 
-// describeOthers returns the first name of a peer that itself claims the right to resign, or "", and whether a follower
-// other than excluded lags. Passing these on reaches the nodes that share no group with that peer, but share its successors.
-func (s *PeerSet) describeOthers(excluded *Peer) (claimant string, hasBacklog bool) {
+// describeOthers returns the highest claim that a peer makes for itself, and whether a follower other than excluded
+// lags. Passing these on reaches the nodes that share no group with that peer, but share its successors.
+func (s *PeerSet) describeOthers(excluded *Peer) (highest leadership.Claim, hasBacklog bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range s.peers {
-		if p.IsAvailable() && p.leaderLoad.Load().GetClaimant() == p.name && (claimant == "" || p.name < claimant) {
-			claimant = p.name
+		if claim := p.getReport().Claim; p.IsAvailable() && claim.Node == p.name && claim.Outranks(highest) {
+			highest = claim
 		}
 		hasBacklog = hasBacklog || p != excluded && p.followerSamples.getLast().HasBacklog
 	}
-	return claimant, hasBacklog
+	return highest, hasBacklog
 }
 
 // hasSuccessor reports whether the other voters that would act on a resignation are a majority.
@@ -144,6 +151,6 @@ func (e *election) handleResignation(message *raftpb.Message) bool {
 
 // GetCommitLatency returns the longest time that a recent write has waited for its commit.
 func (h *Host) GetCommitLatency() time.Duration {
-	load, _ := h.slowness.GetState()
+	load, _, _ := h.slowness.GetState()
 	return load.MaxLatency
 }

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,7 @@ import (
 const (
 	// A latency is slow if it exceeds both latencyRatio times the peers' and theirs plus latencyMargin.
 	latencyRatio  = 2
-	latencyMargin = 25 * time.Millisecond
+	latencyMargin = 35 * time.Millisecond
 	// A peer that commits less than 1/throughputRatio of this node's bytes may be fast only because it is idle.
 	throughputRatio = 8
 	// windowSampleCount is the number of samples that a Load covers.
@@ -32,7 +33,9 @@ const (
 	overloadLatency = 125 * time.Millisecond
 	// maxReplayLatency is the most that a paced replay explains.
 	maxReplayLatency = 250 * time.Millisecond
-	// A resignation is rolled back once a peer has been no faster than this node for rollbackDelay.
+	// A node takes the claim from another if it is slower by preemptionPercent. That also bounds a chase.
+	preemptionPercent = 150
+	// A resignation is rolled back once a peer's standing latency has been no better than this node's for rollbackDelay.
 	rollbackDelay = time.Second
 	// These limit an overload that began with the peers' latency or with a rollback, in case this node is its cause.
 	maxOverloadDuration = 30 * time.Second
@@ -45,14 +48,22 @@ var minResignationDurations = [...]time.Duration{quietDuration, 30 * time.Second
 // Load describes a node's recent work as a leader. The zero value is that of a node without writes.
 type Load struct {
 	// MaxLatency is the longest time from the admission of a write to its acknowledgement.
-	MaxLatency     time.Duration
-	CommittedBytes int64
+	MaxLatency time.Duration
+	// StandingLatency is the least MaxLatency of a sample. A queue raises it, and a stall does not.
+	StandingLatency time.Duration
+	CommittedBytes  int64
 }
 
-// Add includes the work of other.
-func (l *Load) Add(other Load) {
-	l.MaxLatency = max(l.MaxLatency, other.MaxLatency)
-	l.CommittedBytes += other.CommittedBytes
+// Claim is one node's sole right to resign. The zero value is no claim.
+type Claim struct {
+	Node string
+	// Latency is the one that caused the resignation, or its rollback.
+	Latency time.Duration
+}
+
+// Outranks orders any two claims.
+func (c Claim) Outranks(other Claim) bool {
+	return cmp.Or(cmp.Compare(c.Latency, other.Latency), cmp.Compare(other.Node, c.Node)) > 0
 }
 
 // FollowerSample is what one node's leaders have observed of another node in one interval.
@@ -68,8 +79,8 @@ type PeerReport struct {
 	Load Load
 	// Follower describes the receiver of the report.
 	Follower FollowerSample
-	// Claimant is the node, among the peer and its own peers, that has the sole right to resign, or "".
-	Claimant string
+	// Claim is the highest of those of the peer and its own peers.
+	Claim Claim
 	// HasOtherBacklog is set if a follower of the peer, other than the receiver of the report, is not in sync.
 	HasOtherBacklog bool
 }
@@ -77,7 +88,7 @@ type PeerReport struct {
 // Phase is the state of a SlownessDetector.
 type Phase uint8
 
-// In the phases other than Leading, the node keeps all others from resigning.
+// In the phases other than Leading, the node has a Claim.
 const (
 	Leading Phase = iota
 	// A Resigned node leads no group that another can lead, and serves no subscriber.
@@ -104,8 +115,7 @@ type SlownessDetector struct {
 	// firstSlowTime and lastSlowTime bound the latest series of slow samples.
 	firstSlowTime, lastSlowTime time.Duration
 	relapseCount                int
-	// resignationLatency is the node's latency when it resigned.
-	resignationLatency time.Duration
+	claimLatency                time.Duration
 	// harmDuration is the time for which a peer has since been no faster, less the time for which all have been.
 	harmDuration time.Duration
 	overload     overload
@@ -123,9 +133,9 @@ func (o *overload) extend(now, latency, maxDuration time.Duration) {
 	*o = overload{peakLatency: max(o.peakLatency, latency), quietEnd: now + quietDuration, deadline: max(o.deadline, now+maxDuration)}
 }
 
-// endIfQuiet takes the highest latency of all nodes.
+// endIfQuiet takes the highest standing latency of all nodes.
 func (o *overload) endIfQuiet(now, latency time.Duration) {
-	if latency > min(o.peakLatency/latencyRatio, overloadLatency) {
+	if latency > min(max(o.peakLatency/latencyRatio, latencyMargin), overloadLatency) {
 		o.quietEnd = now + quietDuration
 	}
 	if now >= min(o.quietEnd, o.deadline) {
@@ -133,11 +143,12 @@ func (o *overload) endIfQuiet(now, latency time.Duration) {
 	}
 }
 
-// AddLoad adds the work of one group to the current sample.
-func (d *SlownessDetector) AddLoad(load Load) {
+// AddWrites adds committed bytes, or with 0 bytes the age of a waiting write, to the current sample.
+func (d *SlownessDetector) AddWrites(latency time.Duration, committedBytes int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.sample.Add(load)
+	d.sample.MaxLatency = max(d.sample.MaxLatency, latency)
+	d.sample.CommittedBytes += int64(committedBytes)
 }
 
 // ReportSuccessor notes, for the current sample, that the followers of a group could elect one of themselves.
@@ -147,16 +158,24 @@ func (d *SlownessDetector) ReportSuccessor() {
 	d.hasSuccessor = true
 }
 
-// GetState returns the load of the last samples, and the phase.
-func (d *SlownessDetector) GetState() (Load, Phase) {
+// GetState returns the load of the last samples, the phase and the node's claim.
+func (d *SlownessDetector) GetState() (Load, Phase, Claim) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.sumWindow(), d.phase
+	return d.sumWindow(), d.phase, d.getClaim()
 }
 
-func (d *SlownessDetector) sumWindow() (load Load) {
+func (d *SlownessDetector) getClaim() Claim {
+	if d.phase == Leading {
+		return Claim{}
+	}
+	return Claim{Node: d.Name, Latency: d.claimLatency}
+}
+
+func (d *SlownessDetector) sumWindow() Load {
+	load := Load{StandingLatency: d.window[0].MaxLatency}
 	for _, sample := range d.window {
-		load.Add(sample)
+		load = Load{max(load.MaxLatency, sample.MaxLatency), min(load.StandingLatency, sample.MaxLatency), load.CommittedBytes + sample.CommittedBytes}
 	}
 	return load
 }
@@ -166,16 +185,16 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// While the whole process stalls, writes wait in its sockets, where only a late call reveals them.
-	d.sample.Add(Load{MaxLatency: now - d.sampleTime - interval})
+	d.sample.MaxLatency = max(d.sample.MaxLatency, now-d.sampleTime-interval)
 	copy(d.window[:], d.window[1:])
 	d.window[windowSampleCount-1] = d.sample
 	followerLatency := d.getFollowerLatency(peers)
-	latency := max(d.sample.MaxLatency, followerLatency)
-	peerLatency, worstPeerLatency := d.getPeerLatencies(peers)
+	latency, window := max(d.sample.MaxLatency, followerLatency), d.sumWindow()
+	peerLatency, peerStandingLatency := d.getPeerLatencies(peers)
 	if peerLatency > overloadLatency {
 		d.overload.extend(now, peerLatency, maxOverloadDuration)
 	}
-	d.overload.endIfQuiet(now, max(d.sample.MaxLatency, worstPeerLatency))
+	d.overload.endIfQuiet(now, max(window.StandingLatency, peerStandingLatency))
 	// One sample is compared with the peers' whole windows, so a stall that they share does not count.
 	isSlow := peerLatency > 0 && latency > max(latencyRatio*peerLatency, peerLatency+latencyMargin)
 	if d.phase != Resigned && (latency <= latencyRatio*d.overload.peakLatency || isReplaying && latency <= maxReplayLatency) {
@@ -187,12 +206,14 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 		}
 		d.lastSlowTime = now
 	}
-	previousPhase := d.phase
+	previousPhase, claim := d.phase, Claim{Node: d.Name, Latency: max(latency, window.MaxLatency)}
 	switch {
+	case d.phase != Leading && slices.ContainsFunc(peers, func(peer PeerReport) bool { return peer.Claim.Node != d.Name && peer.Claim.Outranks(d.getClaim()) }):
+		d.phase, d.resignationEnd = Leading, min(d.resignationEnd, now)
 	case d.phase == Resigned:
-		d.continueResignation(now, interval, followerLatency, worstPeerLatency, peers)
-	case isSlow && now-d.firstSlowTime >= minSlowDuration && d.hasSuccessor && !slices.ContainsFunc(peers, d.reportsOtherFault):
-		d.resign(now, latency)
+		d.continueResignation(now, interval, followerLatency, peerStandingLatency)
+	case isSlow && now-d.firstSlowTime >= minSlowDuration && d.hasSuccessor && !slices.ContainsFunc(peers, claim.isBlockedBy):
+		d.resign(now, claim.Latency)
 	case d.overload.peakLatency == 0:
 		d.phase = Leading
 	}
@@ -200,9 +221,9 @@ func (d *SlownessDetector) CloseSample(now, interval time.Duration, isReplaying 
 	return d.phase != previousPhase
 }
 
-// reportsOtherFault is true if the peers already carry the work of another node, and so have no known spare capacity.
-func (d *SlownessDetector) reportsOtherFault(peer PeerReport) bool {
-	return peer.HasOtherBacklog || peer.Claimant != "" && peer.Claimant != d.Name
+// isBlockedBy is true if the peers already carry the work of another node, and so have no known spare capacity.
+func (c Claim) isBlockedBy(peer PeerReport) bool {
+	return peer.HasOtherBacklog || peer.Claim.Node != c.Node && c.Latency <= peer.Claim.Latency*preemptionPercent/100
 }
 
 // getFollowerLatency returns the latency that most of the peers with writes observe of this node. Unlike the commit
@@ -227,20 +248,21 @@ func (d *SlownessDetector) getFollowerLatency(peers []PeerReport) time.Duration 
 	return latencies[(len(latencies)-1)/2]
 }
 
-// getPeerLatencies returns the latency that most of the busy peers do not exceed, and the highest. Both are 0 without a busy peer.
-func (d *SlownessDetector) getPeerLatencies(peers []PeerReport) (majority, worst time.Duration) {
+// getPeerLatencies returns the latency that most of the busy peers do not exceed, and their highest standing
+// latency. Both are 0 without a busy peer.
+func (d *SlownessDetector) getPeerLatencies(peers []PeerReport) (majority, standing time.Duration) {
 	var latencies []time.Duration
 	minBytes := d.sumWindow().CommittedBytes / throughputRatio
 	for _, peer := range peers {
 		if peer.Load.CommittedBytes > minBytes {
-			latencies = append(latencies, peer.Load.MaxLatency)
+			latencies, standing = append(latencies, peer.Load.MaxLatency), max(standing, peer.Load.StandingLatency)
 		}
 	}
 	if len(latencies) == 0 {
 		return 0, 0
 	}
 	slices.Sort(latencies)
-	return latencies[len(latencies)/2], latencies[len(latencies)-1]
+	return latencies[len(latencies)/2], standing
 }
 
 func (d *SlownessDetector) resign(now, latency time.Duration) {
@@ -250,27 +272,25 @@ func (d *SlownessDetector) resign(now, latency time.Duration) {
 		d.relapseCount = 0
 	}
 	d.phase, d.resignationEnd = Resigned, now+minResignationDurations[d.relapseCount]
-	d.resignationLatency, d.harmDuration = latency, 0
+	d.claimLatency, d.harmDuration = latency, 0
 }
 
-func (d *SlownessDetector) continueResignation(now, interval, followerLatency, worstPeerLatency time.Duration, peers []PeerReport) {
+func (d *SlownessDetector) continueResignation(now, interval, followerLatency, peerStandingLatency time.Duration) {
 	d.resignationEnd = max(d.resignationEnd, d.lastSlowTime+quietDuration)
 	// A node that keeps up as a follower may only have been busy. Its successors must then do much better.
-	tolerableLatency := d.resignationLatency / latencyRatio
+	tolerableLatency := max(d.claimLatency/latencyRatio, latencyMargin)
 	if now-d.lastSlowTime <= maxSlowGap {
-		tolerableLatency = max(d.resignationLatency, followerLatency)
+		tolerableLatency = max(d.claimLatency, followerLatency)
 	}
-	if worstPeerLatency > tolerableLatency {
+	if peerStandingLatency > tolerableLatency {
 		d.harmDuration += interval
 	} else {
 		d.harmDuration = max(d.harmDuration-interval, 0)
 	}
-	// Of two nodes that have resigned within one probe interval, the first by name keeps the claim.
-	isOutranked := slices.ContainsFunc(peers, func(peer PeerReport) bool { return peer.Claimant != "" && peer.Claimant < d.Name })
 	if d.harmDuration >= rollbackDelay {
-		d.phase, d.resignationEnd = RolledBack, now
-		d.overload.extend(now, worstPeerLatency, maxRollbackDuration)
-	} else if now >= d.resignationEnd || isOutranked {
-		d.phase, d.resignationEnd = Leading, now
+		d.phase, d.resignationEnd, d.claimLatency = RolledBack, now, max(d.claimLatency, peerStandingLatency)
+		d.overload.extend(now, d.claimLatency, maxRollbackDuration)
+	} else if now >= d.resignationEnd {
+		d.phase = Leading
 	}
 }

@@ -49,7 +49,7 @@ func (c *modelCluster) countResigned() (count int) {
 
 // runModel gives every node the normal state until onsetTime, and then that of getState, with log-normal noise.
 func runModel(t *testing.T, duration time.Duration, getState func(c *modelCluster, index int) nodeState) *modelCluster {
-	c, random := &modelCluster{}, rand.New(rand.NewPCG(1, 0))
+	c, random, previousCount := &modelCluster{}, rand.New(rand.NewPCG(1, 0)), 0
 	for index := range c.detectors {
 		c.detectors[index].Name = fmt.Sprint(index)
 	}
@@ -64,15 +64,12 @@ func runModel(t *testing.T, duration time.Duration, getState func(c *modelCluste
 			d := &c.detectors[index]
 			if d.phase != Resigned {
 				latency := time.Duration(float64(state.leaderLatency) * math.Exp(0.3*random.NormFloat64()))
-				d.AddLoad(Load{MaxLatency: latency, CommittedBytes: nodeBytes})
+				d.AddWrites(latency, nodeBytes)
 				d.ReportSuccessor()
 			}
 			var peers []PeerReport
 			for _, peer := range []*SlownessDetector{&c.detectors[(index+1)%3], &c.detectors[(index+2)%3]} {
-				report := PeerReport{Load: peer.sumWindow(), HasOtherBacklog: state.hasOtherBacklog}
-				if peer.phase != Leading {
-					report.Claimant = peer.Name
-				}
+				report := PeerReport{Load: peer.sumWindow(), Claim: peer.getClaim(), HasOtherBacklog: state.hasOtherBacklog}
 				if peer.phase != Resigned {
 					report.Follower = state.follower
 				}
@@ -82,7 +79,9 @@ func runModel(t *testing.T, duration time.Duration, getState func(c *modelCluste
 				c.resignationTimes[index] = append(c.resignationTimes[index], c.now-onsetTime)
 			}
 		}
-		require.LessOrEqual(t, c.countResigned(), 1)
+		// A node that is preempted learns of it within one sample.
+		require.LessOrEqual(t, min(c.countResigned(), previousCount), 1)
+		previousCount = c.countResigned()
 		c.resignedDuration += sampleInterval * time.Duration(c.countResigned())
 	}
 	return c
@@ -181,12 +180,36 @@ func TestSaturatedClusterRollsBackAndDoesNotChaseItsQueue(t *testing.T) {
 	require.Less(t, c.resignedDuration, duration/30)
 }
 
-func TestOnlyTheFirstOfTwoSimultaneousClaimsStands(t *testing.T) {
-	for claimant, expected := range map[string]Phase{"a": Leading, "b": Resigned, "c": Resigned} {
+func TestMuchSlowerNodeTakesOverTheClaim(t *testing.T) {
+	c := runModel(t, time.Minute, func(c *modelCluster, index int) nodeState {
+		if c.now < onsetTime+time.Duration(index)*10*time.Second {
+			return buildState(normalLatency)
+		}
+		return buildState([]time.Duration{100 * time.Millisecond, time.Second, normalLatency}[index])
+	})
+	require.Len(t, c.resignationTimes[0], 1)
+	require.Len(t, c.resignationTimes[1], 1)
+	require.Less(t, c.resignationTimes[1][0], 11*time.Second)
+	require.Equal(t, Resigned, c.detectors[1].phase)
+}
+
+func TestStallsOfAPeerCauseNoRollback(t *testing.T) {
+	c := runModel(t, time.Minute, func(c *modelCluster, index int) nodeState {
+		if index == 1 && c.now > onsetTime+time.Second && c.now%(4*sampleInterval) == 0 {
+			return nodeState{leaderLatency: 100 * time.Millisecond}
+		}
+		return buildState([]time.Duration{200 * time.Millisecond, normalLatency, normalLatency}[index])
+	})
+	require.Equal(t, 1, c.countResignations())
+	require.Greater(t, c.resignedDuration, 59*time.Second)
+}
+
+func TestOnlyTheFirstOfTwoEqualClaimsStands(t *testing.T) {
+	for node, expected := range map[string]Phase{"a": Leading, "b": Resigned, "c": Resigned} {
 		d := &SlownessDetector{Name: "b"}
 		d.resign(sampleInterval, time.Second)
-		d.CloseSample(sampleInterval, sampleInterval, false, []PeerReport{{Claimant: claimant}})
-		require.Equal(t, expected, d.phase, claimant)
+		d.CloseSample(sampleInterval, sampleInterval, false, []PeerReport{{Claim: Claim{node, time.Second}}})
+		require.Equal(t, expected, d.phase, node)
 	}
 }
 

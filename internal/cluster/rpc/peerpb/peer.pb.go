@@ -519,8 +519,12 @@ type LeaderLoad struct {
 	Follower *FollowerSample `protobuf:"bytes,5,opt,name=follower,proto3" json:"follower,omitempty"`
 	// A follower of the responder, other than the probe's sender, is not in sync.
 	HasOtherBacklog bool `protobuf:"varint,6,opt,name=has_other_backlog,json=hasOtherBacklog,proto3" json:"has_other_backlog,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latency that made the claimant resign. A far slower node takes over its claim.
+	ClaimLatencyNs int64 `protobuf:"varint,7,opt,name=claim_latency_ns,json=claimLatencyNs,proto3" json:"claim_latency_ns,omitempty"`
+	// The least max_latency_ns of the intervals of 100 ms.
+	StandingLatencyNs int64 `protobuf:"varint,8,opt,name=standing_latency_ns,json=standingLatencyNs,proto3" json:"standing_latency_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LeaderLoad) Reset() {
@@ -593,6 +597,20 @@ func (x *LeaderLoad) GetHasOtherBacklog() bool {
 		return x.HasOtherBacklog
 	}
 	return false
+}
+
+func (x *LeaderLoad) GetClaimLatencyNs() int64 {
+	if x != nil {
+		return x.ClaimLatencyNs
+	}
+	return 0
+}
+
+func (x *LeaderLoad) GetStandingLatencyNs() int64 {
+	if x != nil {
+		return x.StandingLatencyNs
+	}
+	return 0
 }
 
 // FollowerSample is what the responder's leaders observed of the probe's sender in the last 100 ms.
@@ -1213,7 +1231,7 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\x13disk_headroom_bytes\x18\n" +
 	" \x01(\x12R\x11diskHeadroomBytes\x12;\n" +
 	"\vleader_load\x18\f \x01(\v2\x1a.veclog.logpeer.LeaderLoadR\n" +
-	"leaderLoad\"\x84\x02\n" +
+	"leaderLoad\"\xde\x02\n" +
 	"\n" +
 	"LeaderLoad\x12$\n" +
 	"\x0emax_latency_ns\x18\x01 \x01(\x03R\fmaxLatencyNs\x12'\n" +
@@ -1221,7 +1239,9 @@ const file_internal_cluster_rpc_peerpb_peer_proto_rawDesc = "" +
 	"\rdelays_return\x18\x03 \x01(\bR\fdelaysReturn\x12\x1a\n" +
 	"\bclaimant\x18\x04 \x01(\tR\bclaimant\x12:\n" +
 	"\bfollower\x18\x05 \x01(\v2\x1e.veclog.logpeer.FollowerSampleR\bfollower\x12*\n" +
-	"\x11has_other_backlog\x18\x06 \x01(\bR\x0fhasOtherBacklog\"W\n" +
+	"\x11has_other_backlog\x18\x06 \x01(\bR\x0fhasOtherBacklog\x12(\n" +
+	"\x10claim_latency_ns\x18\a \x01(\x03R\x0eclaimLatencyNs\x12.\n" +
+	"\x13standing_latency_ns\x18\b \x01(\x03R\x11standingLatencyNs\"W\n" +
 	"\x0eFollowerSample\x12$\n" +
 	"\x0emax_latency_ns\x18\x01 \x01(\x03R\fmaxLatencyNs\x12\x1f\n" +
 	"\vhas_backlog\x18\x02 \x01(\bR\n" +

@@ -211,6 +211,8 @@ func (m *LeaderLoad) CloneVT() *LeaderLoad {
 	r.Claimant = m.Claimant
 	r.Follower = m.Follower.CloneVT()
 	r.HasOtherBacklog = m.HasOtherBacklog
+	r.ClaimLatencyNs = m.ClaimLatencyNs
+	r.StandingLatencyNs = m.StandingLatencyNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -711,6 +713,12 @@ func (this *LeaderLoad) EqualVT(that *LeaderLoad) bool {
 		return false
 	}
 	if this.HasOtherBacklog != that.HasOtherBacklog {
+		return false
+	}
+	if this.ClaimLatencyNs != that.ClaimLatencyNs {
+		return false
+	}
+	if this.StandingLatencyNs != that.StandingLatencyNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1515,6 +1523,16 @@ func (m *LeaderLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StandingLatencyNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandingLatencyNs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ClaimLatencyNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimLatencyNs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HasOtherBacklog {
 		i--
 		if m.HasOtherBacklog {
@@ -2316,6 +2334,12 @@ func (m *LeaderLoad) SizeVT() (n int) {
 	}
 	if m.HasOtherBacklog {
 		n += 2
+	}
+	if m.ClaimLatencyNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimLatencyNs))
+	}
+	if m.StandingLatencyNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StandingLatencyNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3967,6 +3991,44 @@ func (m *LeaderLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOtherBacklog = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimLatencyNs", wireType)
+			}
+			m.ClaimLatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimLatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandingLatencyNs", wireType)
+			}
+			m.StandingLatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandingLatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6664,6 +6726,44 @@ func (m *LeaderLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasOtherBacklog = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimLatencyNs", wireType)
+			}
+			m.ClaimLatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimLatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandingLatencyNs", wireType)
+			}
+			m.StandingLatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandingLatencyNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
